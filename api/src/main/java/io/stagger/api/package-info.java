@@ -1,0 +1,2 @@
+/** What a job author compiles against. Uses no other Stagger module. */
+package io.stagger.api;

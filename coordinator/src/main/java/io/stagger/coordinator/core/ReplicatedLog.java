@@ -1,0 +1,31 @@
+package io.stagger.coordinator.core;
+
+import java.util.function.Consumer;
+
+/**
+ * The consensus log under the coordinator core. Every method and callback runs on the event loop. A
+ * failure is a {@code StaggerException}: {@code UNAVAILABLE} if the request certainly had no
+ * effect, and {@code OUTCOME_UNKNOWN} otherwise.
+ */
+public interface ReplicatedLog {
+  /** What the log replicates. The log calls it on the event loop. */
+  interface StateMachine {
+    /** Applies a committed entry deterministically, and returns the reply for its proposer. */
+    byte[] applyEntry(byte[] entry);
+
+    byte[] takeSnapshot();
+
+    void restoreSnapshot(byte[] snapshot);
+
+    /** This node leads in {@code term} and has applied every entry of earlier terms. */
+    void onLeadershipGained(long term);
+
+    void onLeadershipLost();
+  }
+
+  /** Commits {@code entry}, and passes on the reply once this node has applied it. */
+  void appendEntry(byte[] entry, Consumer<byte[]> onApplied, Consumer<Throwable> onFailure);
+
+  /** Runs {@code onCurrent} once this node has applied every entry committed before this call. */
+  void awaitCurrentState(Runnable onCurrent, Consumer<Throwable> onFailure);
+}

@@ -1,0 +1,34 @@
+package io.stagger.storage;
+
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.WorkerInfo;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A worker's own blocks, which it also serves to peers. Confined to the event loop. */
+public interface BlockStore extends BlockClient {
+  /**
+   * Verifies the stored blocks, discards the corrupt ones, and starts serving and scrubbing.
+   *
+   * @param onBlockLost called for a block that a later read or scrub finds corrupt or missing
+   */
+  void start(Runnable onReady, Consumer<BlockId> onBlockLost, Consumer<Throwable> onFailure);
+
+  /** Returns the random id that the disk got when it was first used. */
+  long getDiskId();
+
+  /** Returns a recent measurement, without blocking. */
+  long getFreeBytes();
+
+  /** Returns the synced blocks, in a deterministic order. */
+  List<BlockId> listBlocks();
+
+  boolean hasBlock(BlockId id);
+
+  /** Copies a block from one of {@code holders} to this store and syncs it. */
+  void copyBlock(
+      BlockId id, List<WorkerInfo> holders, Runnable onSynced, Consumer<Throwable> onFailure);
+
+  /** Deletes a block that a committed tombstone covers. Segments already read stay valid. */
+  void deleteBlock(BlockId id);
+}

@@ -1,0 +1,44 @@
+package io.stagger.transport;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/**
+ * Authenticated messages between nodes. A message arrives intact or not at all; it may be lost,
+ * delayed, duplicated or reordered. Every method and callback runs on the event loop.
+ *
+ * <p>Callers bound the bytes that they have in flight. A message that exceeds the queue limit of
+ * its connection is dropped.
+ */
+public interface Network {
+  /** The limit on the header and the payload of one message together. */
+  int MAX_MESSAGE_BYTES = 64 << 20;
+
+  /** Handles the messages of one service. */
+  @FunctionalInterface
+  interface Receiver {
+    /** Takes ownership of {@code header} and of {@code payload}, a little-endian heap buffer. */
+    void onMessage(Peer sender, byte[] header, ByteBuffer payload);
+  }
+
+  Peer getLocalPeer();
+
+  void setReceiver(Service service, Receiver receiver);
+
+  /**
+   * Sends {@code header} and the remaining bytes of {@code payload} without blocking. The position
+   * of {@code payload} is unchanged, and the caller must not modify either content afterward.
+   */
+  void send(Peer target, Service service, byte[] header, ByteBuffer payload);
+
+  default void send(Peer target, Service service, byte[] header) {
+    send(target, service, header, ByteBuffer.allocate(0));
+  }
+
+  /**
+   * Registers the listener that learns of a peer whose process has ended: its connection closed and
+   * its port then refused a new one, or another incarnation answered. This is a hint that shortens
+   * failure detection. A silent failure gives no call.
+   */
+  void setExitListener(Consumer<Peer> listener);
+}

@@ -1,0 +1,15 @@
+package io.stagger.transport;
+
+import io.stagger.transport.proto.WorkerInfo;
+
+/**
+ * The listening address and incarnation of a process. A message for another incarnation is dropped,
+ * unless it is addressed to {@link #ANY_INCARNATION}.
+ */
+public record Peer(String host, int port, long incarnation) {
+  public static final long ANY_INCARNATION = 0;
+
+  public static Peer of(WorkerInfo worker) {
+    return new Peer(worker.getHost(), worker.getPort(), worker.getIncarnation());
+  }
+}

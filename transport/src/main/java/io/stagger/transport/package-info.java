@@ -1,0 +1,2 @@
+/** The message-passing interface between nodes. Uses only {@code api}. */
+package io.stagger.transport;

@@ -1,0 +1,18 @@
+package io.stagger.transport.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * The one thread on which a node's protocol classes run, and their clock. Actions run in submission
+ * order and never block. {@link #execute} and the clock may be called from any thread.
+ */
+public interface EventLoop extends Executor {
+  /** Returns monotonic time, comparable only within this process. */
+  long nanoTime();
+
+  /** Returns wall time. Safety never depends on it. */
+  long currentTimeMillis();
+
+  Cancellable schedule(Duration delay, Runnable action);
+}

@@ -1,0 +1,12 @@
+package io.stagger.transport.runtime;
+
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/** Runs CPU-bound or blocking tasks off the event loop. A task never waits for another task. */
+public interface TaskPool {
+  int getThreadCount();
+
+  /** Starts tasks in submission order. Exactly one callback runs later, on the event loop. */
+  <T> void submit(Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure);
+}

@@ -1,0 +1,36 @@
+package io.stagger.worker.stage;
+
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.runtime.Cancellable;
+import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
+
+/** A stage's access to replicated blocks. Operations retry until they succeed or the stage ends. */
+public interface StageBlocks {
+  /** Returns a new id for a block that a commit with at least this {@code sequence} will name. */
+  BlockId createBlockId(long sequence);
+
+  /**
+   * Returns the live member in another failure domain that should hold the second copy of the
+   * {@code ordinal}-th partition or block of {@code owner}. Consecutive ordinals give different
+   * members, and all members get an equal share. Returns {@code owner} if there is none.
+   */
+  int chooseReplicaMember(int owner, int ordinal);
+
+  /**
+   * Stores {@code content} in two failure domains: on {@code preferredMembers} in order, then on
+   * other workers if those are late or fail. The caller must not modify {@code content} afterward.
+   */
+  Cancellable write(
+      BlockId id, MemorySegment content, int[] preferredMembers, Consumer<BlockRef> onDurable);
+
+  /** Reads a verified block from the local disk, as a mapping, or else from a current holder. */
+  Cancellable read(BlockRef block, Consumer<MemorySegment> onContent);
+
+  /** Returns whether this worker holds a synced copy now. */
+  boolean isLocal(BlockId id);
+
+  /** Returns the members among the holders that {@code block} names, in the same order. */
+  int[] listHolderMembers(BlockRef block);
+}
