@@ -1,0 +1,137 @@
+package io.stagger.api.graph;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * Appends scalars and compressed arrays to a growing buffer that {@link ColumnReader} decodes.
+ *
+ * <p>An int array is stored as zigzag deltas of 1 to 4 bytes, in length-prefixed frames that a
+ * reader can copy out of a mapped block. A frame starts with the 2-bit lengths of all its deltas,
+ * so neither direction has a data-dependent branch.
+ */
+public final class ColumnWriter {
+  static final int FRAME_VALUE_COUNT = 1024;
+  static final int MAX_FRAME_BYTES = FRAME_VALUE_COUNT / 4 * 17;
+  private static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
+
+  private ByteBuffer buffer;
+
+  public ColumnWriter() {
+    this(32);
+  }
+
+  public ColumnWriter(long expectedBytes) {
+    buffer = allocateBuffer(expectedBytes);
+  }
+
+  public ColumnWriter writeBoolean(boolean value) {
+    reserveBytes(1).put((byte) (value ? 1 : 0));
+    return this;
+  }
+
+  public ColumnWriter writeInt(int value) {
+    reserveBytes(Integer.BYTES).putInt(value);
+    return this;
+  }
+
+  public ColumnWriter writeLong(long value) {
+    reserveBytes(Long.BYTES).putLong(value);
+    return this;
+  }
+
+  public ColumnWriter writeInts(int[] values) {
+    return writeInts(values, 0, values.length);
+  }
+
+  /** Writes {@code values} from index {@code from} inclusive to {@code to} exclusive. */
+  @SuppressWarnings("ByteBufferBackingArray") // allocateBuffer gives an array offset of 0.
+  public ColumnWriter writeInts(int[] values, int from, int to) {
+    writeInt(to - from);
+    reserveBytes(3L * (to - from) / 2);
+    for (int start = from; start < to; start += FRAME_VALUE_COUNT) {
+      int count = Math.min(FRAME_VALUE_COUNT, to - start);
+      int frameStart = reserveBytes(Short.BYTES + 5L * count).position() + Short.BYTES;
+      int frameEnd = encodeFrame(values, start, start + count, buffer.array(), frameStart);
+      buffer.putShort((short) (frameEnd - frameStart)).position(frameEnd);
+    }
+    return this;
+  }
+
+  // Byte stores rather than a VarHandle: an import is over before the JIT has inlined one.
+  private static int encodeFrame(int[] values, int from, int to, byte[] bytes, int start) {
+    int position = start + (to - from + 3) / 4;
+    int previous = 0;
+    int lengths = 0;
+    for (int i = 0; i < to - from; i++) {
+      int delta = values[from + i] - previous;
+      previous += delta;
+      int zigzag = (delta << 1) ^ (delta >> 31);
+      int extraBytes = (31 - Integer.numberOfLeadingZeros(zigzag | 1)) >> 3;
+      bytes[position] = (byte) zigzag;
+      bytes[position + 1] = (byte) (zigzag >> 8);
+      bytes[position + 2] = (byte) (zigzag >> 16);
+      bytes[position + 3] = (byte) (zigzag >> 24);
+      position += extraBytes + 1;
+      int shift = 2 * (i & 3);
+      lengths = (lengths & ((1 << shift) - 1)) | (extraBytes << shift);
+      bytes[start + (i >> 2)] = (byte) lengths;
+    }
+    return position;
+  }
+
+  /** Writes {@code values} as the arrays of their low and, unless all are zero, high halves. */
+  public ColumnWriter writeLongs(long[] values) {
+    int[] halves = new int[values.length];
+    long usedBits = extractHalves(values, 0, halves);
+    boolean hasHighHalves = usedBits >>> Integer.SIZE != 0;
+    writeInts(halves).writeBoolean(hasHighHalves);
+    if (hasHighHalves) {
+      extractHalves(values, Integer.SIZE, halves);
+      writeInts(halves);
+    }
+    return this;
+  }
+
+  private static long extractHalves(long[] values, int shift, int[] halves) {
+    long usedBits = 0;
+    for (int i = 0; i < values.length; i++) {
+      usedBits |= values[i];
+      halves[i] = (int) (values[i] >>> shift);
+    }
+    return usedBits;
+  }
+
+  public ColumnWriter writeDoubles(double[] values) {
+    writeInt(values.length);
+    reserveBytes((long) Double.BYTES * values.length).asDoubleBuffer().put(values);
+    buffer.position(buffer.position() + Double.BYTES * values.length);
+    return this;
+  }
+
+  public ColumnWriter writeIds(VertexIds ids) {
+    if (ids instanceof VertexIds.Text text) {
+      writeBoolean(true).writeInts(text.offsets());
+      reserveBytes(text.utf8().length).put(text.utf8());
+      return this;
+    }
+    return writeBoolean(false).writeLongs(((VertexIds.Numeric) ids).values());
+  }
+
+  /** Returns a little-endian view of the bytes written so far. */
+  public ByteBuffer toBuffer() {
+    return buffer.slice(0, buffer.position()).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private ByteBuffer reserveBytes(long byteCount) {
+    if (buffer.remaining() < byteCount) {
+      buffer = allocateBuffer(buffer.position() * 3L / 2 + byteCount).put(buffer.flip());
+    }
+    return buffer;
+  }
+
+  private static ByteBuffer allocateBuffer(long capacity) {
+    return ByteBuffer.allocate((int) Math.min(capacity, MAX_CAPACITY))
+        .order(ByteOrder.LITTLE_ENDIAN);
+  }
+}
