@@ -17,6 +17,7 @@
   <modules>
     <module>api</module>
     <module>transport</module>
+    <module>simulation</module>
     <module>storage</module>
     <module>formats</module>
     <module>algorithms</module>

@@ -1,0 +1,138 @@
+package io.stagger.simulation;
+
+import io.stagger.transport.Network;
+import io.stagger.transport.Peer;
+import io.stagger.transport.Service;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Connects simulated processes, with delay, reordering, loss, duplication and one-way cuts. */
+public final class SimulatedNetwork {
+  private record Address(String host, int port) {}
+
+  private record Link(String sourceHost, String targetHost) {}
+
+  private final Simulator simulator;
+  private final RandomGenerator random;
+  private final Map<Address, Endpoint> endpoints = new HashMap<>();
+  private final Set<Link> cutLinks = new HashSet<>();
+  private long minDelayNanos = 50_000;
+  private long maxDelayNanos = 500_000;
+  private double lossProbability;
+  private double duplicationProbability;
+
+  public SimulatedNetwork(Simulator simulator) {
+    this.simulator = simulator;
+    this.random = simulator.createRandom();
+  }
+
+  /** Makes {@code process} listen at the address of {@code peer}, replacing any earlier process. */
+  public Network attach(SimulatedProcess process, Peer peer) {
+    Endpoint endpoint = new Endpoint(process, peer);
+    endpoints.put(new Address(peer.host(), peer.port()), endpoint);
+    return endpoint;
+  }
+
+  /** Sets the range of delays. Each message draws its own, so messages overtake each other. */
+  public void setDelay(Duration min, Duration max) {
+    minDelayNanos = min.toNanos();
+    maxDelayNanos = max.toNanos();
+  }
+
+  public void setLossProbability(double probability) {
+    lossProbability = probability;
+  }
+
+  public void setDuplicationProbability(double probability) {
+    duplicationProbability = probability;
+  }
+
+  /** Drops the messages of one direction. */
+  public void cutLink(String sourceHost, String targetHost) {
+    cutLinks.add(new Link(sourceHost, targetHost));
+  }
+
+  public boolean isCut(String sourceHost, String targetHost) {
+    return !cutLinks.isEmpty() && cutLinks.contains(new Link(sourceHost, targetHost));
+  }
+
+  public void healLinks() {
+    cutLinks.clear();
+  }
+
+  private final class Endpoint implements Network {
+    private final SimulatedProcess process;
+    private final Peer peer;
+    private final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
+    private Consumer<Peer> exitListener = _ -> {};
+
+    Endpoint(SimulatedProcess process, Peer peer) {
+      this.process = process;
+      this.peer = peer;
+    }
+
+    @Override
+    public Peer getLocalPeer() {
+      return peer;
+    }
+
+    @Override
+    public void setReceiver(Service service, Receiver receiver) {
+      receivers.put(service, receiver);
+    }
+
+    @Override
+    public void setExitListener(Consumer<Peer> listener) {
+      exitListener = listener;
+    }
+
+    @Override
+    public void send(Peer target, Service service, byte[] header, ByteBuffer payload) {
+      long byteCount = (long) header.length + payload.remaining();
+      if (byteCount > MAX_MESSAGE_BYTES) {
+        throw new IllegalArgumentException(
+            "message of %d bytes exceeds %d".formatted(byteCount, MAX_MESSAGE_BYTES));
+      }
+      // The copy is made on arrival, so a sender that reuses its buffer too early is caught.
+      ByteBuffer view = payload.slice();
+      Runnable arrival = () -> deliver(target, service, header, view);
+      if (random.nextDouble() >= lossProbability) {
+        simulator.scheduleNanos(random.nextLong(minDelayNanos, maxDelayNanos + 1), arrival);
+      }
+      if (random.nextDouble() < duplicationProbability) {
+        simulator.scheduleNanos(random.nextLong(minDelayNanos, 200 * maxDelayNanos + 1), arrival);
+      }
+    }
+
+    private void deliver(Peer target, Service service, byte[] header, ByteBuffer payload) {
+      Endpoint endpoint = endpoints.get(new Address(target.host(), target.port()));
+      if (endpoint == null || isCut(peer.host(), target.host())) {
+        return;
+      }
+      boolean addressed =
+          target.incarnation() == Peer.ANY_INCARNATION || target.equals(endpoint.peer);
+      if (addressed && endpoint.process.isAlive()) {
+        ByteBuffer copy = ByteBuffer.allocate(payload.remaining()).order(ByteOrder.LITTLE_ENDIAN);
+        copy.put(payload.duplicate()).flip();
+        endpoint.process.execute(() -> endpoint.receive(peer, service, header.clone(), copy));
+      } else if (!isCut(target.host(), peer.host())) {
+        process.execute(() -> exitListener.accept(target));
+      }
+    }
+
+    private void receive(Peer sender, Service service, byte[] header, ByteBuffer payload) {
+      Receiver receiver = receivers.get(service);
+      if (receiver != null) {
+        receiver.onMessage(sender, header, payload);
+      }
+    }
+  }
+}
