@@ -1,0 +1,62 @@
+package io.stagger.api.exact;
+
+import java.util.Arrays;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows of 64-bit integers by key: the sums of a round. Integer addition is associative, so a total
+ * does not depend on the order or grouping of its terms. Use {@link ExactSumFormat} to store
+ * floating-point sums.
+ *
+ * <p>A missing row of sums is all zeros. A key's sums have the same length in every round. Rows are
+ * the unit of distribution among reducers, so split a large sum into rows of a few kilobytes.
+ *
+ * <p>Several threads may add at once. Reads are valid only while no thread adds.
+ */
+public final class RowTable {
+  private final ConcurrentHashMap<Long, long[]> rows = new ConcurrentHashMap<>();
+
+  /** Adds {@code values} times {@code sign} (1 or -1) to the row {@code key}, or creates it. */
+  public void addRow(long key, long[] values, int sign) {
+    rows.compute(
+        key, (_, row) -> addValues(row == null ? new long[values.length] : row, values, sign));
+  }
+
+  /** Adds every row of {@code other} times {@code sign} (1 or -1). */
+  public void addAll(RowTable other, int sign) {
+    other.rows.forEach((key, row) -> addRow(key, row, sign));
+  }
+
+  /** Returns the row {@code key} without copying it, or null. Callers must not modify it. */
+  public long @Nullable [] findRow(long key) {
+    return rows.get(key);
+  }
+
+  /** Sets the row {@code key} to {@code row}, which the table owns from then on. */
+  public void putRow(long key, long[] row) {
+    rows.put(key, row);
+  }
+
+  /** Returns the keys in ascending order. */
+  public long[] listKeys() {
+    return rows.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+  }
+
+  /** Frees the rows that are all zeros. */
+  public void removeZeroRows() {
+    rows.values().removeIf(row -> Arrays.stream(row).allMatch(value -> value == 0));
+  }
+
+  private static long[] addValues(long[] row, long[] values, int sign) {
+    if (row.length != values.length) {
+      throw new IllegalArgumentException(
+          "cannot add %d values to a row of length %d".formatted(values.length, row.length));
+    }
+    long signMask = sign < 0 ? -1 : 0;
+    for (int index = 0; index < row.length; index++) {
+      row[index] += (values[index] ^ signMask) - signMask;
+    }
+    return row;
+  }
+}

@@ -1,0 +1,2 @@
+/** Seeded generation of point datasets. Uses the formats module. */
+package io.stagger.generator.points;
