@@ -11,11 +11,40 @@
   <artifactId>stagger-coordinator</artifactId>
   <description>Replicated metadata, admission, placement, HTTP API and dashboard.</description>
 
+  <properties>
+    <ratis.version>3.3.1</ratis.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.stagger</groupId>
       <artifactId>stagger-storage</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.stagger</groupId>
+      <artifactId>stagger-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-server</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-grpc</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+      <version>1.18.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

@@ -1,0 +1,20 @@
+package io.stagger.client;
+
+import java.util.Map;
+
+/**
+ * Where and how a result is exported.
+ *
+ * @param location a directory or an {@code s3://} URI
+ * @param options writer options, by command-line name without the dashes
+ * @param overwrite whether an earlier output at {@code location} may be replaced
+ */
+public record JobOutput(String location, Map<String, String> options, boolean overwrite) {
+  public JobOutput {
+    options = Map.copyOf(options);
+  }
+
+  public static JobOutput of(String location) {
+    return new JobOutput(location, Map.of(), false);
+  }
+}

@@ -1,0 +1,146 @@
+package io.stagger.client;
+
+import io.stagger.api.StaggerException;
+import io.stagger.client.model.InputKind;
+import io.stagger.client.model.JobSubmission;
+import io.stagger.client.model.Sync;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A job to submit. The setters return this request. Not thread-safe. */
+public final class JobRequest {
+  private final @Nullable String algorithm;
+  private final InputKind kind;
+  private final Map<String, String> parameters = new TreeMap<>();
+  private final Map<String, String> tuning = new TreeMap<>();
+  private final Map<String, byte[]> attachments = new TreeMap<>();
+  private final Map<String, JobInput> vertexValues = new TreeMap<>();
+  private String idempotencyKey = UUID.randomUUID().toString();
+  private @Nullable JobInput input;
+  private @Nullable String dataset;
+  private Sync sync = Sync.PARTIAL;
+  private Duration deadline = Duration.ZERO;
+  private UploadMode uploadMode = UploadMode.AUTO;
+
+  private JobRequest(@Nullable String algorithm, InputKind kind) {
+    this.algorithm = algorithm;
+    this.kind = kind;
+  }
+
+  /** Creates a request to run {@code algorithm}. Set its input or its dataset next. */
+  public static JobRequest forAlgorithm(String algorithm, InputKind kind) {
+    return new JobRequest(algorithm, kind);
+  }
+
+  /** Creates a request to store {@code input} under the name {@code dataset}. */
+  public static JobRequest forImport(String dataset, InputKind kind, JobInput input) {
+    return new JobRequest(null, kind).setDataset(dataset).setInput(input);
+  }
+
+  public JobRequest setInput(JobInput input) {
+    this.input = input;
+    return this;
+  }
+
+  public JobRequest setDataset(String dataset) {
+    this.dataset = dataset;
+    return this;
+  }
+
+  /** Sets a parameter of the algorithm, by command-line name without the dashes. */
+  public JobRequest putParameter(String name, Object value) {
+    parameters.put(name, value.toString());
+    return this;
+  }
+
+  /** Sets an engine switch that never changes the answer, such as {@code max-staleness}. */
+  public JobRequest putTuning(String name, Object value) {
+    tuning.put(name, value.toString());
+    return this;
+  }
+
+  /** Adds a file that every worker gets. {@code jar} holds the classes of a user's algorithm. */
+  public JobRequest putAttachment(String name, byte[] content) {
+    attachments.put(name, content);
+    return this;
+  }
+
+  /** Adds files of {@code id value} rows, such as {@code teleport}, to a graph job. */
+  public JobRequest putVertexValues(String name, JobInput values) {
+    vertexValues.put(name, values);
+    return this;
+  }
+
+  public JobRequest setSync(Sync sync) {
+    this.sync = sync;
+    return this;
+  }
+
+  /** Makes the job fail unless it completes within {@code deadline} of its submission. */
+  public JobRequest setDeadline(Duration deadline) {
+    if (deadline.toMillis() <= 0) {
+      throw StaggerException.invalidInput("deadline must be at least 1 ms, but is " + deadline);
+    }
+    this.deadline = deadline;
+    return this;
+  }
+
+  public JobRequest setUploadMode(UploadMode uploadMode) {
+    this.uploadMode = uploadMode;
+    return this;
+  }
+
+  /** Replaces the default key, which is random. Requests with the same key are the same job. */
+  public JobRequest setIdempotencyKey(String idempotencyKey) {
+    if (idempotencyKey.isEmpty()) {
+      throw StaggerException.invalidInput("idempotencyKey must not be empty");
+    }
+    this.idempotencyKey = idempotencyKey;
+    return this;
+  }
+
+  public String getIdempotencyKey() {
+    return idempotencyKey;
+  }
+
+  UploadMode getUploadMode() {
+    return uploadMode;
+  }
+
+  List<JobInput> listInputs() {
+    List<JobInput> inputs = new ArrayList<>(vertexValues.values());
+    if (input != null) {
+      inputs.add(input);
+    }
+    return inputs;
+  }
+
+  JobSubmission toSubmission(
+      Function<JobInput, JobSubmission.Input> resolveInput,
+      BiFunction<String, byte[], String> uploadAttachment) {
+    Map<String, String> handles = new TreeMap<>();
+    attachments.forEach(
+        (name, content) -> handles.put(name, uploadAttachment.apply(name, content)));
+    Map<String, JobSubmission.Input> resolvedValues = new TreeMap<>();
+    vertexValues.forEach((name, values) -> resolvedValues.put(name, resolveInput.apply(values)));
+    return new JobSubmission(
+        idempotencyKey,
+        algorithm,
+        kind,
+        input == null ? null : resolveInput.apply(input),
+        dataset,
+        parameters,
+        handles,
+        resolvedValues,
+        sync,
+        tuning,
+        deadline.toMillis() / 1e3);
+  }
+}

@@ -1,0 +1,35 @@
+package io.stagger.client.model;
+
+import java.util.List;
+
+/**
+ * The workers and the replica health, as the leader sees them.
+ *
+ * @param leader the node id of the leader
+ */
+public record ClusterStatus(
+    String leader,
+    List<Worker> workers,
+    int requiredFailureDomains,
+    int answeringFailureDomains,
+    long blockCount,
+    long underReplicatedBlockCount,
+    long unavailableBlockCount) {
+
+  /**
+   * A registered worker.
+   *
+   * @param state {@code UP}, {@code DOWN}, {@code DRAINING} or {@code DRAINED}
+   */
+  public record Worker(
+      String id,
+      String state,
+      String host,
+      int port,
+      String failureDomain,
+      int threadCount,
+      long memoryBytes,
+      long blockCount,
+      long blockBytes,
+      long freeDiskBytes) {}
+}

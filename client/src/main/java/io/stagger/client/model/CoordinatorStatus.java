@@ -1,0 +1,14 @@
+package io.stagger.client.model;
+
+import java.net.URI;
+
+/** One coordinator's own view of itself. It needs no leader. */
+public record CoordinatorStatus(String id, URI url, State state, boolean leader) {
+  /** Whether a coordinator counts toward a majority. */
+  public enum State {
+    UP,
+    /** Running, but still comparing logs with its peers, joining them or catching up. */
+    RECOVERING,
+    DOWN
+  }
+}

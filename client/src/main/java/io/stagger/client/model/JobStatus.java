@@ -1,0 +1,115 @@
+package io.stagger.client.model;
+
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a job, and the content of {@code job.json}. Times are ISO 8601 instants.
+ *
+ * @param accepted whether the input is durable and the specification is committed
+ * @param algorithm null for a dataset import
+ * @param committedRounds the round count of the last committed global round, if there is one
+ * @param waitFraction the share of worker time during iteration with no runnable task
+ * @param discardedFraction the share of that time spent on work that was thrown away
+ * @param waitReason why the job makes no progress now
+ * @param metrics the algorithm's figures, such as {@code errorBound}; top-level fields in JSON
+ */
+public record JobStatus(
+    String id,
+    JobState state,
+    boolean accepted,
+    @Nullable String algorithm,
+    @Nullable String input,
+    @Nullable String dataset,
+    Map<String, String> parameters,
+    Sync sync,
+    String idempotencyKey,
+    String submitTime,
+    @Nullable String endTime,
+    @Nullable String estimatedFinishTime,
+    long rounds,
+    long globalRounds,
+    @Nullable Long committedRounds,
+    Seconds seconds,
+    double waitFraction,
+    double discardedFraction,
+    long reassignedPartitions,
+    NetworkBytes networkBytes,
+    List<Stage> stages,
+    @Nullable String waitReason,
+    @Nullable ErrorDetail error,
+    @JsonAnyGetter @JsonAnySetter Map<String, Object> metrics) {
+
+  /** Wall time by phase. Import and iteration may overlap. */
+  public record Seconds(
+      double total,
+      @JsonProperty("import") double importSeconds,
+      @JsonProperty("iterate") double iterateSeconds,
+      @JsonProperty("export") double exportSeconds) {}
+
+  /** Bytes that workers sent to each other, messages and block transfers together. */
+  public record NetworkBytes(
+      @JsonProperty("import") long importBytes, @JsonProperty("iterate") long iterateBytes) {}
+
+  /**
+   * A stage that has started.
+   *
+   * @param name {@code import}, {@code join}, {@code iterate} or {@code export}
+   * @param fraction progress from 0 to 1
+   */
+  public record Stage(
+      String name,
+      double fraction,
+      boolean complete,
+      double seconds,
+      int attemptCount,
+      long messageCount,
+      long messageBytes,
+      long blockBytes) {}
+
+  public OptionalDouble findMetric(String name) {
+    return metrics.get(name) instanceof Number value
+        ? OptionalDouble.of(value.doubleValue())
+        : OptionalDouble.empty();
+  }
+
+  /** Returns a copy whose times include an export of {@code exportSeconds}. */
+  public JobStatus withExportSeconds(double exportSeconds) {
+    var withExport =
+        new Seconds(
+            Math.round((seconds.total() - seconds.exportSeconds() + exportSeconds) * 1e3) / 1e3,
+            seconds.importSeconds(),
+            seconds.iterateSeconds(),
+            exportSeconds);
+    return new JobStatus(
+        id,
+        state,
+        accepted,
+        algorithm,
+        input,
+        dataset,
+        parameters,
+        sync,
+        idempotencyKey,
+        submitTime,
+        endTime,
+        estimatedFinishTime,
+        rounds,
+        globalRounds,
+        committedRounds,
+        withExport,
+        waitFraction,
+        discardedFraction,
+        reassignedPartitions,
+        networkBytes,
+        stages,
+        waitReason,
+        error,
+        metrics);
+  }
+}

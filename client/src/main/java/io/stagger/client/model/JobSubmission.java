@@ -1,0 +1,33 @@
+package io.stagger.client.model;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code POST /v1/jobs}. Without {@code algorithm}, it imports {@code input} as {@code
+ * dataset}.
+ *
+ * @param attachments handles of uploaded blocks, by attachment name
+ * @param deadlineSeconds measured from submission; 0 means none
+ */
+public record JobSubmission(
+    @Nullable String idempotencyKey,
+    @Nullable String algorithm,
+    @Nullable InputKind kind,
+    @Nullable Input input,
+    @Nullable String dataset,
+    Map<String, String> parameters,
+    Map<String, String> attachments,
+    Map<String, Input> vertexValues,
+    @Nullable Sync sync,
+    Map<String, String> tuning,
+    double deadlineSeconds) {
+
+  /** Files that workers read from {@code location}, unless {@code uploadedFiles} has any. */
+  public record Input(
+      @Nullable String location, Map<String, String> options, List<UploadedFile> uploadedFiles) {}
+
+  /** A file as the handles of its consecutive uploaded blocks. */
+  public record UploadedFile(@Nullable String name, List<String> blocks) {}
+}
