@@ -1,0 +1,2 @@
+/** Blocking file access with explicit durability. Uses no other storage package. */
+package io.stagger.storage.disk;

@@ -1,0 +1,110 @@
+package io.stagger.transport.netty;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.stagger.transport.runtime.Cancellable;
+import io.stagger.transport.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/** One thread for both the sockets and the protocol classes, so a message needs no thread hop. */
+public final class NettyEventLoop implements EventLoop, AutoCloseable {
+  /** EX_SOFTWARE of sysexits.h. */
+  private static final int FATAL_EXIT_CODE = 70;
+
+  private final EventLoopGroup group;
+  private final EventExecutor executor;
+  private final Consumer<Throwable> onUncaughtException;
+  private volatile boolean closed;
+
+  /**
+   * Creates a loop on which an uncaught exception halts the process: the protocol state may be
+   * inconsistent, and the cluster tolerates a crash.
+   */
+  public NettyEventLoop(String threadName) {
+    this(threadName, NettyEventLoop::haltProcess);
+  }
+
+  public NettyEventLoop(String threadName, Consumer<Throwable> onUncaughtException) {
+    this.onUncaughtException = onUncaughtException;
+    group =
+        new MultiThreadIoEventLoopGroup(
+            1,
+            new DefaultThreadFactory(threadName, true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    executor = group.next();
+  }
+
+  /** Queues {@code action}, or drops it once the loop is closed. */
+  @Override
+  public void execute(Runnable action) {
+    try {
+      executor.execute(() -> runGuarded(action));
+    } catch (RejectedExecutionException e) {
+      if (!closed) {
+        throw e;
+      }
+    }
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long currentTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable action) {
+    Future<?> timer =
+        executor.schedule(() -> runGuarded(action), delay.toNanos(), TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  /** Drops the pending actions, closes the sockets of the loop and stops its thread. */
+  @Override
+  public void close() {
+    closed = true;
+    var termination = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    if (!executor.inEventLoop()) {
+      termination.awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+  }
+
+  EventLoopGroup getGroup() {
+    return group;
+  }
+
+  /** Runs {@code action} now. Netty would only log an exception that escaped from it. */
+  void runGuarded(Runnable action) {
+    if (closed) {
+      return;
+    }
+    try {
+      action.run();
+    } catch (Throwable e) {
+      onUncaughtException.accept(e);
+    }
+  }
+
+  private static void haltProcess(Throwable cause) {
+    try {
+      LoggerFactory.getLogger(NettyEventLoop.class)
+          .error("Halting after an uncaught exception on the event loop", cause);
+    } finally {
+      Runtime.getRuntime().halt(FATAL_EXIT_CODE);
+    }
+  }
+}

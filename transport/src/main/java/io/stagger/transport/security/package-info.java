@@ -1,0 +1,2 @@
+/** The credentials of a cluster's nodes and clients. Uses only {@code api}. */
+package io.stagger.transport.security;
