@@ -4,6 +4,8 @@ package io.stagger.api;
 public enum ErrorCode {
   /** A parameter or an input file is invalid. */
   INVALID_INPUT,
+  /** No worker sees the input or the output directory, so the client must transfer the data. */
+  PATH_NOT_VISIBLE,
   /** The named job, dataset, worker or round does not exist. */
   NOT_FOUND,
   /** The request contradicts existing state, such as a dataset name that is in use. */

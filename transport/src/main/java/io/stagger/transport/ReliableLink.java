@@ -1,0 +1,208 @@
+package io.stagger.transport;
+
+import io.stagger.transport.runtime.EventLoop;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exactly-once, ordered messages with one peer over a {@link Network}, within a window of credit.
+ *
+ * <p>A timeout sends only a small probe, and data is sent again only when the reply shows a gap. A
+ * slow or paused receiver therefore causes no retransmission.
+ */
+public final class ReliableLink {
+  private static final long WINDOW_BYTES = 4 << 20;
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+  private static final int FIRST_PROBE_TICK = 3;
+  private static final int PROBE_INTERVAL_TICKS = 7;
+  private static final int ENVELOPE_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
+
+  private static final byte DATA = 0;
+  private static final byte DATA_REQUESTING_ACK = 1;
+  private static final byte ACK = 2;
+  private static final byte PROBE = 3;
+  private static final byte PROBE_REPLY = 4;
+
+  private record Message(byte[] header, ByteBuffer payload, @Nullable Runnable onDelivered) {
+    long getByteCount() {
+      return (long) ENVELOPE_BYTES + header.length + payload.remaining();
+    }
+  }
+
+  private static final Message EMPTY = new Message(new byte[0], ByteBuffer.allocate(0), null);
+
+  private final EventLoop loop;
+  private final byte[] prefix;
+  private final BiConsumer<byte[], ByteBuffer> transmitter;
+  private final BiConsumer<byte[], ByteBuffer> receiver;
+  private final Queue<Message> unsent = new ArrayDeque<>();
+  private final Queue<Message> inFlight = new ArrayDeque<>();
+  private final Map<Long, Message> outOfOrder = new HashMap<>();
+  private long inFlightBytes;
+  private long acknowledgedCount;
+  private long receivedCount;
+  private int retransmissionCount;
+  private int ticksWithoutProgress;
+  private boolean ackOwed;
+  private boolean tickScheduled;
+  private boolean closed;
+
+  /**
+   * Creates one end of a link.
+   *
+   * @param prefix starts the header of every frame, so that the peer can find its end of the link
+   * @param transmitter sends a frame's header and payload, unreliably
+   * @param receiver gets each message's header and payload
+   */
+  public ReliableLink(
+      EventLoop loop,
+      byte[] prefix,
+      BiConsumer<byte[], ByteBuffer> transmitter,
+      BiConsumer<byte[], ByteBuffer> receiver) {
+    this.loop = loop;
+    this.prefix = prefix;
+    this.transmitter = transmitter;
+    this.receiver = receiver;
+  }
+
+  /** Sends a message. {@code onDelivered} runs once the peer has handled it or the link closes. */
+  public void send(byte[] header, ByteBuffer payload, @Nullable Runnable onDelivered) {
+    Message message = new Message(header, payload.slice(), onDelivered);
+    if (message.getByteCount() + prefix.length > Network.MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "message of %d bytes exceeds the limit of %d bytes"
+              .formatted(message.getByteCount(), Network.MAX_MESSAGE_BYTES));
+    }
+    if (closed) {
+      release(message);
+    } else {
+      unsent.add(message);
+      fillWindow();
+    }
+  }
+
+  /** Handles a frame whose {@code header} is positioned after the prefix. */
+  public void onFrame(ByteBuffer header, ByteBuffer payload) {
+    if (closed || header.remaining() < ENVELOPE_BYTES) {
+      return;
+    }
+    byte type = header.get();
+    long sequence = header.getLong();
+    long peerReceivedCount = header.getLong();
+    int generation = header.getInt();
+    acknowledge(peerReceivedCount);
+    switch (type) {
+      case DATA, DATA_REQUESTING_ACK -> {
+        receiveData(sequence, header, payload);
+        if (ackOwed && (type == DATA_REQUESTING_ACK || receivedCount > sequence + 1)) {
+          transmit(ACK, 0, 0, EMPTY);
+        }
+      }
+      case PROBE -> transmit(PROBE_REPLY, sequence, generation, EMPTY);
+      case PROBE_REPLY -> {
+        // The generation keeps a burst of replies to old probes from each resending the window.
+        if (generation == retransmissionCount && acknowledgedCount < sequence) {
+          retransmitWindow();
+        }
+      }
+      default -> {}
+    }
+    fillWindow();
+  }
+
+  /** Drops all messages and runs their delivery callbacks. */
+  public void close() {
+    closed = true;
+    inFlight.forEach(this::release);
+    unsent.forEach(this::release);
+    inFlight.clear();
+    unsent.clear();
+    outOfOrder.clear();
+  }
+
+  private void receiveData(long sequence, ByteBuffer frameHeader, ByteBuffer payload) {
+    if (sequence >= receivedCount) {
+      byte[] header = new byte[frameHeader.remaining()];
+      frameHeader.get(header);
+      outOfOrder.put(sequence, new Message(header, payload, null));
+    }
+    for (Message next = outOfOrder.remove(receivedCount);
+        next != null;
+        next = outOfOrder.remove(receivedCount)) {
+      receivedCount++;
+      ackOwed = true;
+      receiver.accept(next.header(), next.payload());
+    }
+  }
+
+  private void acknowledge(long peerReceivedCount) {
+    while (acknowledgedCount < peerReceivedCount && !inFlight.isEmpty()) {
+      Message message = inFlight.remove();
+      inFlightBytes -= message.getByteCount();
+      acknowledgedCount++;
+      ticksWithoutProgress = 0;
+      release(message);
+    }
+  }
+
+  private void release(Message message) {
+    if (message.onDelivered() != null) {
+      loop.execute(message.onDelivered());
+    }
+  }
+
+  private void fillWindow() {
+    while (!unsent.isEmpty() && inFlightBytes < WINDOW_BYTES) {
+      Message message = unsent.remove();
+      inFlightBytes += message.getByteCount();
+      boolean urgent = message.onDelivered() != null || inFlightBytes > WINDOW_BYTES / 4;
+      transmit(urgent ? DATA_REQUESTING_ACK : DATA, getSentCount(), 0, message);
+      inFlight.add(message);
+    }
+    scheduleTick();
+  }
+
+  private void retransmitWindow() {
+    retransmissionCount++;
+    ticksWithoutProgress = 0;
+    long sequence = acknowledgedCount;
+    for (Message message : inFlight) {
+      transmit(DATA_REQUESTING_ACK, sequence++, 0, message);
+    }
+  }
+
+  private void scheduleTick() {
+    if (!tickScheduled && (ackOwed || !inFlight.isEmpty())) {
+      tickScheduled = true;
+      loop.schedule(TICK_INTERVAL, this::onTick);
+    }
+  }
+
+  private void onTick() {
+    tickScheduled = false;
+    if (!inFlight.isEmpty() && ++ticksWithoutProgress % PROBE_INTERVAL_TICKS == FIRST_PROBE_TICK) {
+      transmit(PROBE, getSentCount(), retransmissionCount, EMPTY);
+    } else if (ackOwed) {
+      transmit(ACK, 0, 0, EMPTY);
+    }
+    scheduleTick();
+  }
+
+  private long getSentCount() {
+    return acknowledgedCount + inFlight.size();
+  }
+
+  private void transmit(byte type, long sequence, int generation, Message message) {
+    ackOwed = false;
+    ByteBuffer header =
+        ByteBuffer.allocate(prefix.length + ENVELOPE_BYTES + message.header().length);
+    header.put(prefix).put(type).putLong(sequence).putLong(receivedCount).putInt(generation);
+    transmitter.accept(header.put(message.header()).array(), message.payload());
+  }
+}

@@ -1,0 +1,160 @@
+package io.stagger.worker.node;
+
+import io.stagger.transport.proto.StageStatistics;
+import io.stagger.transport.proto.TraceSpan;
+import io.stagger.transport.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Records one member's compute time, wait time, traffic and trace spans. It follows the compute
+ * pool from the event loop: a task starts when one of the attempt's threads is free.
+ */
+final class ActivityRecorder {
+  /** Bounds a heartbeat. Further spans are dropped; the statistics stay exact. */
+  private static final int MAX_PENDING_SPANS = 4_000;
+
+  /** Consecutive spans of one name and thread are merged across a gap up to this long. */
+  private static final long MERGE_GAP_MICROS = 300;
+
+  /** One compute task. */
+  static final class Task {
+    private final String name;
+    private int threadIndex = -1;
+    private long startNanos;
+
+    private Task(String name) {
+      this.name = name;
+    }
+  }
+
+  private final EventLoop loop;
+  private final int threadCount;
+  private final long wallOffsetMicros;
+  private final StageStatistics.Builder statistics = StageStatistics.newBuilder();
+  private final Queue<Task> queuedTasks = new ArrayDeque<>();
+  private final BitSet busyThreads = new BitSet();
+  private final List<TraceSpan.Builder> spans = new ArrayList<>();
+  private final int[] lastSpanIndexes;
+  private boolean running;
+  private long accountedNanos;
+
+  ActivityRecorder(EventLoop loop, int threadCount) {
+    this.loop = loop;
+    this.threadCount = threadCount;
+    wallOffsetMicros = loop.currentTimeMillis() * 1_000 - loop.nanoTime() / 1_000;
+    lastSpanIndexes = new int[threadCount];
+    Arrays.fill(lastSpanIndexes, -1);
+  }
+
+  Task recordSubmission(String name) {
+    accountTime();
+    running = true;
+    Task task = new Task(name);
+    queuedTasks.add(task);
+    startQueuedTask();
+    return task;
+  }
+
+  void recordCompletion(Task task) {
+    accountTime();
+    if (task.threadIndex < 0) {
+      queuedTasks.remove(task);
+      return;
+    }
+    busyThreads.clear(task.threadIndex);
+    addTaskSpan(task);
+    startQueuedTask();
+  }
+
+  void recordMessage(long byteCount) {
+    statistics.setMessageBytes(statistics.getMessageBytes() + byteCount);
+    statistics.setMessageCount(statistics.getMessageCount() + 1);
+  }
+
+  void recordBlockTransfer(long byteCount) {
+    statistics.setBlockBytes(statistics.getBlockBytes() + byteCount);
+  }
+
+  void recordDiscardedWork(long nanos) {
+    statistics.setDiscardedNanos(statistics.getDiscardedNanos() + nanos);
+  }
+
+  void recordReassignment(int partition, String previousNodeId) {
+    statistics.setReassignedPartitions(statistics.getReassignedPartitions() + 1);
+    if (spans.size() < MAX_PENDING_SPANS) {
+      spans.add(
+          TraceSpan.newBuilder()
+              .setName("reassign partition " + partition + " from " + previousNodeId)
+              .setStartMicros(toWallMicros(loop.nanoTime())));
+    }
+  }
+
+  void stop() {
+    accountTime();
+    running = false;
+  }
+
+  StageStatistics getStatistics() {
+    accountTime();
+    return statistics.build();
+  }
+
+  List<TraceSpan> takeSpans() {
+    List<TraceSpan> taken = spans.stream().map(TraceSpan.Builder::build).toList();
+    spans.clear();
+    Arrays.fill(lastSpanIndexes, -1);
+    return taken;
+  }
+
+  private void startQueuedTask() {
+    int threadIndex = busyThreads.nextClearBit(0);
+    if (threadIndex < threadCount && !queuedTasks.isEmpty()) {
+      Task task = queuedTasks.remove();
+      task.threadIndex = threadIndex;
+      task.startNanos = accountedNanos;
+      busyThreads.set(threadIndex);
+    }
+  }
+
+  private void addTaskSpan(Task task) {
+    long startMicros = toWallMicros(task.startNanos);
+    long endMicros = Math.max(startMicros + 1, toWallMicros(accountedNanos));
+    if (lastSpanIndexes[task.threadIndex] >= 0) {
+      TraceSpan.Builder last = spans.get(lastSpanIndexes[task.threadIndex]);
+      long gapMicros = startMicros - last.getStartMicros() - last.getDurationMicros();
+      if (gapMicros <= MERGE_GAP_MICROS && last.getName().equals(task.name)) {
+        last.setDurationMicros(endMicros - last.getStartMicros());
+        return;
+      }
+    }
+    if (spans.size() < MAX_PENDING_SPANS) {
+      lastSpanIndexes[task.threadIndex] = spans.size();
+      spans.add(
+          TraceSpan.newBuilder()
+              .setName(task.name)
+              .setStartMicros(startMicros)
+              .setDurationMicros(endMicros - startMicros)
+              .setThreadIndex(task.threadIndex));
+    }
+  }
+
+  private long toWallMicros(long nanos) {
+    return wallOffsetMicros + nanos / 1_000;
+  }
+
+  private void accountTime() {
+    long nowNanos = loop.nanoTime();
+    if (running) {
+      long elapsedNanos = nowNanos - accountedNanos;
+      int busyCount = busyThreads.cardinality();
+      statistics.setComputeNanos(statistics.getComputeNanos() + elapsedNanos * busyCount);
+      statistics.setWaitNanos(statistics.getWaitNanos() + elapsedNanos * (threadCount - busyCount));
+    }
+    accountedNanos = nowNanos;
+  }
+}

@@ -1,0 +1,66 @@
+package io.stagger.worker.node;
+
+import io.stagger.api.Algorithm;
+import io.stagger.api.ErrorCode;
+import io.stagger.api.JobParameters;
+import io.stagger.api.StaggerException;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.jar.JarFile;
+
+/** Finds a job's algorithm, among the built-in ones or in the job's own jar. */
+final class AlgorithmLoader {
+  private AlgorithmLoader() {}
+
+  static Algorithm loadAlgorithm(String name, JobParameters parameters) {
+    List<Algorithm> available =
+        parameters
+            .findAttachment("jar")
+            .map(AlgorithmLoader::listJarAlgorithms)
+            .orElseGet(() -> listAlgorithms(Algorithm.class.getClassLoader()));
+    for (Algorithm algorithm : available) {
+      if (algorithm.getName().equals(name)) {
+        return algorithm;
+      }
+    }
+    throw StaggerException.invalidInput(
+        "unknown algorithm '%s'; META-INF/services/%s provides %s"
+            .formatted(
+                name,
+                Algorithm.class.getName(),
+                available.stream().map(Algorithm::getName).toList()));
+  }
+
+  private static List<Algorithm> listJarAlgorithms(ByteBuffer jar) {
+    byte[] content = new byte[jar.remaining()];
+    jar.get(content);
+    try {
+      Path file = Files.createTempFile("stagger-job-", ".jar");
+      try {
+        Files.write(file, content);
+        // A class loader silently skips a file that is not a jar.
+        new JarFile(file.toFile()).close();
+        return listAlgorithms(
+            new URLClassLoader(new URL[] {file.toUri().toURL()}, Algorithm.class.getClassLoader()));
+      } finally {
+        // The class loader keeps the file open until it is collected.
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new StaggerException(ErrorCode.INVALID_INPUT, "cannot load the job's jar: " + e, e);
+    }
+  }
+
+  private static List<Algorithm> listAlgorithms(ClassLoader loader) {
+    return ServiceLoader.load(Algorithm.class, loader).stream()
+        .filter(provider -> loader.equals(provider.type().getClassLoader()))
+        .map(ServiceLoader.Provider::get)
+        .toList();
+  }
+}

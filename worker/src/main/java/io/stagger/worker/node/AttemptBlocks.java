@@ -1,0 +1,186 @@
+package io.stagger.worker.node;
+
+import io.stagger.storage.BlockStore;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.transport.runtime.Cancellable;
+import io.stagger.worker.stage.StageBlocks;
+import io.stagger.worker.stage.StageContext;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Chooses the workers for an attempt's block operations, and retries the ones that fail. */
+final class AttemptBlocks implements StageBlocks {
+  private static final Logger LOG = LoggerFactory.getLogger(AttemptBlocks.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final int SPARE_CANDIDATE_COUNT = 5;
+
+  private final StageContext context;
+  private final AttemptLoop loop;
+  private final AttemptHost host;
+  private final BlockStore store;
+  private final ActivityRecorder activity;
+  private final List<WorkerInfo> members;
+  private final ReplicaChooser replicaChooser;
+  private final Map<Long, Integer> membersByIncarnation = new HashMap<>();
+  private int nextBlockIndex;
+  private String waitReason = "";
+
+  AttemptBlocks(
+      StageContext context,
+      AttemptLoop loop,
+      AttemptHost host,
+      BlockStore store,
+      ActivityRecorder activity) {
+    this.context = context;
+    this.loop = loop;
+    this.host = host;
+    this.store = store;
+    this.activity = activity;
+    members = context.getAssignment().getMembersList();
+    replicaChooser = new ReplicaChooser(members, context.getGroups());
+    for (int member = 0; member < members.size(); member++) {
+      membersByIncarnation.put(members.get(member).getIncarnation(), member);
+    }
+  }
+
+  /** Returns the cause of the last failed operation, or an empty string after a success. */
+  String getWaitReason() {
+    return waitReason;
+  }
+
+  @Override
+  public BlockId createBlockId(long sequence) {
+    return BlockId.newBuilder()
+        .setScope(context.getAssignment().getAttemptId())
+        .setSequence(sequence)
+        .setWriter(context.getMemberIndex())
+        .setIndex(nextBlockIndex++)
+        .build();
+  }
+
+  @Override
+  public int chooseReplicaMember(int owner, int ordinal) {
+    return replicaChooser.chooseMember(owner, ordinal, context.getPlacement());
+  }
+
+  @Override
+  public Cancellable write(
+      BlockId id, MemorySegment content, int[] preferredMembers, Consumer<BlockRef> onDurable) {
+    AttemptLoop.Operation operation = loop.startOperation();
+    tryWrite(operation, id, content, preferredMembers.clone(), onDurable);
+    return operation;
+  }
+
+  private void tryWrite(
+      AttemptLoop.Operation operation,
+      BlockId id,
+      MemorySegment content,
+      int[] preferredMembers,
+      Consumer<BlockRef> onDurable) {
+    int self = context.getMemberIndex();
+    int firstOrdinal = context.getRandom().nextInt(members.size());
+    IntStream spares =
+        IntStream.range(firstOrdinal, firstOrdinal + SPARE_CANDIDATE_COUNT)
+            .map(ordinal -> chooseReplicaMember(self, ordinal));
+    IntStream candidates =
+        IntStream.concat(
+            Arrays.stream(preferredMembers), IntStream.concat(IntStream.of(self), spares));
+    operation.setStep(
+        store.write(
+            id,
+            content,
+            listLiveWorkers(candidates.distinct()),
+            block -> {
+              waitReason = "";
+              int remoteCopyCount = block.getHoldersCount() - (store.hasBlock(id) ? 1 : 0);
+              activity.recordBlockTransfer(block.getLength() * remoteCopyCount);
+              operation.complete(onDurable, block);
+            },
+            cause ->
+                retryLater(
+                    operation,
+                    cause,
+                    () -> tryWrite(operation, id, content, preferredMembers, onDurable))));
+  }
+
+  @Override
+  public Cancellable read(BlockRef block, Consumer<MemorySegment> onContent) {
+    AttemptLoop.Operation operation = loop.startOperation();
+    tryRead(
+        operation,
+        block.getId(),
+        listLiveWorkers(Arrays.stream(listHolderMembers(block))),
+        onContent);
+    return operation;
+  }
+
+  private void tryRead(
+      AttemptLoop.Operation operation,
+      BlockId id,
+      List<WorkerInfo> holders,
+      Consumer<MemorySegment> onContent) {
+    if (holders.isEmpty() && !store.hasBlock(id)) {
+      locateAndRead(operation, id, onContent);
+      return;
+    }
+    operation.setStep(
+        store.read(
+            id,
+            holders,
+            content -> {
+              waitReason = "";
+              activity.recordBlockTransfer(store.hasBlock(id) ? 0 : content.byteSize());
+              operation.complete(onContent, content);
+            },
+            cause -> retryLater(operation, cause, () -> locateAndRead(operation, id, onContent))));
+  }
+
+  private void locateAndRead(
+      AttemptLoop.Operation operation, BlockId id, Consumer<MemorySegment> onContent) {
+    operation.setStep(
+        host.locateBlock(
+            id,
+            holders -> {
+              if (holders.isEmpty()) {
+                // The leader decides whether to wait for a holder, recompute or fail the job.
+                context.restartStage("a block of scope " + id.getScope() + " has no live holder");
+              } else {
+                tryRead(operation, id, holders, onContent);
+              }
+            }));
+  }
+
+  private void retryLater(AttemptLoop.Operation operation, Throwable cause, Runnable retry) {
+    waitReason = String.valueOf(cause.getMessage());
+    LOG.warn(
+        "retrying a block operation of job {}: {}", context.getAssignment().getJobId(), waitReason);
+    operation.setStep(loop.schedule(RETRY_DELAY, retry));
+  }
+
+  @Override
+  public boolean isLocal(BlockId id) {
+    return store.hasBlock(id);
+  }
+
+  @Override
+  public int[] listHolderMembers(BlockRef block) {
+    return block.getHoldersList().stream()
+        .mapToInt(incarnation -> membersByIncarnation.getOrDefault(incarnation, -1))
+        .filter(member -> member >= 0)
+        .toArray();
+  }
+
+  private List<WorkerInfo> listLiveWorkers(IntStream memberIndexes) {
+    return memberIndexes.filter(context.getPlacement()::isLive).mapToObj(members::get).toList();
+  }
+}

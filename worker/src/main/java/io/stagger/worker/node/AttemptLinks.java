@@ -1,0 +1,100 @@
+package io.stagger.worker.node;
+
+import io.stagger.transport.Network;
+import io.stagger.transport.Peer;
+import io.stagger.transport.ReliableLink;
+import io.stagger.transport.Service;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.runtime.EventLoop;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The links from one member to the others, fenced by attempt id and incarnation. */
+final class AttemptLinks {
+  /** Every frame starts with the attempt id and the sender's member index. */
+  static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
+
+  interface Receiver {
+    void onMessage(int sender, byte[] header, ByteBuffer payload);
+  }
+
+  private final EventLoop loop;
+  private final Network network;
+  private final StageAssignment assignment;
+  private final int memberIndex;
+  private final ActivityRecorder activity;
+  private final Receiver receiver;
+  private final byte[] prefix;
+  private final Map<Integer, ReliableLink> links = new HashMap<>();
+
+  AttemptLinks(
+      EventLoop loop,
+      Network network,
+      StageAssignment assignment,
+      int memberIndex,
+      ActivityRecorder activity,
+      Receiver receiver) {
+    this.loop = loop;
+    this.network = network;
+    this.assignment = assignment;
+    this.memberIndex = memberIndex;
+    this.activity = activity;
+    this.receiver = receiver;
+    prefix =
+        ByteBuffer.allocate(PREFIX_BYTES)
+            .putLong(assignment.getAttemptId())
+            .putInt(memberIndex)
+            .array();
+  }
+
+  static long readAttemptId(byte[] header) {
+    return ByteBuffer.wrap(header).getLong();
+  }
+
+  void send(int member, byte[] header, ByteBuffer payload, @Nullable Runnable onDelivered) {
+    if (member != memberIndex) {
+      getLink(member).send(header, payload, onDelivered);
+      return;
+    }
+    // The receiver owns its buffer, and the sender may have given this one to other members too.
+    ByteBuffer copy = ByteBuffer.allocate(payload.remaining()).order(ByteOrder.LITTLE_ENDIAN);
+    copy.put(payload.duplicate()).flip();
+    loop.execute(() -> receiver.onMessage(member, header, copy));
+    if (onDelivered != null) {
+      loop.execute(onDelivered);
+    }
+  }
+
+  void onFrame(Peer sender, byte[] header, ByteBuffer payload) {
+    ByteBuffer frame = ByteBuffer.wrap(header).position(Long.BYTES);
+    int member = frame.getInt();
+    if (member >= 0
+        && member < assignment.getMembersCount()
+        && assignment.getMembers(member).getIncarnation() == sender.incarnation()) {
+      getLink(member).onFrame(frame, payload);
+    }
+  }
+
+  void closeLink(int member) {
+    getLink(member).close();
+  }
+
+  private ReliableLink getLink(int member) {
+    return links.computeIfAbsent(member, this::createLink);
+  }
+
+  private ReliableLink createLink(int member) {
+    Peer peer = Peer.of(assignment.getMembers(member));
+    return new ReliableLink(
+        loop,
+        prefix,
+        (header, payload) -> {
+          activity.recordMessage((long) header.length + payload.remaining());
+          network.send(peer, Service.STAGE, header, payload);
+        },
+        (header, payload) -> receiver.onMessage(member, header, payload));
+  }
+}

@@ -1,0 +1,153 @@
+package io.stagger.worker.node;
+
+import io.stagger.transport.Peer;
+import io.stagger.transport.proto.ActiveAttempt;
+import io.stagger.transport.proto.AttemptReport;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.Directive;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.StageKind;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the attempts that run on this worker equal to those that the leader lists. */
+final class AttemptTable {
+  private static final Logger LOG = LoggerFactory.getLogger(AttemptTable.class);
+
+  /** Early frames beyond this limit are dropped, and their senders retransmit them. */
+  private static final long MAX_EARLY_FRAME_BYTES = 32 << 20;
+
+  /** Leaves the processor to the export that usually follows a job. */
+  private static final Duration MEMORY_RELEASE_DELAY = Duration.ofSeconds(2);
+
+  private record Frame(Peer sender, byte[] header, ByteBuffer payload) {}
+
+  private final WorkerEnvironment environment;
+  private final AttemptHost host;
+  private final Map<Long, StageAttempt> attempts = new LinkedHashMap<>();
+  private final Map<String, Map<BlockId, Object>> jobCaches = new HashMap<>();
+  private final List<AttemptReport> finalReports = new ArrayList<>();
+
+  /** Frames that overtook their attempt's assignment. */
+  private List<Frame> earlyFrames = new ArrayList<>();
+
+  private long earlyFrameBytes;
+  private Directive directive = Directive.getDefaultInstance();
+  private boolean hasUnreleasedMemory;
+
+  AttemptTable(WorkerEnvironment environment, AttemptHost host) {
+    this.environment = environment;
+    this.host = host;
+  }
+
+  /** Applies the newest directive, and returns whether it ended an attempt. */
+  boolean applyDirective(Directive newest) {
+    boolean stateChanged = newest.getStateVersion() != directive.getStateVersion();
+    directive = newest;
+    List<StageAttempt> ended =
+        attempts.values().stream()
+            .filter(attempt -> hasEnded(attempt.getAssignment().getAttemptId()))
+            .toList();
+    for (StageAttempt attempt : ended) {
+      attempt.close();
+      finalReports.add(attempt.takeReport());
+      attempts.remove(attempt.getAssignment().getAttemptId());
+    }
+    applyPlacementChanges();
+    if (jobCaches.keySet().removeIf(jobId -> !isJobActive(jobId))) {
+      hasUnreleasedMemory = true;
+      environment.loop().schedule(MEMORY_RELEASE_DELAY, this::releaseMemory);
+    }
+    if (stateChanged) {
+      replayEarlyFrames();
+    }
+    return !ended.isEmpty();
+  }
+
+  void startAttempt(StageAssignment assignment) {
+    long attemptId = assignment.getAttemptId();
+    if (hasEnded(attemptId) || attempts.containsKey(attemptId)) {
+      return;
+    }
+    LOG.info(
+        "starting {} of job {} as attempt {}",
+        assignment.getKind(),
+        assignment.getJobId(),
+        attemptId);
+    if (assignment.getKind() == StageKind.STAGE_KIND_IMPORT) {
+      hasUnreleasedMemory |= jobCaches.remove(assignment.getJobId()) != null;
+      releaseMemory();
+    }
+    Map<BlockId, Object> jobCache =
+        jobCaches.computeIfAbsent(assignment.getJobId(), _ -> new LinkedHashMap<>());
+    StageAttempt attempt = new StageAttempt(environment, host, assignment, jobCache);
+    attempts.put(attemptId, attempt);
+    attempt.start();
+    applyPlacementChanges();
+    replayEarlyFrames();
+  }
+
+  void onFrame(Peer sender, byte[] header, ByteBuffer payload) {
+    if (header.length < AttemptLinks.PREFIX_BYTES) {
+      return;
+    }
+    long attemptId = AttemptLinks.readAttemptId(header);
+    StageAttempt attempt = attempts.get(attemptId);
+    if (attempt != null) {
+      attempt.onFrame(sender, header, payload);
+    } else if (!hasEnded(attemptId) && earlyFrameBytes < MAX_EARLY_FRAME_BYTES) {
+      earlyFrames.add(new Frame(sender, header, payload));
+      earlyFrameBytes += (long) header.length + payload.remaining();
+    }
+  }
+
+  /** Returns the reports of the running attempts and of those that ended since the last call. */
+  List<AttemptReport> takeReports() {
+    List<AttemptReport> reports = new ArrayList<>(finalReports);
+    finalReports.clear();
+    attempts.values().forEach(attempt -> reports.add(attempt.takeReport()));
+    return reports;
+  }
+
+  private void applyPlacementChanges() {
+    for (ActiveAttempt active : directive.getAttemptsList()) {
+      StageAttempt attempt = attempts.get(active.getAttemptId());
+      if (attempt != null) {
+        attempt.applyChanges(active.getBaseEpoch(), active.getChangesList());
+      }
+    }
+  }
+
+  private void replayEarlyFrames() {
+    List<Frame> frames = earlyFrames;
+    earlyFrames = new ArrayList<>();
+    earlyFrameBytes = 0;
+    frames.forEach(frame -> onFrame(frame.sender(), frame.header(), frame.payload()));
+  }
+
+  private void releaseMemory() {
+    if (hasUnreleasedMemory) {
+      hasUnreleasedMemory = false;
+      environment.releaseMemory().run();
+    }
+  }
+
+  private boolean hasEnded(long attemptId) {
+    return attemptId < directive.getNextScope()
+        && directive.getAttemptsList().stream()
+            .noneMatch(active -> active.getAttemptId() == attemptId);
+  }
+
+  private boolean isJobActive(String jobId) {
+    return directive.getActiveJobIdsList().contains(jobId)
+        || attempts.values().stream()
+            .anyMatch(attempt -> attempt.getAssignment().getJobId().equals(jobId));
+  }
+}

@@ -1,0 +1,93 @@
+package io.stagger.worker.node;
+
+import io.stagger.storage.BlockStore;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockList;
+import io.stagger.transport.proto.CopyRequest;
+import io.stagger.transport.proto.CopyResult;
+import io.stagger.transport.proto.WorkerMessage;
+import io.stagger.transport.runtime.EventLoop;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A worker's side of repair and garbage collection. */
+final class BlockMaintenance {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockMaintenance.class);
+  private static final long MIN_INVENTORY_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Covers a lost reply, and a write that finished after its attempt ended. */
+  private static final long MAX_INVENTORY_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final EventLoop loop;
+  private final BlockStore store;
+  private final LeaderConnection leader;
+
+  /** Kept until repaired or garbage, because a commit may still name this worker as a holder. */
+  private final Set<BlockId> lostBlocks = new LinkedHashSet<>();
+
+  private final Set<BlockId> runningCopies = new HashSet<>();
+  private long reportedTombstoneVersion = -1;
+  private long lastInventoryNanos;
+
+  BlockMaintenance(EventLoop loop, BlockStore store, LeaderConnection leader) {
+    this.loop = loop;
+    this.store = store;
+    this.leader = leader;
+    lastInventoryNanos = loop.nanoTime();
+  }
+
+  void recordLostBlock(BlockId block) {
+    lostBlocks.add(block);
+  }
+
+  List<BlockId> listLostBlocks() {
+    lostBlocks.removeIf(store::hasBlock);
+    return List.copyOf(lostBlocks);
+  }
+
+  void reportInventoryIfDue(long tombstoneVersion) {
+    long intervalNanos =
+        tombstoneVersion == reportedTombstoneVersion
+            ? MAX_INVENTORY_INTERVAL_NANOS
+            : MIN_INVENTORY_INTERVAL_NANOS;
+    if (loop.nanoTime() - lastInventoryNanos >= intervalNanos) {
+      lastInventoryNanos = loop.nanoTime();
+      reportedTombstoneVersion = tombstoneVersion;
+      BlockList.Builder inventory =
+          BlockList.newBuilder().addAllBlocks(store.listBlocks()).addAllBlocks(lostBlocks);
+      leader.send(WorkerMessage.newBuilder().setInventory(inventory).build());
+    }
+  }
+
+  void deleteGarbage(BlockList garbage) {
+    for (BlockId block : garbage.getBlocksList()) {
+      lostBlocks.remove(block);
+      store.deleteBlock(block);
+    }
+  }
+
+  void copyBlock(CopyRequest request) {
+    BlockId block = request.getBlock();
+    if (runningCopies.add(block)) {
+      store.copyBlock(
+          block,
+          request.getHoldersList(),
+          () -> reportCopy(block, true),
+          cause -> {
+            LOG.warn("repair copy failed: {}", cause.getMessage());
+            reportCopy(block, false);
+          });
+    }
+  }
+
+  private void reportCopy(BlockId block, boolean synced) {
+    runningCopies.remove(block);
+    CopyResult.Builder result = CopyResult.newBuilder().setBlock(block).setSynced(synced);
+    leader.send(WorkerMessage.newBuilder().setCopyResult(result).build());
+  }
+}

@@ -1,0 +1,374 @@
+package io.stagger.worker.node;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.stagger.api.Algorithm;
+import io.stagger.api.JobParameters;
+import io.stagger.api.StaggerException;
+import io.stagger.transport.Peer;
+import io.stagger.transport.proto.AttemptReport;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.PlacementChange;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.StageProgress;
+import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.transport.runtime.Cancellable;
+import io.stagger.transport.runtime.EventLoop;
+import io.stagger.transport.runtime.TaskPool;
+import io.stagger.worker.stage.PartitionGroups;
+import io.stagger.worker.stage.Placement;
+import io.stagger.worker.stage.Stage;
+import io.stagger.worker.stage.StageBlocks;
+import io.stagger.worker.stage.StageContext;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member's run of one stage attempt. It loads the algorithm, runs the stage, and closes when
+ * the leader ends the attempt or the stage fails.
+ */
+final class StageAttempt implements StageContext {
+  private static final Logger LOG = LoggerFactory.getLogger(StageAttempt.class);
+  private static final int MAX_FAILURE_TEXT_LENGTH = 32_000;
+
+  private final WorkerEnvironment environment;
+  private final AttemptHost host;
+  private final StageAssignment assignment;
+  private final int memberIndex;
+  private final Map<BlockId, Object> jobCache;
+  private final PartitionGroups groups;
+  private final AttemptLoop loop;
+  private final ActivityRecorder activity;
+  private final AttemptLinks links;
+  private final AttemptBlocks blocks;
+  private final AttemptReport.Builder report = AttemptReport.newBuilder();
+  private final List<Runnable> eventsBeforeStart = new ArrayList<>();
+  private Placement placement;
+  private @Nullable JobParameters parameters;
+  private @Nullable Algorithm algorithm;
+  private @Nullable Stage stage;
+
+  StageAttempt(
+      WorkerEnvironment environment,
+      AttemptHost host,
+      StageAssignment assignment,
+      Map<BlockId, Object> jobCache) {
+    this.environment = environment;
+    this.host = host;
+    this.assignment = assignment;
+    this.jobCache = jobCache;
+    memberIndex =
+        assignment.getMembersList().stream()
+            .map(WorkerInfo::getIncarnation)
+            .toList()
+            .indexOf(environment.network().getLocalPeer().incarnation());
+    groups = new PartitionGroups(assignment.getMembersList());
+    placement = Placement.of(assignment);
+    loop = new AttemptLoop(environment.loop(), this::failJob);
+    activity = new ActivityRecorder(loop, environment.computePool().getThreadCount());
+    links =
+        new AttemptLinks(
+            loop, environment.network(), assignment, memberIndex, activity, this::deliver);
+    blocks = new AttemptBlocks(this, loop, host, environment.store(), activity);
+    report.setAttemptId(assignment.getAttemptId());
+  }
+
+  void start() {
+    loop.runGuarded(
+        assignment.getKind() == StageKind.STAGE_KIND_ITERATE
+            ? this::readAttachments
+            : this::startStage);
+  }
+
+  private void readAttachments() {
+    Map<String, BlockRef> attachments = new TreeMap<>(assignment.getSpec().getAttachmentsMap());
+    Map<String, ByteBuffer> contents = new HashMap<>();
+    attachments.forEach((name, block) ->
+        blocks.read(
+            block,
+            content -> {
+              contents.put(name, content.asByteBuffer());
+              loadAlgorithmIfReady(contents);
+            }));
+    loadAlgorithmIfReady(contents);
+  }
+
+  private void loadAlgorithmIfReady(Map<String, ByteBuffer> attachments) {
+    JobSpec spec = assignment.getSpec();
+    if (attachments.size() == spec.getAttachmentsCount()) {
+      JobParameters loaded = new JobParameters(spec.getParametersMap(), attachments);
+      parameters = loaded;
+      runBlocking(
+          () -> host.loadAlgorithm(spec.getAlgorithm(), loaded),
+          found -> {
+            algorithm = found;
+            startStage();
+          });
+    }
+  }
+
+  private void startStage() {
+    stage = host.createStage(this);
+    stage.start();
+    eventsBeforeStart.forEach(loop::runGuarded);
+    eventsBeforeStart.clear();
+  }
+
+  private void runOnceStarted(Runnable event) {
+    if (stage == null) {
+      eventsBeforeStart.add(event);
+    } else {
+      loop.runGuarded(event);
+    }
+  }
+
+  void onFrame(Peer sender, byte[] header, ByteBuffer payload) {
+    runOnceStarted(() -> links.onFrame(sender, header, payload));
+  }
+
+  private void deliver(int sender, byte[] header, ByteBuffer payload) {
+    try {
+      if (!loop.isClosed()) {
+        Objects.requireNonNull(stage).onMessage(sender, header, payload);
+      }
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("malformed message from member " + sender, e);
+    }
+  }
+
+  /** Applies the new ones among {@code changes}, the first of which follows {@code baseEpoch}. */
+  void applyChanges(int baseEpoch, List<PlacementChange> changes) {
+    for (int i = 0; i < changes.size(); i++) {
+      int epoch = baseEpoch + i;
+      PlacementChange change = changes.get(i);
+      runOnceStarted(() -> {
+        if (placement.getEpoch() == epoch) {
+          Placement previous = placement;
+          placement = previous.applyChange(change);
+          change.getLostMembersList().forEach(links::closeLink);
+          Objects.requireNonNull(stage).onPlacementChanged(previous, placement);
+        }
+      });
+    }
+  }
+
+  /** Returns the current report, with the spans since the previous call. */
+  AttemptReport takeReport() {
+    return report
+        .setEpoch(placement.getEpoch())
+        .setStatistics(activity.getStatistics())
+        .setClosed(loop.isClosed())
+        .setWaitReason(blocks.getWaitReason())
+        .clearSpans()
+        .addAllSpans(activity.takeSpans())
+        .build();
+  }
+
+  void close() {
+    if (loop.isClosed()) {
+      return;
+    }
+    loop.close();
+    activity.stop();
+    try {
+      if (stage != null) {
+        stage.close();
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("attempt {} failed while closing", assignment.getAttemptId(), e);
+    }
+  }
+
+  @Override
+  public StageAssignment getAssignment() {
+    return assignment;
+  }
+
+  @Override
+  public int getMemberIndex() {
+    return memberIndex;
+  }
+
+  @Override
+  public Placement getPlacement() {
+    return placement;
+  }
+
+  @Override
+  public PartitionGroups getGroups() {
+    return groups;
+  }
+
+  @Override
+  public Algorithm getAlgorithm() {
+    return Objects.requireNonNull(algorithm, "only an ITERATE stage has an algorithm");
+  }
+
+  @Override
+  public JobParameters getParameters() {
+    return Objects.requireNonNull(parameters, "only an ITERATE stage has parameters");
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return loop;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return environment.random();
+  }
+
+  @Override
+  public StageBlocks getBlocks() {
+    return blocks;
+  }
+
+  @Override
+  public Map<BlockId, Object> getJobCache() {
+    return jobCache;
+  }
+
+  @Override
+  public void send(int member, MessageLite header, ByteBuffer payload, Runnable onDelivered) {
+    links.send(member, header.toByteArray(), payload, onDelivered);
+  }
+
+  @Override
+  public void send(int member, MessageLite header, ByteBuffer payload) {
+    links.send(member, header.toByteArray(), payload, null);
+  }
+
+  @Override
+  public int getThreadCount() {
+    return environment.computePool().getThreadCount();
+  }
+
+  @Override
+  public <T> void compute(String name, Callable<T> task, Consumer<T> onResult) {
+    ActivityRecorder.Task recorded = activity.recordSubmission(name);
+    submitTask(
+        environment.computePool(),
+        new AttemptTask<>(name, loop, task),
+        result -> {
+          activity.recordCompletion(recorded);
+          onResult.accept(result);
+        });
+  }
+
+  @Override
+  public <T> void runBlocking(Callable<T> task, Consumer<T> onResult) {
+    submitTask(environment.blockingPool(), new AttemptTask<>("io", loop, task), onResult);
+  }
+
+  private <T> void submitTask(TaskPool pool, AttemptTask<T> task, Consumer<T> onResult) {
+    pool.submit(task, result -> loop.runGuarded(() -> onResult.accept(result)), this::failJob);
+  }
+
+  /** A task that is skipped if its attempt ends before it starts. */
+  record AttemptTask<T>(String name, AttemptLoop loop, Callable<T> body) implements Callable<T> {
+    @Override
+    public T call() throws Exception {
+      if (loop.isClosed()) {
+        throw new CancellationException("the attempt of task " + name + " has ended");
+      }
+      return body.call();
+    }
+  }
+
+  @Override
+  public void recordDiscardedWork(long nanos) {
+    activity.recordDiscardedWork(nanos);
+  }
+
+  @Override
+  public void recordReassignment(int partition, int previousMember) {
+    activity.recordReassignment(partition, assignment.getMembers(previousMember).getNodeId());
+  }
+
+  @Override
+  public void reportProgress(StageProgress progress) {
+    report.setProgress(progress);
+  }
+
+  @Override
+  public Cancellable commit(CommitKind kind, Manifest manifest, Consumer<Boolean> onOutcome) {
+    AttemptLoop.Operation operation = loop.startOperation();
+    operation.setStep(
+        host.commit(
+            assignment.getAttemptId(),
+            kind,
+            manifest,
+            committed -> operation.complete(onOutcome, committed)));
+    return operation;
+  }
+
+  @Override
+  public void failJob(Throwable cause) {
+    if (!loop.isClosed()) {
+      LOG.warn("job {} failed", assignment.getJobId(), cause);
+      report.setFailure(describeFailure(cause));
+      close();
+      host.onAttemptAborted();
+    }
+  }
+
+  @Override
+  public void restartStage(String reason) {
+    if (!loop.isClosed()) {
+      report.setRestartReason("member " + memberIndex + ": " + reason);
+      close();
+      host.onAttemptAborted();
+    }
+  }
+
+  private static Failure describeFailure(Throwable cause) {
+    FailureKind kind = FailureKind.FAILURE_KIND_JOB_ERROR;
+    String message = cause.toString();
+    if (cause instanceof StaggerException known) {
+      message = String.valueOf(known.getMessage());
+      kind =
+          switch (known.getCode()) {
+            case INVALID_INPUT, NOT_FOUND, CONFLICT -> FailureKind.FAILURE_KIND_INVALID_INPUT;
+            case PATH_NOT_VISIBLE -> FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE;
+            case REFUSED -> FailureKind.FAILURE_KIND_REFUSED;
+            case DATA_LOST -> FailureKind.FAILURE_KIND_DATA_LOST;
+            default -> FailureKind.FAILURE_KIND_JOB_ERROR;
+          };
+    }
+    StringWriter stackTrace = new StringWriter();
+    if (kind == FailureKind.FAILURE_KIND_JOB_ERROR) {
+      cause.printStackTrace(new PrintWriter(stackTrace));
+    }
+    return Failure.newBuilder()
+        .setKind(kind)
+        .setMessage(truncateText(message))
+        .setStackTrace(truncateText(stackTrace.toString()))
+        .build();
+  }
+
+  private static String truncateText(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_FAILURE_TEXT_LENGTH));
+  }
+}

@@ -1,0 +1,223 @@
+package io.stagger.worker.node;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.Algorithm;
+import io.stagger.api.JobParameters;
+import io.stagger.transport.AssignmentTree;
+import io.stagger.transport.Peer;
+import io.stagger.transport.Service;
+import io.stagger.transport.proto.AssignmentDelivery;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.CommitRequest;
+import io.stagger.transport.proto.Directive;
+import io.stagger.transport.proto.Heartbeat;
+import io.stagger.transport.proto.LeaderMessage;
+import io.stagger.transport.proto.LocateRequest;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.Registration;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.transport.proto.WorkerMessage;
+import io.stagger.transport.runtime.Cancellable;
+import io.stagger.worker.stage.Stage;
+import io.stagger.worker.stage.StageContext;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A worker's side of the control protocol: it registers, sends heartbeats and obeys directives. */
+public final class WorkerNode {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 500;
+  private static final long FIRST_HEARTBEAT_INTERVAL_MILLIS = 20;
+  private static final Comparator<Directive> DIRECTIVE_ORDER =
+      Comparator.comparingLong(Directive::getTerm)
+          .thenComparingLong(Directive::getStateVersion)
+          .thenComparingLong(Directive::getProbe);
+
+  private final WorkerEnvironment environment;
+  private final WorkerSettings settings;
+  private final Consumer<Throwable> onFatalError;
+  private final LeaderConnection leader;
+  private final BlockMaintenance maintenance;
+  private final AttemptTable attempts;
+  private Directive directive = Directive.getDefaultInstance();
+  private long heartbeatCount;
+
+  /**
+   * Creates a worker, which does nothing until {@link #start}.
+   *
+   * @param onFatalError must end the process: its disk is unusable, or another process has replaced
+   *     it
+   */
+  public WorkerNode(
+      WorkerEnvironment environment,
+      WorkerSettings settings,
+      Function<StageContext, Stage> stageFactory,
+      Consumer<Throwable> onFatalError) {
+    this.environment = environment;
+    this.settings = settings;
+    this.onFatalError = onFatalError;
+    leader = new LeaderConnection(environment, settings.coordinators());
+    maintenance = new BlockMaintenance(environment.loop(), environment.store(), leader);
+    attempts = new AttemptTable(environment, new Host(stageFactory));
+  }
+
+  /** Starts the block store, and joins the cluster once the stored blocks are verified. */
+  public void start() {
+    environment
+        .loop()
+        .execute(() ->
+            environment
+                .store()
+                .start(this::joinCluster, maintenance::recordLostBlock, onFatalError));
+  }
+
+  private void joinCluster() {
+    environment.network().setReceiver(Service.CONTROL, this::onLeaderMessage);
+    environment.network().setReceiver(Service.STAGE, attempts::onFrame);
+    sendPeriodicHeartbeat();
+  }
+
+  private void sendPeriodicHeartbeat() {
+    sendHeartbeat();
+    // Until a leader answers, short intervals keep the start of a cluster quick.
+    long intervalMillis =
+        directive.getTerm() == 0
+            ? Math.min(
+                HEARTBEAT_INTERVAL_MILLIS, FIRST_HEARTBEAT_INTERVAL_MILLIS + 2 * heartbeatCount)
+            : HEARTBEAT_INTERVAL_MILLIS;
+    environment.loop().schedule(Duration.ofMillis(intervalMillis), this::sendPeriodicHeartbeat);
+  }
+
+  private void sendHeartbeat() {
+    Heartbeat.Builder heartbeat =
+        Heartbeat.newBuilder()
+            .setNodeId(settings.nodeId())
+            .setSequence(++heartbeatCount)
+            .setTerm(directive.getTerm())
+            .setProbe(directive.getProbe())
+            .setFreeDiskBytes(environment.store().getFreeBytes())
+            .addAllAttempts(attempts.takeReports())
+            .addAllLostBlocks(maintenance.listLostBlocks());
+    leader.send(WorkerMessage.newBuilder().setHeartbeat(heartbeat).build());
+  }
+
+  private void onLeaderMessage(Peer sender, byte[] header, ByteBuffer payload) {
+    try {
+      LeaderMessage message = LeaderMessage.parseFrom(header);
+      switch (message.getBodyCase()) {
+        case DIRECTIVE -> onDirective(sender, message.getDirective());
+        case ASSIGNMENT -> onAssignment(message.getAssignment(), payload);
+        case REPLY -> leader.onReply(message.getReply());
+        case GARBAGE -> maintenance.deleteGarbage(message.getGarbage());
+        case COPY -> maintenance.copyBlock(message.getCopy());
+        case BODY_NOT_SET -> LOG.warn("ignoring an unknown control message from {}", sender);
+      }
+    } catch (InvalidProtocolBufferException e) {
+      LOG.warn("ignoring a malformed control message from {}", sender, e);
+    }
+  }
+
+  private void onDirective(Peer sender, Directive received) {
+    if (DIRECTIVE_ORDER.compare(received, directive) < 0) {
+      return;
+    }
+    directive = received;
+    leader.recordContact(sender, received.getTerm());
+    switch (received.getMembership()) {
+      case MEMBERSHIP_REGISTERED -> {
+        if (attempts.applyDirective(received) || received.getReplyRequested()) {
+          sendHeartbeat();
+        }
+        maintenance.reportInventoryIfDue(received.getTombstoneVersion());
+      }
+      case MEMBERSHIP_UNREGISTERED -> sendRegistration(received.getRegisteredIncarnation());
+      case MEMBERSHIP_SUPERSEDED, UNRECOGNIZED ->
+          onFatalError.accept(
+              new IllegalStateException(
+                  "another process has registered as worker " + settings.nodeId()));
+    }
+  }
+
+  private void sendRegistration(long previousIncarnation) {
+    Peer self = environment.network().getLocalPeer();
+    WorkerInfo.Builder worker =
+        WorkerInfo.newBuilder()
+            .setNodeId(settings.nodeId())
+            .setIncarnation(self.incarnation())
+            .setHost(self.host())
+            .setPort(self.port())
+            .setFailureDomain(settings.failureDomain())
+            .setThreadCount(environment.computePool().getThreadCount())
+            .setMemoryBytes(settings.memoryBytes())
+            .setDiskId(environment.store().getDiskId());
+    Registration.Builder registration =
+        Registration.newBuilder()
+            .setWorker(worker)
+            .setPreviousIncarnation(previousIncarnation)
+            .addAllInventory(environment.store().listBlocks());
+    leader.send(WorkerMessage.newBuilder().setRegistration(registration).build());
+  }
+
+  private void onAssignment(AssignmentDelivery delivery, ByteBuffer payload)
+      throws InvalidProtocolBufferException {
+    StageAssignment assignment = StageAssignment.parseFrom(payload.duplicate());
+    AssignmentTree.distribute(
+        environment.network(),
+        assignment.getMembersList(),
+        payload,
+        delivery.getForwardStart(),
+        delivery.getForwardEnd());
+    attempts.startAttempt(assignment);
+  }
+
+  private final class Host implements AttemptHost {
+    private final Function<StageContext, Stage> stageFactory;
+
+    Host(Function<StageContext, Stage> stageFactory) {
+      this.stageFactory = stageFactory;
+    }
+
+    @Override
+    public Stage createStage(StageContext context) {
+      return stageFactory.apply(context);
+    }
+
+    @Override
+    public Algorithm loadAlgorithm(String name, JobParameters parameters) {
+      return AlgorithmLoader.loadAlgorithm(name, parameters);
+    }
+
+    @Override
+    public Cancellable commit(
+        long attemptId, CommitKind kind, Manifest manifest, Consumer<Boolean> onOutcome) {
+      CommitRequest.Builder request =
+          CommitRequest.newBuilder().setAttemptId(attemptId).setKind(kind).setManifest(manifest);
+      return leader.sendRequest(
+          requestId ->
+              WorkerMessage.newBuilder().setCommit(request.setRequestId(requestId)).build(),
+          reply -> onOutcome.accept(reply.getCommitted()));
+    }
+
+    @Override
+    public Cancellable locateBlock(BlockId block, Consumer<List<WorkerInfo>> onHolders) {
+      LocateRequest.Builder request = LocateRequest.newBuilder().setBlock(block);
+      return leader.sendRequest(
+          requestId ->
+              WorkerMessage.newBuilder().setLocate(request.setRequestId(requestId)).build(),
+          reply -> onHolders.accept(reply.getHoldersList()));
+    }
+
+    @Override
+    public void onAttemptAborted() {
+      sendHeartbeat();
+    }
+  }
+}

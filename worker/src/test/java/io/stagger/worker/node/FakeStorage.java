@@ -1,0 +1,144 @@
+package io.stagger.worker.node;
+
+import io.stagger.simulation.SimulatedProcess;
+import io.stagger.storage.BlockStore;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.transport.runtime.Cancellable;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The blocks of all simulated workers in one map. Operations skip paused and killed workers. */
+final class FakeStorage {
+  private record Block(MemorySegment content, List<WorkerInfo> holders) {}
+
+  private final RandomGenerator random;
+  private final Map<BlockId, Block> blocks = new LinkedHashMap<>();
+  private final Map<WorkerInfo, SimulatedProcess> processes = new HashMap<>();
+
+  FakeStorage(RandomGenerator random) {
+    this.random = random;
+  }
+
+  BlockStore createStore(WorkerInfo worker, SimulatedProcess process) {
+    processes.put(worker, process);
+    return new Store(worker, process);
+  }
+
+  BlockRef putBlock(BlockId id, MemorySegment content, List<WorkerInfo> holders) {
+    MemorySegment copy = Arena.ofAuto().allocate(content.byteSize(), 64).copyFrom(content);
+    blocks.put(id, new Block(copy.asReadOnly(), holders));
+    return BlockRef.newBuilder()
+        .setId(id)
+        .setLength(content.byteSize())
+        .addAllHolders(holders.stream().map(WorkerInfo::getIncarnation).toList())
+        .build();
+  }
+
+  MemorySegment getContent(BlockId id) {
+    return blocks.get(id).content();
+  }
+
+  List<WorkerInfo> listHolders(BlockId id) {
+    return blocks.containsKey(id) ? blocks.get(id).holders() : List.of();
+  }
+
+  private boolean isResponsive(WorkerInfo worker) {
+    return processes.get(worker).isAlive() && !processes.get(worker).isPaused();
+  }
+
+  private final class Store implements BlockStore {
+    private final WorkerInfo worker;
+    private final SimulatedProcess process;
+
+    Store(WorkerInfo worker, SimulatedProcess process) {
+      this.worker = worker;
+      this.process = process;
+    }
+
+    @Override
+    public Cancellable write(
+        BlockId id,
+        MemorySegment content,
+        List<WorkerInfo> candidates,
+        Consumer<BlockRef> onDurable,
+        Consumer<Throwable> onFailure) {
+      return runLater(() -> {
+        Map<String, WorkerInfo> byDomain = new LinkedHashMap<>();
+        candidates.stream()
+            .filter(candidate -> isResponsive(candidate))
+            .forEach(candidate -> byDomain.putIfAbsent(candidate.getFailureDomain(), candidate));
+        if (byDomain.size() < DURABLE_COPY_COUNT) {
+          onFailure.accept(new IllegalStateException("too few candidates answer"));
+        } else {
+          onDurable.accept(
+              putBlock(id, content, byDomain.values().stream().limit(DURABLE_COPY_COUNT).toList()));
+        }
+      });
+    }
+
+    @Override
+    public Cancellable read(
+        BlockId id,
+        List<WorkerInfo> holders,
+        Consumer<MemorySegment> onContent,
+        Consumer<Throwable> onFailure) {
+      return runLater(() -> {
+        if (listHolders(id).stream().anyMatch(holder -> isResponsive(holder))) {
+          onContent.accept(getContent(id));
+        } else {
+          onFailure.accept(new IllegalStateException("no holder answers"));
+        }
+      });
+    }
+
+    private Cancellable runLater(Runnable action) {
+      return process.schedule(Duration.ofNanos(random.nextLong(200_000, 4_000_000)), action);
+    }
+
+    @Override
+    public boolean hasBlock(BlockId id) {
+      return listHolders(id).contains(worker);
+    }
+
+    @Override
+    public List<BlockId> listBlocks() {
+      return blocks.keySet().stream().filter(this::hasBlock).toList();
+    }
+
+    @Override
+    public void start(
+        Runnable onReady, Consumer<BlockId> onBlockLost, Consumer<Throwable> onFailure) {
+      process.execute(onReady);
+    }
+
+    @Override
+    public long getDiskId() {
+      return worker.getIncarnation();
+    }
+
+    @Override
+    public long getFreeBytes() {
+      return 1L << 40;
+    }
+
+    @Override
+    public void copyBlock(
+        BlockId id, List<WorkerInfo> holders, Runnable onSynced, Consumer<Throwable> onFailure) {
+      throw new UnsupportedOperationException("stages do not repair blocks");
+    }
+
+    @Override
+    public void deleteBlock(BlockId id) {
+      throw new UnsupportedOperationException("stages do not delete blocks");
+    }
+  }
+}
