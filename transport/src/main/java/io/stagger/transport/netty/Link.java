@@ -1,0 +1,157 @@
+package io.stagger.transport.netty;
+
+import io.stagger.transport.Peer;
+import io.stagger.transport.Service;
+import java.net.ConnectException;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The send queue for one service at one address. A link is connected or connecting; when an attempt
+ * to connect fails, the link and its queue are dropped, and the next message creates a new link.
+ */
+final class Link {
+  private static final long MAX_QUEUED_BYTES = 256 << 20;
+  private static final int MAX_QUEUED_FRAMES = 1 << 17;
+
+  /** A dying process can accept or reset a connection before its port starts to refuse. */
+  private static final int EXIT_PROBE_COUNT = 3;
+
+  record Key(String host, int port, Service service) {}
+
+  /** The network that owns the link. No method calls back before it returns. */
+  interface Owner {
+    void openConnection(Key key);
+
+    void removeLink(Key key);
+
+    void reportExit(Peer peer);
+  }
+
+  private final Key key;
+  private final Owner owner;
+  private final ArrayDeque<OutgoingFrame> queue = new ArrayDeque<>();
+
+  /** Incarnations that the current connection has shown not to be at this address. */
+  private final Set<Long> absentIncarnations = new LinkedHashSet<>();
+
+  private final Set<Peer> unreportedExits = new LinkedHashSet<>();
+  private long queuedBytes;
+  private @Nullable Connection connection;
+  private @Nullable Peer lastPeer;
+  private boolean connecting;
+  private int remainingProbeCount;
+
+  Link(Key key, Owner owner) {
+    this.key = key;
+    this.owner = owner;
+  }
+
+  void sendFrame(OutgoingFrame frame) {
+    if (connection != null && !isAddressedTo(frame, connection.getPeer())) {
+      if (absentIncarnations.contains(frame.getTargetIncarnation())) {
+        return;
+      }
+      // Either the frame or the connection is stale. A new connection shows which.
+      Connection suspect = connection;
+      connection = null;
+      suspect.close();
+    }
+    if (queue.size() < MAX_QUEUED_FRAMES
+        && queuedBytes + frame.getRemainingBytes() <= MAX_QUEUED_BYTES) {
+      queue.add(frame);
+      queuedBytes += frame.getRemainingBytes();
+    }
+    if (connection == null) {
+      startConnecting();
+    } else {
+      connection.scheduleFlush();
+    }
+  }
+
+  long getQueuedBytes(Connection caller) {
+    return caller.equals(connection) ? queuedBytes : 0;
+  }
+
+  @Nullable OutgoingFrame pollFrame(Connection caller) {
+    OutgoingFrame frame = caller.equals(connection) ? queue.poll() : null;
+    if (frame != null) {
+      queuedBytes -= frame.getRemainingBytes();
+    }
+    return frame;
+  }
+
+  /**
+   * Sends over {@code opened} from now on, because the peer may have abandoned an older connection
+   * during a network cut. The older one still receives until it closes.
+   */
+  void handleOpen(Connection opened, boolean isOutbound) {
+    Peer peer = opened.getPeer();
+    if (lastPeer != null && lastPeer.incarnation() != peer.incarnation()) {
+      absentIncarnations.clear();
+      markAbsent(lastPeer);
+    }
+    for (OutgoingFrame frame : queue) {
+      if (!isAddressedTo(frame, peer)) {
+        markAbsent(new Peer(key.host(), key.port(), frame.getTargetIncarnation()));
+        queuedBytes -= frame.getRemainingBytes();
+      }
+    }
+    queue.removeIf(frame -> !isAddressedTo(frame, peer));
+    // Only an outbound connection proves which process listens at the address.
+    if (isOutbound) {
+      unreportedExits.removeIf(absent -> absent.incarnation() == peer.incarnation());
+      unreportedExits.forEach(owner::reportExit);
+      unreportedExits.clear();
+    }
+    connecting &= !isOutbound;
+    connection = opened;
+    lastPeer = peer;
+    opened.scheduleFlush();
+  }
+
+  void handleClose(Connection closed) {
+    if (closed.equals(connection)) {
+      connection = null;
+      remainingProbeCount = EXIT_PROBE_COUNT;
+      startConnecting();
+    }
+  }
+
+  void handleConnectFailure(Throwable cause) {
+    connecting = false;
+    if (connection != null) {
+      return;
+    }
+    // Java has no exception type or error code for ECONNREFUSED alone.
+    boolean isRefused =
+        cause instanceof ConnectException && String.valueOf(cause.getMessage()).contains("refused");
+    if (!isRefused && --remainingProbeCount > 0) {
+      startConnecting();
+      return;
+    }
+    owner.removeLink(key);
+    if (isRefused && lastPeer != null) {
+      owner.reportExit(lastPeer);
+    }
+  }
+
+  private void markAbsent(Peer peer) {
+    absentIncarnations.add(peer.incarnation());
+    unreportedExits.add(peer);
+  }
+
+  private void startConnecting() {
+    if (!connecting) {
+      connecting = true;
+      owner.openConnection(key);
+    }
+  }
+
+  private static boolean isAddressedTo(OutgoingFrame frame, Peer peer) {
+    long target = frame.getTargetIncarnation();
+    return target == Peer.ANY_INCARNATION || target == peer.incarnation();
+  }
+}

@@ -1,0 +1,178 @@
+package io.stagger.transport.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.socket.SocketChannel;
+import io.stagger.transport.Network;
+import io.stagger.transport.Peer;
+import io.stagger.transport.Service;
+import io.stagger.transport.netty.HandshakeHandler.Session;
+import io.stagger.transport.security.ClusterCredentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The production network. It opens one TCP connection for each peer and service on first use, and
+ * both sides send over it. Closing the event loop closes the network.
+ */
+public final class NettyNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final NettyEventLoop eventLoop;
+  private final SessionFactory sessionFactory;
+  private final Channel listener;
+  private final Peer localPeer;
+  private final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
+  private final Map<Link.Key, Link> links = new HashMap<>();
+  private Consumer<Peer> exitListener = _ -> {};
+  private long nextWarningNanos;
+
+  private NettyNetwork(
+      NettyEventLoop eventLoop,
+      ClusterCredentials credentials,
+      InetSocketAddress bindAddress,
+      String advertisedHost,
+      int advertisedPort)
+      throws IOException {
+    this.eventLoop = eventLoop;
+    nextWarningNanos = eventLoop.nanoTime();
+    sessionFactory = new SessionFactory(eventLoop, credentials);
+    listener = sessionFactory.bindListener(bindAddress, this::acceptChannel);
+    int port = advertisedPort == 0 ? getBoundPort() : advertisedPort;
+    localPeer = new Peer(advertisedHost, port, new SecureRandom().nextLong(1, Long.MAX_VALUE));
+  }
+
+  /**
+   * Starts listening, as a new incarnation. It blocks, so call it outside the event loop.
+   *
+   * @param advertisedPort the port at which peers reach this node, or 0 for the bound port
+   */
+  public static NettyNetwork bind(
+      NettyEventLoop eventLoop,
+      ClusterCredentials credentials,
+      InetSocketAddress bindAddress,
+      String advertisedHost,
+      int advertisedPort)
+      throws IOException {
+    var network =
+        new NettyNetwork(eventLoop, credentials, bindAddress, advertisedHost, advertisedPort);
+    eventLoop.execute(() -> network.listener.config().setAutoRead(true));
+    return network;
+  }
+
+  int getBoundPort() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  @Override
+  public Peer getLocalPeer() {
+    return localPeer;
+  }
+
+  @Override
+  public void setReceiver(Service service, Receiver receiver) {
+    receivers.put(service, receiver);
+  }
+
+  @Override
+  public void setExitListener(Consumer<Peer> listener) {
+    exitListener = listener;
+  }
+
+  @Override
+  public void send(Peer target, Service service, byte[] header, ByteBuffer payload) {
+    long length = (long) header.length + payload.remaining();
+    if (length > MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "A message of %d bytes exceeds the limit of %d".formatted(length, MAX_MESSAGE_BYTES));
+    }
+    getLink(new Link.Key(target.host(), target.port(), service))
+        .sendFrame(new OutgoingFrame(target.incarnation(), header, payload));
+  }
+
+  private Link getLink(Link.Key key) {
+    return links.computeIfAbsent(key, _ -> new Link(key, new LinkOwner()));
+  }
+
+  private void acceptChannel(SocketChannel channel) {
+    sessionFactory.acceptSession(
+        channel,
+        localPeer,
+        handshake ->
+            eventLoop.runGuarded(() -> {
+              if (handshake.isSuccess()) {
+                Session session = handshake.getNow();
+                Peer peer = session.peer();
+                var key = new Link.Key(peer.host(), peer.port(), session.service());
+                attachSession(key, session, /* isOutbound= */ false);
+              } else {
+                logHandshakeFailure(channel, handshake.cause());
+              }
+            }));
+  }
+
+  private void attachSession(Link.Key key, Session session, boolean isOutbound) {
+    Link link = getLink(key);
+    Receiver dispatcher =
+        (sender, header, payload) -> {
+          Receiver receiver = receivers.get(key.service());
+          if (receiver != null) {
+            receiver.onMessage(sender, header, payload);
+          }
+        };
+    var connection = new Connection(eventLoop, session.channel(), session.peer(), link, dispatcher);
+    session.channel().pipeline().addLast(connection);
+    link.handleOpen(connection, isOutbound);
+  }
+
+  /** Warns of a likely misconfiguration, at a limited rate. An unreachable peer is routine. */
+  private void logHandshakeFailure(Object endpoint, Throwable cause) {
+    boolean isRoutine =
+        cause instanceof IOException
+            && !(cause instanceof SSLException || cause instanceof ProtocolException);
+    if (!isRoutine && eventLoop.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = eventLoop.nanoTime() + WARNING_INTERVAL_NANOS;
+      LOG.warn("The handshake with {} failed: {}", endpoint, cause.toString());
+    }
+  }
+
+  private final class LinkOwner implements Link.Owner {
+    @Override
+    public void openConnection(Link.Key key) {
+      sessionFactory.openSession(
+          key,
+          localPeer,
+          handshake ->
+              eventLoop.runGuarded(() -> {
+                if (handshake.isSuccess()) {
+                  Session session = handshake.getNow();
+                  attachSession(key, session, /* isOutbound= */ true);
+                } else {
+                  logHandshakeFailure(key, handshake.cause());
+                  getLink(key).handleConnectFailure(handshake.cause());
+                }
+              }));
+    }
+
+    @Override
+    public void removeLink(Link.Key key) {
+      links.remove(key);
+    }
+
+    @Override
+    public void reportExit(Peer peer) {
+      eventLoop.execute(() -> exitListener.accept(peer));
+    }
+  }
+}

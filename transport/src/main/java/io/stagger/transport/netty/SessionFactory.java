@@ -1,0 +1,154 @@
+package io.stagger.transport.netty;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.FutureListener;
+import io.netty.util.concurrent.Promise;
+import io.stagger.transport.Peer;
+import io.stagger.transport.netty.HandshakeHandler.Session;
+import io.stagger.transport.security.ClusterCredentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+
+/** Opens and accepts sockets, and authenticates them with mutual TLS. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener returns its receiver.
+final class SessionFactory {
+  /** Covers TCP's first SYN retransmission. A new attempt is faster than its later backoff. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+  /**
+   * Closes a connection whose data stays unacknowledged, so that a healed link does not wait for
+   * TCP's exponential backoff. The peer's kernel acknowledges even when its process is overloaded.
+   */
+  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 5_000;
+
+  private static final int KEEPALIVE_IDLE_SECONDS = 60;
+
+  private final NettyEventLoop eventLoop;
+  private final SslContext clientContext;
+  private final SslContext serverContext;
+
+  SessionFactory(NettyEventLoop eventLoop, ClusterCredentials credentials) throws SSLException {
+    this.eventLoop = eventLoop;
+    clientContext = buildContext(SslContextBuilder.forClient(), credentials);
+    serverContext =
+        buildContext(
+            SslContextBuilder.forServer(credentials.getNodeKey(), credentials.getNodeCertificate()),
+            credentials);
+  }
+
+  /** Binds a listening channel, which accepts nothing until its auto-read option is set. */
+  Channel bindListener(InetSocketAddress address, Consumer<SocketChannel> onAccepted)
+      throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoop.getGroup())
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.AUTO_READ, false)
+            .childHandler(createInitializer(onAccepted))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "Cannot listen on " + address + ": " + binding.cause(), binding.cause());
+    }
+    return binding.channel();
+  }
+
+  void acceptSession(SocketChannel channel, Peer localPeer, FutureListener<Session> listener) {
+    addHandshake(
+        channel, serverContext, new HandshakeHandler(localPeer, null, createPromise(listener)));
+  }
+
+  void openSession(Link.Key key, Peer localPeer, FutureListener<Session> listener) {
+    Promise<Session> result = createPromise(listener);
+    var handshake = new HandshakeHandler(localPeer, key.service(), result);
+    Runnable connect =
+        () ->
+            new Bootstrap()
+                .group(eventLoop.getGroup())
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(
+                    createInitializer(channel -> addHandshake(channel, clientContext, handshake)))
+                .connect(new InetSocketAddress(key.host(), key.port()))
+                .addListener(attempt -> {
+                  if (!attempt.isSuccess()) {
+                    result.tryFailure(attempt.cause());
+                  }
+                });
+    if (NetUtil.createByteArrayFromIpAddressString(key.host()) == null) {
+      // A name lookup blocks.
+      Thread.startVirtualThread(connect);
+    } else {
+      eventLoop.execute(connect);
+    }
+  }
+
+  private Promise<Session> createPromise(FutureListener<Session> listener) {
+    return eventLoop.getGroup().next().<Session>newPromise().addListener(listener);
+  }
+
+  private static SslContext buildContext(SslContextBuilder builder, ClusterCredentials credentials)
+      throws SSLException {
+    return builder
+        .keyManager(credentials.getNodeKey(), credentials.getNodeCertificate())
+        .trustManager(credentials.createTrustManager())
+        .clientAuth(ClientAuth.REQUIRE)
+        .endpointIdentificationAlgorithm(null)
+        .protocols("TLSv1.3")
+        .build();
+  }
+
+  private static void addHandshake(
+      SocketChannel channel, SslContext context, HandshakeHandler handshake) {
+    SslHandler tls = context.newHandler(channel.alloc());
+    tls.setHandshakeTimeoutMillis(0); // HandshakeHandler times the whole exchange.
+    channel.pipeline().addLast(tls, handshake);
+  }
+
+  private static ChannelInitializer<SocketChannel> createInitializer(
+      Consumer<SocketChannel> onConfigured) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(SocketChannel channel) {
+        int bufferBytes = Connection.BUFFER_BYTES;
+        channel
+            .config()
+            .setTcpNoDelay(true)
+            .setKeepAlive(true)
+            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 16384, bufferBytes))
+            .setWriteBufferWaterMark(new WriteBufferWaterMark(bufferBytes, 2 * bufferBytes));
+        if (channel instanceof EpollSocketChannel epollChannel) {
+          epollChannel
+              .config()
+              .setTcpUserTimeout(UNACKNOWLEDGED_TIMEOUT_MILLIS)
+              .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS);
+        }
+        onConfigured.accept(channel);
+      }
+    };
+  }
+}

@@ -1,0 +1,212 @@
+package io.stagger.transport.netty;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.stagger.transport.Network;
+import io.stagger.transport.Peer;
+import io.stagger.transport.Service;
+import io.stagger.transport.netty.proto.Hello;
+import io.stagger.transport.security.ClusterCredentials;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import javax.net.SocketFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NettyNetworkTest {
+  private static ClusterCredentials credentials;
+  private TestNode sender;
+  private TestNode receiver;
+
+  @BeforeAll
+  static void generateCredentials(@TempDir Path directory) throws IOException {
+    credentials = ClusterCredentials.generate(directory, List.of());
+  }
+
+  @BeforeEach
+  void startNodes() throws IOException {
+    sender = new TestNode(credentials, 0);
+    receiver = new TestNode(credentials, 0);
+  }
+
+  @AfterEach
+  void stopNodes() {
+    sender.close();
+    receiver.close();
+  }
+
+  @Test
+  void deliversHeapAndNativePayloadsInBothDirections() throws Exception {
+    for (int length : new int[] {0, 1, Connection.BUFFER_BYTES - 9, 5_000_001}) {
+      byte[] content = new byte[length];
+      new Random(length).nextBytes(content);
+      sender.sendMessage(receiver.peer, Service.STAGE, 7, ByteBuffer.wrap(content));
+      TestNode.Message message = receiver.takeMessage();
+      assertThat(message.sender()).isEqualTo(sender.peer);
+      assertThat(message.service()).isEqualTo(Service.STAGE);
+      assertThat(message.header()).containsExactly(7);
+      assertThat(message.payload()).isEqualTo(ByteBuffer.wrap(content));
+      assertThat(message.payload().order()).isEqualTo(ByteOrder.LITTLE_ENDIAN);
+
+      MemorySegment copy = Arena.ofAuto().allocate(length).copyFrom(MemorySegment.ofArray(content));
+      receiver.sendMessage(message.sender(), Service.STAGE, 8, copy.asReadOnly().asByteBuffer());
+      assertThat(sender.takeMessage().payload()).isEqualTo(ByteBuffer.wrap(content));
+    }
+  }
+
+  @Test
+  void deliversEveryMessageWhenBothSidesConnectAtOnce() {
+    for (int i = 0; i < 2000; i++) {
+      sender.sendMessage(receiver.peer, Service.STAGE, i, ByteBuffer.allocate(i));
+      receiver.sendMessage(sender.peer, Service.STAGE, i, ByteBuffer.allocate(i));
+    }
+    await().until(() -> sender.messages.size() == 2000 && receiver.messages.size() == 2000);
+  }
+
+  @Test
+  void resolvesHostNames() throws Exception {
+    sender.sendMessage(new Peer("localhost", receiver.peer.port(), Peer.ANY_INCARNATION), 1);
+    assertThat(receiver.takeMessage().header()).containsExactly(1);
+  }
+
+  @Test
+  void encryptsRelayedLinkAndReconnectsAfterItCloses() throws Exception {
+    String secret = "confidential".repeat(100_000);
+    ByteBuffer payload = ByteBuffer.wrap(secret.getBytes(ISO_8859_1));
+    try (var proxy = new RecordingProxy(receiver.peer.port(), Long.MAX_VALUE)) {
+      var target = new Peer("127.0.0.1", proxy.getPort(), receiver.peer.incarnation());
+      sender.sendMessage(target, Service.CONTROL, 1, payload);
+      assertThat(receiver.takeMessage().payload()).isEqualTo(payload);
+      assertThat(proxy.traffic.size()).isGreaterThan(secret.length());
+      assertThat(proxy.traffic.toString(ISO_8859_1).contains("confidential")).isFalse();
+
+      proxy.closeConnections();
+      await()
+          .until(() -> {
+            sender.sendMessage(target, 2);
+            return !receiver.messages.isEmpty();
+          });
+      assertThat(sender.exitedPeers).isEmpty();
+    }
+  }
+
+  @Test
+  void controlMessagePassesStalledBulkData() throws Exception {
+    try (var proxy = new RecordingProxy(receiver.peer.port(), 1 << 20)) {
+      var target = new Peer("127.0.0.1", proxy.getPort(), Peer.ANY_INCARNATION);
+      sender.sendMessage(target, Service.STORAGE, 1, ByteBuffer.allocate(32 << 20));
+      await().until(() -> proxy.traffic.size() >= 1 << 20);
+      sender.sendMessage(target, 2);
+      assertThat(receiver.takeMessage().service()).isEqualTo(Service.CONTROL);
+    }
+  }
+
+  @Test
+  void reportsExitWhenPortRefuses() throws Exception {
+    sender.sendMessage(receiver.peer, 1);
+    receiver.takeMessage();
+    sender.close();
+    assertThat(receiver.exitedPeers.poll(30, TimeUnit.SECONDS)).isEqualTo(sender.peer);
+  }
+
+  @Test
+  void dropsMessagesForAnotherIncarnationAndReportsItsExit() throws Exception {
+    var previous = new Peer("127.0.0.1", receiver.peer.port(), -1);
+    sender.sendMessage(receiver.peer, 1);
+    assertThat(receiver.takeMessage().header()).containsExactly(1);
+    for (int tag : new int[] {3, 4}) {
+      sender.sendMessage(previous, 2);
+      sender.sendMessage(receiver.peer, tag);
+      assertThat(receiver.takeMessage().header()).containsExactly(tag);
+    }
+    assertThat(sender.exitedPeers).containsExactly(previous);
+  }
+
+  @Test
+  void rejectsPeersWithoutTheNodeKey() throws Exception {
+    SocketFactory clientOnly =
+        credentials.getClientCredentials().createSslContext().getSocketFactory();
+    for (SocketFactory factory : List.of(SocketFactory.getDefault(), clientOnly)) {
+      try (Socket socket = connectSocket(factory)) {
+        assertThatThrownBy(() -> completeHandshake(socket))
+            .isInstanceOf(IOException.class)
+            .isNotInstanceOf(SocketTimeoutException.class);
+      }
+    }
+    sender.sendMessage(receiver.peer, 1);
+    assertThat(receiver.takeMessage().sender()).isEqualTo(sender.peer);
+  }
+
+  @Test
+  void oversizedFrameClosesOnlyItsOwnConnection() throws Exception {
+    sender.sendMessage(receiver.peer, 1);
+    receiver.takeMessage();
+    try (Socket socket = connectSocket(credentials.createSslContext().getSocketFactory())) {
+      completeHandshake(socket);
+      writeFrame(socket, new byte[] {2});
+      assertThat(receiver.takeMessage().header()).containsExactly(2);
+      new DataOutputStream(socket.getOutputStream()).writeLong(Network.MAX_MESSAGE_BYTES + 1L);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    sender.sendMessage(receiver.peer, 3);
+    assertThat(receiver.takeMessage().header()).containsExactly(3);
+  }
+
+  @Test
+  void reportsReceiverExceptionAsUncaught() throws Exception {
+    var failure = new IllegalStateException("planted");
+    receiver.eventLoop.execute(() ->
+        receiver.network.setReceiver(
+            Service.CONTROL,
+            (_, _, _) -> {
+              throw failure;
+            }));
+    sender.sendMessage(receiver.peer, 1);
+    assertThat(receiver.uncaughtExceptions.poll(30, TimeUnit.SECONDS)).isSameAs(failure);
+  }
+
+  private Socket connectSocket(SocketFactory factory) throws IOException {
+    Socket socket = factory.createSocket(InetAddress.getLoopbackAddress(), receiver.peer.port());
+    socket.setSoTimeout(20_000);
+    return socket;
+  }
+
+  private void completeHandshake(Socket socket) throws IOException {
+    Hello hello =
+        Hello.newBuilder()
+            .setProtocolVersion(HandshakeHandler.PROTOCOL_VERSION)
+            .setService(Service.STAGE.name())
+            .setHost(sender.peer.host())
+            .setPort(sender.peer.port())
+            .setIncarnation(sender.peer.incarnation())
+            .build();
+    writeFrame(socket, hello.toByteArray());
+    var input = new DataInputStream(socket.getInputStream());
+    input.skipNBytes(input.readLong() >>> Integer.SIZE);
+    writeFrame(socket, new byte[0]);
+  }
+
+  private static void writeFrame(Socket socket, byte[] header) throws IOException {
+    byte[] frame = new byte[FrameReader.PREFIX_BYTES + header.length];
+    ByteBuffer.wrap(frame).putInt(header.length).putInt(0).put(header);
+    socket.getOutputStream().write(frame);
+  }
+}
