@@ -1,0 +1,55 @@
+package io.stagger.formats.edge;
+
+import java.util.Arrays;
+
+/** A reusable buffer of rows, small enough to stay in the CPU cache. */
+public final class EdgeBatch {
+  public static final int CAPACITY = 2048;
+
+  private static final int TARGET_TEXT_BYTES = 256 * 1024;
+
+  /** The number of valid rows. */
+  public int count;
+
+  /** The first id of each row, if ids are integers. */
+  public final long[] sources = new long[CAPACITY];
+
+  /** The second id of each row, if ids are integers and rows are edges. */
+  public final long[] targets = new long[CAPACITY];
+
+  /** The weight or value of each row, if its shape has one. */
+  public final double[] values = new double[CAPACITY];
+
+  /** The concatenated ids, if they are strings. A read may replace the array. */
+  public byte[] text = new byte[0];
+
+  /**
+   * Id {@code j} of row {@code r} starts at offset {@code r * idCount + j} and ends at the next.
+   */
+  public final int[] textOffsets = new int[2 * CAPACITY + 1];
+
+  private int textIdCount;
+
+  void clear() {
+    count = 0;
+    textIdCount = 0;
+  }
+
+  boolean isFull() {
+    return count == CAPACITY || textOffsets[textIdCount] >= TARGET_TEXT_BYTES;
+  }
+
+  /** Sets id {@code idIndex} of the row at index {@link #count}. */
+  void setId(int idIndex, long id) {
+    (idIndex == 0 ? sources : targets)[count] = id;
+  }
+
+  void appendTextId(byte[] bytes, int start, int length) {
+    int offset = textOffsets[textIdCount];
+    if (offset + length > text.length) {
+      text = Arrays.copyOf(text, 2 * (offset + length));
+    }
+    System.arraycopy(bytes, start, text, offset, length);
+    textOffsets[++textIdCount] = offset + length;
+  }
+}

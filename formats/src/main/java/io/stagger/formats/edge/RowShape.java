@@ -1,0 +1,45 @@
+package io.stagger.formats.edge;
+
+/** The columns of a row of a graph input. */
+public enum RowShape {
+  EDGE(2, false),
+  /** The weight is finite and not negative. */
+  WEIGHTED_EDGE(2, true),
+  VERTEX(1, false),
+  /** The value is any number other than NaN. */
+  VERTEX_VALUE(1, true);
+
+  private final int idCount;
+  private final boolean hasValue;
+
+  RowShape(int idCount, boolean hasValue) {
+    this.idCount = idCount;
+    this.hasValue = hasValue;
+  }
+
+  public int getIdCount() {
+    return idCount;
+  }
+
+  public boolean hasValue() {
+    return hasValue;
+  }
+
+  int getColumnCount() {
+    return hasValue ? idCount + 1 : idCount;
+  }
+
+  boolean isValidValue(double value) {
+    return this == WEIGHTED_EDGE ? value >= 0 && Double.isFinite(value) : !Double.isNaN(value);
+  }
+
+  String describeValidValue() {
+    return this == WEIGHTED_EDGE ? "a finite, non-negative weight" : "a number";
+  }
+
+  String getExtraColumnAdvice() {
+    return this == EDGE
+        ? "; pass --weighted if the third column is a weight, or select columns with --columns 1,2"
+        : "; select columns with --columns";
+  }
+}

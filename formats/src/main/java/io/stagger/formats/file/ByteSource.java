@@ -1,0 +1,14 @@
+package io.stagger.formats.file;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** An open file. Not thread-safe. Sequential reads are the fastest. */
+public interface ByteSource extends Closeable {
+  /** Fills {@code target} from {@code position}. Stops early only at the end of the content. */
+  void read(long position, ByteBuffer target) throws IOException;
+
+  @Override
+  default void close() throws IOException {}
+}

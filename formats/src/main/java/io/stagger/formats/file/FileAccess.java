@@ -1,0 +1,97 @@
+package io.stagger.formats.file;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Access to the locations below a set of roots. A location is a local path or an {@code s3://} URI.
+ * Thread-safe. Every method blocks, and reports a failure as a {@link StaggerException}.
+ */
+public final class FileAccess {
+  private static final String S3_SCHEME = "s3://";
+  private static final Pattern GLOB_COMPONENT = Pattern.compile("(?<![^/])[^/]*[*?\\[{]");
+
+  private final FileStore localStore;
+
+  /** Allows the directories and {@code s3://bucket/prefix} URIs in {@code allowedRoots}. */
+  public FileAccess(List<String> allowedRoots) {
+    localStore =
+        new LocalFileStore(
+            allowedRoots.stream().filter(root -> !isS3Location(root)).map(Path::of).toList());
+  }
+
+  /** Allows whatever the process may access, as a client does for its own user. */
+  public static FileAccess createUnrestricted() {
+    return new FileAccess(List.of("/", S3_SCHEME));
+  }
+
+  public static boolean isS3Location(String location) {
+    return location.startsWith(S3_SCHEME);
+  }
+
+  /** Returns whether {@code location}, or the directory that its glob starts in, can be listed. */
+  public boolean isVisible(String location) {
+    try {
+      FileStore store = getStore(location);
+      int globStart = findGlobStart(location);
+      return store.isVisible(location)
+          || (globStart >= 0 && store.isVisible(location.substring(0, globStart)));
+    } catch (IOException | IllegalArgumentException e) {
+      throw createReadError(location, e);
+    }
+  }
+
+  /**
+   * Returns the files of a file, directory tree or glob in name order. Skips names below {@code
+   * location} that start with '.' or '_'.
+   */
+  public List<InputFile> listFiles(String location) {
+    if (!isVisible(location)) {
+      throw StaggerException.invalidInput(location + " does not exist or is not readable");
+    }
+    try {
+      FileStore store = getStore(location);
+      int globStart = findGlobStart(location);
+      List<InputFile> files =
+          globStart < 0 || store.isVisible(location)
+              ? store.listFiles(location, NameFilter.ALL_VISIBLE)
+              : store.listFiles(
+                  location.substring(0, globStart), new NameFilter(location.substring(globStart)));
+      return files.stream().sorted(Comparator.comparing(InputFile::name)).toList();
+    } catch (IOException | IllegalArgumentException e) {
+      throw createReadError(location, e);
+    }
+  }
+
+  /** Returns a file that another process has listed. Does not block. */
+  public InputFile getFile(String name, long size, int fingerprint) {
+    return new InputFile(name, size, fingerprint, () -> getStore(name).openFile(name, size));
+  }
+
+  /** Returns the error that users see when {@code cause} prevents reading {@code location}. */
+  public static StaggerException createReadError(String location, Exception cause) {
+    return new StaggerException(
+        ErrorCode.INVALID_INPUT,
+        "cannot read %s: %s (%s)"
+            .formatted(location, cause.getMessage(), cause.getClass().getSimpleName()),
+        cause);
+  }
+
+  private static int findGlobStart(String location) {
+    Matcher matcher = GLOB_COMPONENT.matcher(location);
+    return matcher.find() ? matcher.start() : -1;
+  }
+
+  private FileStore getStore(String location) {
+    if (isS3Location(location)) {
+      throw StaggerException.invalidInput("unsupported location " + location);
+    }
+    return localStore;
+  }
+}

@@ -1,0 +1,49 @@
+package io.stagger.formats.file;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The format of a file's decompressed content. */
+public enum FileFormat {
+  TEXT,
+  NPY,
+  FVECS,
+  PARQUET;
+
+  private static final int NPY_MAGIC = 0x4D554E93;
+  private static final int PARQUET_MAGIC = 0x31524150;
+  private static final Pattern COMPRESSION_SUFFIX = Pattern.compile("\\.(gz|gzip|zst|zstd)$");
+
+  /** Detects the format from the first four bytes. An fvecs file has only its name to go by. */
+  static FileFormat detect(String fileName, int magic) {
+    return switch (magic) {
+      case NPY_MAGIC -> NPY;
+      case PARQUET_MAGIC -> PARQUET;
+      default -> removeCompressionSuffix(fileName).endsWith(".fvecs") ? FVECS : TEXT;
+    };
+  }
+
+  /** Predicts from {@code fileName} that one split gets all rows. Only balance depends on it. */
+  public static boolean hasCompressionSuffix(String fileName) {
+    return COMPRESSION_SUFFIX.matcher(fileName.toLowerCase(Locale.ROOT)).find();
+  }
+
+  /** Predicts from {@code fileName} that a byte range says little about its number of rows. */
+  public static boolean isEncoded(String fileName) {
+    return hasCompressionSuffix(fileName) || fileName.endsWith(".parquet");
+  }
+
+  /**
+   * Returns whether a reader of any split of the file that starts with {@code head} may read all.
+   */
+  public static boolean needsWholeFile(ByteBuffer head) {
+    int magic = head.remaining() < 4 ? 0 : head.slice().order(ByteOrder.LITTLE_ENDIAN).getInt();
+    return magic == PARQUET_MAGIC || Compression.detect(magic) != Compression.NONE;
+  }
+
+  private static String removeCompressionSuffix(String fileName) {
+    return COMPRESSION_SUFFIX.matcher(fileName.toLowerCase(Locale.ROOT)).replaceFirst("");
+  }
+}

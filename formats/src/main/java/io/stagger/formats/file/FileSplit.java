@@ -1,0 +1,13 @@
+package io.stagger.formats.file;
+
+/**
+ * The rows of {@code file} that start in the byte range from {@code start} inclusive to {@code end}
+ * exclusive. Splits that tile a file cover each row once, wherever their boundaries are. All rows
+ * of a compressed file belong to its first split.
+ */
+public record FileSplit(InputFile file, long start, long end) {
+  /** Returns the split that covers all of {@code file}. */
+  public static FileSplit of(InputFile file) {
+    return new FileSplit(file, 0, file.size());
+  }
+}

@@ -1,0 +1,15 @@
+package io.stagger.formats.file;
+
+import java.io.IOException;
+import java.util.List;
+
+/** One kind of storage. Each operation rejects a location outside the allowed roots. */
+interface FileStore {
+  /** Returns whether {@code location} is an allowed file or directory. */
+  boolean isVisible(String location) throws IOException;
+
+  /** Returns the file {@code location}, or the files below it that {@code filter} accepts. */
+  List<InputFile> listFiles(String location, NameFilter filter) throws IOException;
+
+  ByteSource openFile(String location, long expectedSize) throws IOException;
+}

@@ -1,0 +1,106 @@
+package io.stagger.formats.file;
+
+import io.stagger.api.StaggerException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.function.Function;
+
+/** The decompressed content of a split's file. Positions refer to that content. */
+public final class OpenSplit implements ByteSource {
+  private final FileSplit split;
+  private final ByteSource stored;
+  private Compression compression = Compression.NONE;
+  private ByteSource content;
+  private FileFormat format = FileFormat.TEXT;
+
+  private OpenSplit(FileSplit split) {
+    this.split = split;
+    try {
+      stored = split.file().opener().open();
+    } catch (IOException e) {
+      throw FileAccess.createReadError(split.file().name(), e);
+    }
+    content = stored;
+  }
+
+  /**
+   * Opens {@code split} for a reader, which closes it. Closes it if {@code readerFactory} throws.
+   */
+  public static <R> R openReader(FileSplit split, Function<OpenSplit, R> readerFactory) {
+    OpenSplit open = new OpenSplit(split);
+    try {
+      open.detectFormat();
+      return readerFactory.apply(open);
+    } catch (RuntimeException e) {
+      open.close();
+      throw e;
+    }
+  }
+
+  private void detectFormat() {
+    int magic = readMagic();
+    compression = Compression.detect(magic);
+    if (isCompressed()) {
+      // Later splits of a compressed file have no rows, so they read as an empty text file.
+      content = split.start() == 0 ? compression.decompress(stored) : (position, target) -> {};
+      format = split.start() == 0 ? FileFormat.detect(getName(), readMagic()) : FileFormat.TEXT;
+    } else {
+      format = FileFormat.detect(getName(), magic);
+    }
+  }
+
+  private int readMagic() {
+    ByteBuffer head = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    read(0, head);
+    return head.getInt(0);
+  }
+
+  public String getName() {
+    return split.file().name();
+  }
+
+  public FileFormat getFormat() {
+    return format;
+  }
+
+  public boolean isCompressed() {
+    return compression != Compression.NONE;
+  }
+
+  /** Returns the size of the stored file, which is that of the content unless it is compressed. */
+  public long getStoredSize() {
+    return split.file().size();
+  }
+
+  public long getStart() {
+    return split.start();
+  }
+
+  public long getEnd() {
+    return isCompressed() ? Long.MAX_VALUE : split.end();
+  }
+
+  @Override
+  public void read(long position, ByteBuffer target) {
+    try {
+      content.read(position, target);
+    } catch (IOException e) {
+      throw FileAccess.createReadError(getName(), e);
+    }
+  }
+
+  /** Returns an input error whose message starts with the file's name. */
+  public StaggerException createError(String problem) {
+    return StaggerException.invalidInput(getName() + ": " + problem);
+  }
+
+  @Override
+  public void close() {
+    try (stored) {
+      content.close();
+    } catch (IOException e) {
+      throw FileAccess.createReadError(getName(), e);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.stagger.formats.point;
+
+import io.stagger.api.StaggerException;
+import io.stagger.api.points.ExponentRange;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.FileSplit;
+import io.stagger.formats.file.OpenSplit;
+
+/**
+ * Reads the points of one split. Calls may come from different threads, one at a time. Bad input
+ * throws a {@link StaggerException} that names the file and the row.
+ */
+public final class PointReader implements AutoCloseable {
+  private final OpenSplit split;
+  private final RowDecoder decoder;
+  private ExponentRange exponentRange = ExponentRange.EMPTY;
+
+  private PointReader(OpenSplit split, ReadOptions options) {
+    this.split = split;
+    decoder =
+        switch (split.getFormat()) {
+          case TEXT -> new TextRowDecoder(split, options);
+          case NPY, FVECS -> new BinaryRowDecoder(split, options);
+          case PARQUET -> throw split.createError("unsupported format");
+        };
+  }
+
+  public static PointReader open(FileSplit split, ReadOptions options) {
+    return OpenSplit.openReader(split, content -> new PointReader(content, options));
+  }
+
+  /** Returns the error for two files of one input whose rows differ in length. */
+  public static StaggerException createDimensionError(
+      String fileName, int dimensionCount, String otherFileName, int otherDimensionCount) {
+    return StaggerException.invalidInput(
+        "%s has points of %d dimensions, but %s has points of %d"
+            .formatted(fileName, dimensionCount, otherFileName, otherDimensionCount));
+  }
+
+  /** Returns the length of a row. It may be 0 if the split has no rows. */
+  public int getDimensionCount() {
+    return decoder.getDimensionCount();
+  }
+
+  /** Returns the split's number of rows, or -1 if only reading them tells. */
+  public long getRowCount() {
+    return decoder.getRowCount();
+  }
+
+  /** Fills {@code target} with up to {@code maxRowCount} rows. Returns 0 after the last row. */
+  public int readRows(float[] target, int maxRowCount) {
+    int rowCount = decoder.decodeRows(target, maxRowCount);
+    int dimensionCount = getDimensionCount();
+    ExponentRange range = ExponentRange.of(target, 0, rowCount * dimensionCount);
+    if (range.maxExponent() > ExponentRange.FLOAT32.maxExponent()) {
+      int index = 0;
+      while (Float.isFinite(target[index])) {
+        index++;
+      }
+      long row = decoder.getNextRowIndex() - rowCount + index / dimensionCount;
+      throw split.createError(
+          "row index %d, column index %d is %s as a float32, but must be finite"
+              .formatted(row, index % dimensionCount, target[index]));
+    }
+    exponentRange = exponentRange.union(range);
+    return rowCount;
+  }
+
+  /** Returns the range of the values read so far. */
+  public ExponentRange getExponentRange() {
+    return exponentRange;
+  }
+
+  @Override
+  public void close() {
+    split.close();
+  }
+}

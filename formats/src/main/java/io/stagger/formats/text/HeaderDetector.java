@@ -1,0 +1,75 @@
+package io.stagger.formats.text;
+
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.OpenSplit;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
+
+/**
+ * Decides whether the first row of a file holds column names, and refuses to guess when in doubt.
+ */
+final class HeaderDetector {
+  private static final Pattern ID_COLUMN_NAME =
+      Pattern.compile(
+          "(?i)(?=.)(source|src|from|target|dst|dest|destination|to)?[ _.-]?"
+              + "(node|vertex|page|url|host|domain|user)?[ _.-]?(id|name)?");
+  private static final Pattern WORDS = Pattern.compile("[\\p{L}_ ]+");
+
+  private HeaderDetector() {}
+
+  static boolean hasHeader(OpenSplit file, List<Fields> rows, ReadOptions options) {
+    if (options.hasHeader() != null) {
+      return options.hasHeader();
+    }
+    Fields first = rows.getFirst();
+    List<Fields> others = rows.subList(1, rows.size());
+    int columnCount = first.getTrimmedCount();
+    if (!matchesAll(columnCount, column -> !first.isNumeric(column))) {
+      // pandas names the columns of a matrix 0, 1, 2 and so on.
+      if (columnCount > 1
+          && matchesAll(columnCount, column -> first.parseId(column) == column)
+          && !others.isEmpty()
+          && others.stream().allMatch(row -> row.parseId(0) < 0 && row.isNumeric(0))) {
+        throw createAmbiguityError(file, first);
+      }
+      return false;
+    }
+    if (matchesAll(Math.min(2, columnCount), column -> matches(ID_COLUMN_NAME, first, column))
+        || !matchesAll(columnCount, column -> !options.columns().contains(first.getText(column)))
+        || !matchesAll(columnCount, column -> !isMostlyNumeric(others, column))) {
+      return true;
+    }
+    if (matchesAll(columnCount, column -> matches(WORDS, first, column))
+        && !others.isEmpty()
+        && others.stream()
+            .allMatch(row -> matchesAll(row.getCount(), column -> !matches(WORDS, row, column)))) {
+      throw createAmbiguityError(file, first);
+    }
+    return false;
+  }
+
+  private static boolean isMostlyNumeric(List<Fields> rows, int column) {
+    return 2 * rows.stream().filter(row -> column < row.getCount() && row.isNumeric(column)).count()
+        > rows.size();
+  }
+
+  private static boolean matches(Pattern pattern, Fields row, int column) {
+    return pattern.matcher(row.getText(column)).matches();
+  }
+
+  private static boolean matchesAll(int columnCount, IntPredicate predicate) {
+    for (int column = 0; column < columnCount; column++) {
+      if (!predicate.test(column)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static RuntimeException createAmbiguityError(OpenSplit file, Fields first) {
+    return file.createError(
+        "the first row, which starts with %s, may be a header or data; pass --header true or false"
+            .formatted(first.quoteField(0)));
+  }
+}

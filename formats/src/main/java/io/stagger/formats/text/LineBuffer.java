@@ -1,0 +1,150 @@
+package io.stagger.formats.text;
+
+import io.stagger.api.StaggerException;
+import io.stagger.formats.file.OpenSplit;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A window of whole lines of a text file: those that start in a byte range.
+ *
+ * <p>CR and LF each end a line, so CRLF reads as a line and an empty one. Every line between {@link
+ * #getPosition} and {@link #getLimit} has its terminator, and {@link #PADDING_BYTES} readable bytes
+ * follow the limit, so parsers need no bounds checks of their own.
+ */
+public final class LineBuffer {
+  public static final int MAX_LINE_BYTES = 1 << 20;
+  public static final int PADDING_BYTES = 64;
+
+  private static final int WINDOW_BYTES = 64 * 1024;
+  private static final long MAX_LINE_COUNT_BYTES = 4L << 30;
+
+  private final OpenSplit file;
+  private final long end;
+  private byte[] bytes = new byte[WINDOW_BYTES + PADDING_BYTES];
+
+  /** The file position of {@code bytes[0]}. */
+  private long origin;
+
+  private int position;
+  private int limit;
+  private int filledLength;
+  private boolean isExhausted;
+
+  /** Whether the window starts inside a line that belongs to the previous range. */
+  private boolean skipsFirstLine;
+
+  /**
+   * Covers the lines that start from {@code start} to {@code end}, none before {@code dataStart}.
+   */
+  public LineBuffer(OpenSplit file, long dataStart, long start, long end) {
+    this.file = file;
+    this.end = end;
+    skipsFirstLine = start > dataStart;
+    origin = skipsFirstLine ? start - 1 : dataStart;
+    isExhausted = Math.max(start, dataStart) >= end;
+  }
+
+  public static boolean isTerminator(int character) {
+    return character == '\n' || character == '\r';
+  }
+
+  /** Returns the window, which {@link #hasLine} may replace. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public int getPosition() {
+    return position;
+  }
+
+  /** Consumes the lines before the index {@code position}. */
+  public void setPosition(int position) {
+    this.position = position;
+  }
+
+  public int getLimit() {
+    return limit;
+  }
+
+  /** Returns the file position of the next line. */
+  public long getFilePosition() {
+    return origin + position;
+  }
+
+  /** Returns whether a line starts at the position, after moving the window if necessary. */
+  public boolean hasLine() {
+    while (position == limit && !isExhausted) {
+      moveWindow();
+    }
+    return position < limit;
+  }
+
+  private void moveWindow() {
+    origin += position;
+    filledLength -= position;
+    System.arraycopy(bytes, position, bytes, 0, filledLength);
+    position = 0;
+    if (filledLength > MAX_LINE_BYTES) {
+      throw createError(origin, "the line exceeds the limit of %d bytes".formatted(MAX_LINE_BYTES));
+    }
+    if (filledLength == bytes.length - PADDING_BYTES) {
+      bytes = Arrays.copyOf(bytes, Math.min(4 * filledLength, MAX_LINE_BYTES + 1) + PADDING_BYTES);
+    }
+    ByteBuffer target =
+        ByteBuffer.wrap(bytes, filledLength, bytes.length - PADDING_BYTES - filledLength);
+    file.read(origin + filledLength, target);
+    filledLength = target.position();
+    if (target.hasRemaining()) {
+      bytes[filledLength++] = '\n';
+      isExhausted = true;
+    }
+    limit = filledLength;
+    while (limit > 0 && !isTerminator(bytes[limit - 1])) {
+      limit--;
+    }
+    if (limit >= end - origin) {
+      limit = findNextLine((int) (end - origin) - 1);
+      isExhausted = true;
+    }
+    if (skipsFirstLine && limit > 0) {
+      position = findNextLine(0);
+      skipsFirstLine = false;
+    }
+  }
+
+  /** Returns the index after the first terminator at or after {@code index}. */
+  public int findNextLine(int index) {
+    while (!isTerminator(bytes[index])) {
+      index++;
+    }
+    return index + 1;
+  }
+
+  /** Returns an input error for the line that contains {@code filePosition}. */
+  public StaggerException createError(long filePosition, String problem) {
+    return StaggerException.invalidInput(
+        "%s, %s: %s".formatted(file.getName(), describeLocation(filePosition), problem));
+  }
+
+  /** Counts lines only after an error, since no reader of a later split knows its first line. */
+  private String describeLocation(long filePosition) {
+    ByteBuffer chunk = ByteBuffer.allocate(WINDOW_BYTES);
+    long lineNumber = 1;
+    int previous = 0;
+    for (long offset = 0; offset < filePosition; offset += WINDOW_BYTES) {
+      file.read(offset, chunk.clear().limit((int) Math.min(WINDOW_BYTES, filePosition - offset)));
+      if (chunk.hasRemaining() || filePosition > MAX_LINE_COUNT_BYTES) {
+        return "line at byte offset " + filePosition;
+      }
+      for (int index = 0; index < chunk.limit(); index++) {
+        int character = chunk.get(index);
+        if (character == '\r' || (character == '\n' && previous != '\r')) {
+          lineNumber++;
+        }
+        previous = character;
+      }
+    }
+    return "line " + lineNumber;
+  }
+}

@@ -1,0 +1,51 @@
+package io.stagger.formats.text;
+
+import io.stagger.formats.ColumnSelection;
+import io.stagger.formats.Delimiter;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.OpenSplit;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The structure of a delimited file. Every split derives the same one from the file's first lines.
+ *
+ * @param dataStart the file position after the byte order mark and the header
+ * @param columnNames empty if the file has no header
+ * @param columnCount the number of columns of the first line; 0 if the file has no line
+ * @param sampleRows the first rows after the header
+ */
+public record TextLayout(
+    Delimiter delimiter,
+    long dataStart,
+    List<String> columnNames,
+    int columnCount,
+    List<Fields> sampleRows) {
+
+  /**
+   * Detects what {@code options} leave open, for rows of {@code minColumnCount} or more columns.
+   */
+  public static TextLayout detect(OpenSplit file, ReadOptions options, int minColumnCount) {
+    TextSample sample = new TextSample(file);
+    Delimiter delimiter =
+        options.delimiter() != null ? options.delimiter() : sample.detectDelimiter(minColumnCount);
+    List<TextSample.Row> rows = sample.splitRows(delimiter);
+    List<Fields> fields = rows.stream().map(TextSample.Row::fields).toList();
+    int columnCount = rows.isEmpty() ? 0 : fields.getFirst().getTrimmedCount();
+    if (rows.isEmpty() || !HeaderDetector.hasHeader(file, fields, options)) {
+      return new TextLayout(delimiter, sample.getTextStart(), List.of(), columnCount, fields);
+    }
+    return new TextLayout(
+        delimiter,
+        rows.getFirst().end(),
+        IntStream.range(0, columnCount).mapToObj(fields.getFirst()::getText).toList(),
+        columnCount,
+        fields.subList(1, fields.size()));
+  }
+
+  /** Returns the indexes of the columns that {@code --columns} names. */
+  public int[] selectColumns(OpenSplit file, ReadOptions options) {
+    return ColumnSelection.resolveIndexes(
+        options.columns(), file.getName(), columnNames, columnCount);
+  }
+}
