@@ -1,5 +1,6 @@
 package io.stagger.worker.node;
 
+import io.stagger.formats.file.FileAccess;
 import io.stagger.storage.BlockStore;
 import io.stagger.transport.Network;
 import io.stagger.transport.runtime.EventLoop;
@@ -17,5 +18,6 @@ public record WorkerEnvironment(
     TaskPool blockingPool,
     Network network,
     BlockStore store,
+    FileAccess files,
     RandomGenerator random,
     Runnable releaseMemory) {}

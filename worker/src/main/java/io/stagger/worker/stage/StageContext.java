@@ -3,6 +3,7 @@ package io.stagger.worker.stage;
 import com.google.protobuf.MessageLite;
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
+import io.stagger.formats.file.FileAccess;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.Manifest;
@@ -42,6 +43,9 @@ public interface StageContext {
   RandomGenerator getRandom();
 
   StageBlocks getBlocks();
+
+  /** Returns access to input and output files under this worker's allowed roots. */
+  FileAccess getFiles();
 
   /**
    * Returns the decoded blocks that the stages of this job share on this worker. Import puts each

@@ -2,6 +2,7 @@ package io.stagger.worker.node;
 
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
+import io.stagger.formats.file.FileAccess;
 import io.stagger.simulation.SimulatedNetwork;
 import io.stagger.simulation.SimulatedProcess;
 import io.stagger.simulation.Simulator;
@@ -99,6 +100,7 @@ public final class StageHarness {
             process.createTaskPool(4),
             endpoint,
             storage.createStore(worker, process),
+            FileAccess.createUnrestricted(),
             simulator.createRandom(),
             () -> {});
     AttemptTable table = new AttemptTable(environment, new FakeLeader(worker, process));
