@@ -116,21 +116,18 @@ final class AttemptBlocks implements StageBlocks {
   @Override
   public Cancellable read(BlockRef block, Consumer<MemorySegment> onContent) {
     AttemptLoop.Operation operation = loop.startOperation();
-    tryRead(
-        operation,
-        block.getId(),
-        listLiveWorkers(Arrays.stream(listHolderMembers(block))),
-        onContent);
+    tryRead(operation, block, listLiveWorkers(Arrays.stream(listHolderMembers(block))), onContent);
     return operation;
   }
 
   private void tryRead(
       AttemptLoop.Operation operation,
-      BlockId id,
+      BlockRef block,
       List<WorkerInfo> holders,
       Consumer<MemorySegment> onContent) {
+    BlockId id = block.getId();
     if (holders.isEmpty() && !store.hasBlock(id)) {
-      locateAndRead(operation, id, onContent);
+      locateAndRead(operation, block, onContent);
       return;
     }
     operation.setStep(
@@ -142,20 +139,22 @@ final class AttemptBlocks implements StageBlocks {
               activity.recordBlockTransfer(store.hasBlock(id) ? 0 : content.byteSize());
               operation.complete(onContent, content);
             },
-            cause -> retryLater(operation, cause, () -> locateAndRead(operation, id, onContent))));
+            cause ->
+                retryLater(operation, cause, () -> locateAndRead(operation, block, onContent))));
   }
 
   private void locateAndRead(
-      AttemptLoop.Operation operation, BlockId id, Consumer<MemorySegment> onContent) {
+      AttemptLoop.Operation operation, BlockRef block, Consumer<MemorySegment> onContent) {
     operation.setStep(
         host.locateBlock(
-            id,
+            block,
             holders -> {
               if (holders.isEmpty()) {
                 // The leader decides whether to wait for a holder, recompute or fail the job.
-                context.restartStage("a block of scope " + id.getScope() + " has no live holder");
+                context.restartStage(
+                    "a block of scope " + block.getId().getScope() + " has no live holder");
               } else {
-                tryRead(operation, id, holders, onContent);
+                tryRead(operation, block, holders, onContent);
               }
             }));
   }

@@ -2,7 +2,7 @@ package io.stagger.worker.node;
 
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
-import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.WorkerInfo;
@@ -23,7 +23,7 @@ interface AttemptHost {
       long attemptId, CommitKind kind, Manifest manifest, Consumer<Boolean> onOutcome);
 
   /** Asks the leader for the holders of {@code block} that are up. */
-  Cancellable locateBlock(BlockId block, Consumer<List<WorkerInfo>> onHolders);
+  Cancellable locateBlock(BlockRef block, Consumer<List<WorkerInfo>> onHolders);
 
   /** An attempt has failed or asked for a restart, so its report should be sent now. */
   void onAttemptAborted();

@@ -31,7 +31,7 @@ final class BlockMaintenance {
   private final Set<BlockId> lostBlocks = new LinkedHashSet<>();
 
   private final Set<BlockId> runningCopies = new HashSet<>();
-  private long reportedTombstoneVersion = -1;
+  private long reportedStateVersion = -1;
   private long lastInventoryNanos;
 
   BlockMaintenance(EventLoop loop, BlockStore store, LeaderConnection leader) {
@@ -50,14 +50,14 @@ final class BlockMaintenance {
     return List.copyOf(lostBlocks);
   }
 
-  void reportInventoryIfDue(long tombstoneVersion) {
+  void reportInventoryIfDue(long stateVersion) {
     long intervalNanos =
-        tombstoneVersion == reportedTombstoneVersion
+        stateVersion == reportedStateVersion
             ? MAX_INVENTORY_INTERVAL_NANOS
             : MIN_INVENTORY_INTERVAL_NANOS;
     if (loop.nanoTime() - lastInventoryNanos >= intervalNanos) {
       lastInventoryNanos = loop.nanoTime();
-      reportedTombstoneVersion = tombstoneVersion;
+      reportedStateVersion = stateVersion;
       BlockList.Builder inventory =
           BlockList.newBuilder().addAllBlocks(store.listBlocks()).addAllBlocks(lostBlocks);
       leader.send(WorkerMessage.newBuilder().setInventory(inventory).build());

@@ -7,7 +7,7 @@ import io.stagger.transport.AssignmentTree;
 import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
 import io.stagger.transport.proto.AssignmentDelivery;
-import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
 import io.stagger.transport.proto.Directive;
@@ -136,7 +136,7 @@ public final class WorkerNode {
         if (attempts.applyDirective(received) || received.getReplyRequested()) {
           sendHeartbeat();
         }
-        maintenance.reportInventoryIfDue(received.getTombstoneVersion());
+        maintenance.reportInventoryIfDue(received.getStateVersion());
       }
       case MEMBERSHIP_UNREGISTERED -> sendRegistration(received.getRegisteredIncarnation());
       case MEMBERSHIP_SUPERSEDED, UNRECOGNIZED ->
@@ -207,7 +207,7 @@ public final class WorkerNode {
     }
 
     @Override
-    public Cancellable locateBlock(BlockId block, Consumer<List<WorkerInfo>> onHolders) {
+    public Cancellable locateBlock(BlockRef block, Consumer<List<WorkerInfo>> onHolders) {
       LocateRequest.Builder request = LocateRequest.newBuilder().setBlock(block);
       return leader.sendRequest(
           requestId ->

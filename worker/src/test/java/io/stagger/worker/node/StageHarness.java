@@ -335,8 +335,14 @@ public final class StageHarness {
     }
 
     @Override
-    public Cancellable locateBlock(BlockId block, Consumer<List<WorkerInfo>> onHolders) {
-      return process.schedule(drawDelay(), () -> onHolders.accept(storage.listHolders(block)));
+    public Cancellable locateBlock(BlockRef block, Consumer<List<WorkerInfo>> onHolders) {
+      return process.schedule(
+          drawDelay(),
+          () ->
+              onHolders.accept(
+                  workers.stream()
+                      .filter(holder -> block.getHoldersList().contains(holder.getIncarnation()))
+                      .toList()));
     }
 
     @Override

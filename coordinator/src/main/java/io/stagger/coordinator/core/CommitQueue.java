@@ -1,0 +1,105 @@
+package io.stagger.coordinator.core;
+
+import io.stagger.coordinator.metadata.CommitRule;
+import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.StageCommit;
+import io.stagger.transport.Peer;
+import io.stagger.transport.proto.CommitRequest;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.LeaderMessage;
+import io.stagger.transport.proto.LeaderReply;
+import io.stagger.transport.proto.ResourceEstimate;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Holds workers' commit requests until they can be proposed, and answers them. */
+final class CommitQueue {
+  private record Request(Peer sender, StageCommit commit) {
+    long getId() {
+      return commit.getRequest().getRequestId();
+    }
+  }
+
+  private final Term term;
+  private final Admission admission;
+  private final JobScheduler scheduler;
+  private final CommitRule rule;
+  private final Map<Long, Request> requests = new LinkedHashMap<>();
+  private final Set<Long> proposedIds = new HashSet<>();
+
+  CommitQueue(Term term, Admission admission, JobScheduler scheduler) {
+    this.term = term;
+    this.admission = admission;
+    this.scheduler = scheduler;
+    rule = new CommitRule(term.getState());
+  }
+
+  void addRequest(Peer sender, CommitRequest message) {
+    Request request =
+        new Request(
+            sender,
+            StageCommit.newBuilder()
+                .setIncarnation(sender.incarnation())
+                .setRequest(message)
+                .build());
+    requests.put(request.getId(), request);
+    processRequest(request);
+  }
+
+  void processRequests() {
+    List.copyOf(requests.values()).forEach(this::processRequest);
+  }
+
+  private void processRequest(Request request) {
+    if (proposedIds.contains(request.getId())) {
+      return;
+    }
+    switch (rule.evaluateCommit(request.commit())) {
+      case COMMITTED -> answerRequest(request, true);
+      case REJECTED -> answerRequest(request, false);
+      case FENCED -> requests.remove(request.getId());
+      case DEFERRED -> {}
+      case ACCEPTABLE -> {
+        if (isAdmitted(request.commit().getRequest())) {
+          proposedIds.add(request.getId());
+          term.propose(
+              LogEntry.newBuilder().setCommit(request.commit()),
+              _ -> {
+                proposedIds.remove(request.getId());
+                processRequest(request);
+              },
+              _ -> proposedIds.remove(request.getId()));
+        }
+      }
+    }
+  }
+
+  private void answerRequest(Request request, boolean committed) {
+    requests.remove(request.getId());
+    LeaderReply.Builder reply =
+        LeaderReply.newBuilder().setRequestId(request.getId()).setCommitted(committed);
+    term.send(request.sender(), LeaderMessage.newBuilder().setReply(reply));
+  }
+
+  /** An import's first commit carries the job's estimate, and waits until that fits. */
+  private boolean isAdmitted(CommitRequest request) {
+    JobStage stage =
+        Objects.requireNonNull(term.getState().getJobs().findAttempt(request.getAttemptId()));
+    if (stage.job().hasReservation() || !request.getManifest().hasEstimate()) {
+      return true;
+    }
+    ResourceEstimate estimate = request.getManifest().getEstimate();
+    String shortage = admission.findShortage(estimate, stage.listLiveWorkers());
+    if (shortage != null) {
+      scheduler.failJob(stage.job(), FailureKind.FAILURE_KIND_REFUSED, shortage);
+      return false;
+    }
+    return scheduler.proceedUnlessBlocked(
+        stage.job(), admission.reserveMemory(stage.job(), estimate, stage.listLiveWorkers()));
+  }
+}

@@ -1,0 +1,118 @@
+package io.stagger.coordinator.core;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.metadata.ClusterState;
+import io.stagger.coordinator.metadata.EntryApplier;
+import io.stagger.coordinator.proto.EntryReply;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.Snapshot;
+import io.stagger.storage.BlockClient;
+import io.stagger.transport.Network;
+import io.stagger.transport.Service;
+import io.stagger.transport.runtime.EventLoop;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One coordinator: a replica of the cluster state and, while it leads, a {@link Leader}. */
+public final class Coordinator implements ReplicatedLog.StateMachine {
+  private final EventLoop loop;
+  private final Network network;
+  private final BlockClient blockClient;
+  private final ReplicatedLog log;
+  private final RandomGenerator random;
+  private final CoordinatorSettings settings;
+  private ClusterState state = new ClusterState();
+  private @Nullable Leader leader;
+
+  public Coordinator(
+      EventLoop loop,
+      Network network,
+      BlockClient blockClient,
+      ReplicatedLog log,
+      RandomGenerator random,
+      CoordinatorSettings settings) {
+    this.loop = loop;
+    this.network = network;
+    this.blockClient = blockClient;
+    this.log = log;
+    this.random = random;
+    this.settings = settings;
+    loop.execute(this::listenToWorkers);
+  }
+
+  private void listenToWorkers() {
+    network.setReceiver(
+        Service.CONTROL,
+        (sender, header, _) -> {
+          if (leader != null) {
+            leader.onWorkerMessage(sender, header);
+          }
+        });
+    network.setExitListener(peer -> {
+      if (leader != null) {
+        leader.getSessions().onProcessExit(peer);
+      }
+    });
+  }
+
+  public ClusterService getService() {
+    return new LeaderService(loop, log, this::getLeader);
+  }
+
+  /** Returns this node's replica, which may lag. Use it on the event loop. */
+  public ClusterState getState() {
+    return state;
+  }
+
+  private Leader getLeader() {
+    if (leader == null) {
+      throw new StaggerException(ErrorCode.UNAVAILABLE, "this coordinator is not the leader");
+    }
+    return leader;
+  }
+
+  @Override
+  public byte[] applyEntry(byte[] entry) {
+    try {
+      EntryReply reply = new EntryApplier(state).applyEntry(LogEntry.parseFrom(entry));
+      if (leader != null) {
+        leader.requestReconcile();
+      }
+      return reply.toByteArray();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a committed log entry is malformed", e);
+    }
+  }
+
+  @Override
+  public byte[] takeSnapshot() {
+    return state.toSnapshot().toByteArray();
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    onLeadershipLost();
+    try {
+      state = ClusterState.fromSnapshot(Snapshot.parseFrom(snapshot));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the metadata snapshot is malformed", e);
+    }
+  }
+
+  @Override
+  public void onLeadershipGained(long term) {
+    onLeadershipLost();
+    leader = new Leader(new Term(term, state, loop, network, log), blockClient, random, settings);
+    leader.start();
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    if (leader != null) {
+      leader.stop();
+      leader = null;
+    }
+  }
+}

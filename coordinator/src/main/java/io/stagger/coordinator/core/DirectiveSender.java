@@ -1,0 +1,187 @@
+package io.stagger.coordinator.core;
+
+import io.stagger.coordinator.metadata.ClusterState;
+import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.WorkerRecord;
+import io.stagger.transport.AssignmentTree;
+import io.stagger.transport.Peer;
+import io.stagger.transport.proto.ActiveAttempt;
+import io.stagger.transport.proto.AttemptReport;
+import io.stagger.transport.proto.Directive;
+import io.stagger.transport.proto.Heartbeat;
+import io.stagger.transport.proto.LeaderMessage;
+import io.stagger.transport.proto.Membership;
+import io.stagger.transport.proto.PlacementChange;
+import io.stagger.transport.proto.WorkerInfo;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Tells each worker which attempts it belongs to, and delivers their assignments. */
+final class DirectiveSender {
+  private static final long RESEND_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long RESEND_BYTES_PER_TICK = 4 << 20;
+
+  /** A running attempt, indexed for lookup by incarnation. */
+  private record PublishedAttempt(
+      JobStage stage, Map<Long, Integer> liveMembers, ByteBuffer assignment, long startNanos) {}
+
+  private final Term term;
+  private final ClusterState state;
+  private final WorkerSessions sessions;
+  private Map<Long, PublishedAttempt> attempts = new LinkedHashMap<>();
+  private List<String> runningJobIds = List.of();
+  private long publishedVersion = -1;
+  private long resendBudgetBytes;
+
+  DirectiveSender(Term term, WorkerSessions sessions) {
+    this.term = term;
+    this.sessions = sessions;
+    state = term.getState();
+    // The members of an earlier leader's attempts already have their assignments.
+    state
+        .getJobs()
+        .listRunningStages()
+        .forEach(stage -> attempts.put(stage.getAttemptId(), indexAttempt(stage)));
+  }
+
+  void onTick() {
+    resendBudgetBytes = RESEND_BYTES_PER_TICK;
+  }
+
+  /** Sends new assignments, and a directive to every worker if attempts or placements changed. */
+  void publishChanges() {
+    if (publishedVersion == state.getVersion()) {
+      return;
+    }
+    publishedVersion = state.getVersion();
+    List<String> jobIds =
+        state.getJobs().listActiveJobs().stream()
+            .filter(job -> job.getState() == JobState.JOB_STATE_RUNNING)
+            .map(JobRecord::getId)
+            .toList();
+    boolean changed = !jobIds.containsAll(runningJobIds);
+    Map<Long, PublishedAttempt> current = new LinkedHashMap<>();
+    for (JobStage stage : state.getJobs().listRunningStages()) {
+      PublishedAttempt attempt = attempts.get(stage.getAttemptId());
+      if (attempt == null) {
+        attempt = indexAttempt(stage);
+        sendAssignment(attempt, 0, stage.getAssignment().getMembersCount());
+      } else if (attempt.stage().getAttempt().getChangesCount()
+          != stage.getAttempt().getChangesCount()) {
+        attempt =
+            new PublishedAttempt(
+                stage, indexLiveMembers(stage), attempt.assignment(), attempt.startNanos());
+        changed = true;
+      }
+      current.put(stage.getAttemptId(), attempt);
+    }
+    changed |= !current.keySet().containsAll(attempts.keySet());
+    attempts = current;
+    runningJobIds = jobIds;
+    if (changed) {
+      state
+          .getWorkers()
+          .listWorkers()
+          .forEach(worker -> sendDirective(Peer.of(worker.getInfo()), false));
+    }
+  }
+
+  void requestReplies(List<WorkerInfo> workers) {
+    publishChanges();
+    workers.forEach(worker -> sendDirective(Peer.of(worker), true));
+  }
+
+  void answerHeartbeat(Peer worker, Heartbeat heartbeat) {
+    if (publishedVersion != state.getVersion()) {
+      // The pending reconciliation publishes first; the next heartbeat gets an answer.
+      return;
+    }
+    sendDirective(worker, heartbeat.getTerm() < term.getNumber());
+    attempts.forEach((attemptId, attempt) -> {
+      Integer member = attempt.liveMembers().get(worker.incarnation());
+      if (member != null
+          && findReport(heartbeat, attemptId).isEmpty()
+          && term.getLoop().nanoTime() - attempt.startNanos() > RESEND_DELAY_NANOS
+          && resendBudgetBytes > 0) {
+        resendBudgetBytes -= attempt.assignment().remaining();
+        sendAssignment(attempt, member, member + 1);
+      }
+    });
+  }
+
+  void requestRegistration(Peer worker, String nodeId) {
+    Directive.Builder directive =
+        createDirective().setMembership(Membership.MEMBERSHIP_UNREGISTERED);
+    WorkerRecord registered = state.getWorkers().findWorker(nodeId);
+    if (registered != null) {
+      directive.setRegisteredIncarnation(registered.getInfo().getIncarnation());
+      if (registered.getRetiredIncarnationsList().contains(worker.incarnation())) {
+        directive.setMembership(Membership.MEMBERSHIP_SUPERSEDED);
+      }
+    }
+    term.send(worker, LeaderMessage.newBuilder().setDirective(directive));
+  }
+
+  private void sendDirective(Peer worker, boolean replyRequested) {
+    if (!state.getWorkers().isUp(worker.incarnation())) {
+      return;
+    }
+    Heartbeat heartbeat = sessions.getLastHeartbeat(worker.incarnation());
+    Directive.Builder directive =
+        createDirective()
+            .setNextScope(state.getNextScope())
+            .addAllActiveJobIds(runningJobIds)
+            .setReplyRequested(replyRequested);
+    attempts.forEach((attemptId, attempt) -> {
+      if (attempt.liveMembers().containsKey(worker.incarnation())) {
+        List<PlacementChange> changes = attempt.stage().getAttempt().getChangesList();
+        int epoch = findReport(heartbeat, attemptId).map(AttemptReport::getEpoch).orElse(0);
+        directive.addAttempts(
+            ActiveAttempt.newBuilder()
+                .setAttemptId(attemptId)
+                .setBaseEpoch(epoch)
+                .addAllChanges(changes.stream().skip(epoch).toList()));
+      }
+    });
+    term.send(worker, LeaderMessage.newBuilder().setDirective(directive));
+  }
+
+  private Directive.Builder createDirective() {
+    return Directive.newBuilder()
+        .setTerm(term.getNumber())
+        .setProbe(sessions.getProbe())
+        .setStateVersion(state.getVersion());
+  }
+
+  private void sendAssignment(PublishedAttempt attempt, int start, int end) {
+    List<WorkerInfo> members = attempt.stage().getAssignment().getMembersList();
+    AssignmentTree.distribute(term.getNetwork(), members, attempt.assignment(), start, end);
+  }
+
+  private PublishedAttempt indexAttempt(JobStage stage) {
+    ByteBuffer assignment = ByteBuffer.wrap(stage.getAssignment().toByteArray());
+    return new PublishedAttempt(
+        stage, indexLiveMembers(stage), assignment, term.getLoop().nanoTime());
+  }
+
+  private static Map<Long, Integer> indexLiveMembers(JobStage stage) {
+    Map<Long, Integer> members = new HashMap<>();
+    stage.getLiveMembers().stream()
+        .forEach(member ->
+            members.put(stage.getAssignment().getMembers(member).getIncarnation(), member));
+    return members;
+  }
+
+  private static Optional<AttemptReport> findReport(Heartbeat heartbeat, long attemptId) {
+    return heartbeat.getAttemptsList().stream()
+        .filter(report -> report.getAttemptId() == attemptId)
+        .findAny();
+  }
+}

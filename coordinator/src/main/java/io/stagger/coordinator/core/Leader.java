@@ -1,0 +1,169 @@
+package io.stagger.coordinator.core;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.coordinator.metadata.ClusterState;
+import io.stagger.storage.BlockClient;
+import io.stagger.transport.Peer;
+import io.stagger.transport.proto.BlockList;
+import io.stagger.transport.proto.Heartbeat;
+import io.stagger.transport.proto.LeaderMessage;
+import io.stagger.transport.proto.LeaderReply;
+import io.stagger.transport.proto.LocateRequest;
+import io.stagger.transport.proto.WorkerMessage;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects the leader's components for one term. They keep only state that heartbeats rebuild, and
+ * they reconcile it with the replicated state after every change and on every tick.
+ */
+final class Leader {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
+  private final Term term;
+  private final WorkerSessions sessions;
+  private final DirectiveSender directives;
+  private final JobMonitor monitor;
+  private final Admission admission;
+  private final JobScheduler scheduler;
+  private final CommitQueue commits;
+  private final RepairScheduler repair;
+  private final LeaseTracker leases;
+  private final ViewBuilder views;
+  private final ConditionWaiters waiters;
+  private boolean reconcileRequested;
+  private boolean stopped;
+
+  Leader(Term term, BlockClient blockClient, RandomGenerator random, CoordinatorSettings settings) {
+    this.term = term;
+    sessions = new WorkerSessions(term, settings.failureTimeout());
+    directives = new DirectiveSender(term, sessions);
+    monitor = new JobMonitor(term);
+    waiters = new ConditionWaiters(term.getLoop());
+    admission = new Admission(term, sessions, directives, waiters);
+    repair = new RepairScheduler(term, sessions, random);
+    scheduler =
+        new JobScheduler(term, sessions, monitor, admission, repair, settings.maxRunningJobs());
+    commits = new CommitQueue(term, admission, scheduler);
+    leases = new LeaseTracker(term, sessions, blockClient, random);
+    views = new ViewBuilder(term.getState(), sessions, monitor);
+  }
+
+  void start() {
+    directives.requestReplies(term.getState().getWorkers().listSchedulable());
+    onTick();
+  }
+
+  void stop() {
+    stopped = true;
+    waiters.releaseAll();
+  }
+
+  Term getTerm() {
+    return term;
+  }
+
+  WorkerSessions getSessions() {
+    return sessions;
+  }
+
+  JobMonitor getMonitor() {
+    return monitor;
+  }
+
+  Admission getAdmission() {
+    return admission;
+  }
+
+  LeaseTracker getLeases() {
+    return leases;
+  }
+
+  ViewBuilder getViews() {
+    return views;
+  }
+
+  ConditionWaiters getWaiters() {
+    return waiters;
+  }
+
+  void onWorkerMessage(Peer sender, byte[] header) {
+    try {
+      WorkerMessage message = WorkerMessage.parseFrom(header);
+      switch (message.getBodyCase()) {
+        case HEARTBEAT -> onHeartbeat(sender, message.getHeartbeat());
+        case REGISTRATION ->
+            sessions.registerWorker(message.getRegistration(), directives::requestReplies);
+        case COMMIT -> commits.addRequest(sender, message.getCommit());
+        case LOCATE -> locateBlock(sender, message.getLocate());
+        case INVENTORY -> collectGarbage(sender, message.getInventory());
+        case COPY_RESULT -> repair.onCopyResult(sender, message.getCopyResult());
+        case BODY_NOT_SET -> LOG.warn("ignoring an unknown control message from {}", sender);
+      }
+    } catch (InvalidProtocolBufferException e) {
+      LOG.warn("ignoring a malformed control message from {}", sender, e);
+    }
+  }
+
+  private void onHeartbeat(Peer sender, Heartbeat heartbeat) {
+    if (!term.getState().getWorkers().isUp(sender.incarnation())) {
+      directives.requestRegistration(sender, heartbeat.getNodeId());
+    } else if (sessions.recordHeartbeat(sender.incarnation(), heartbeat)) {
+      monitor.recordReports(heartbeat);
+      scheduler.handleAborts(sender.incarnation(), heartbeat.getAttemptsList());
+      repair.recordLostBlocks(sender.incarnation(), heartbeat.getLostBlocksList());
+      directives.answerHeartbeat(sender, heartbeat);
+      requestReconcile();
+    }
+  }
+
+  private void locateBlock(Peer sender, LocateRequest request) {
+    LeaderReply.Builder reply =
+        LeaderReply.newBuilder()
+            .setRequestId(request.getRequestId())
+            .addAllHolders(term.getState().getBlocks().listLiveHolders(request.getBlock()));
+    term.send(sender, LeaderMessage.newBuilder().setReply(reply));
+  }
+
+  private void collectGarbage(Peer sender, BlockList inventory) {
+    ClusterState state = term.getState();
+    BlockList.Builder garbage =
+        BlockList.newBuilder().addAllBlocks(state.selectGarbage(inventory.getBlocksList()));
+    term.send(sender, LeaderMessage.newBuilder().setGarbage(garbage));
+  }
+
+  /** Schedules one reconciliation for a burst of events. The delay grows with its cost. */
+  void requestReconcile() {
+    if (!reconcileRequested) {
+      reconcileRequested = true;
+      int workerCount = term.getState().getWorkers().listWorkers().size();
+      term.getLoop().schedule(Duration.ofNanos(10_000L * workerCount), this::reconcile);
+    }
+  }
+
+  private void reconcile() {
+    reconcileRequested = false;
+    if (!stopped) {
+      monitor.beginReconciliation();
+      scheduler.advanceJobs();
+      commits.processRequests();
+      directives.publishChanges();
+      waiters.releaseSatisfied();
+    }
+  }
+
+  private void onTick() {
+    if (!stopped) {
+      sessions.onTick();
+      repair.onTick();
+      leases.onTick();
+      directives.onTick();
+      requestReconcile();
+      term.getLoop().schedule(TICK_INTERVAL, this::onTick);
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package io.stagger.coordinator.core;
+
+import io.stagger.coordinator.metadata.ClusterState;
+import io.stagger.coordinator.metadata.JobTable;
+import io.stagger.coordinator.proto.ClusterView;
+import io.stagger.coordinator.proto.DatasetView;
+import io.stagger.coordinator.proto.EntryReply;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.JobTimeline;
+import io.stagger.coordinator.proto.JobView;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.OpenLease;
+import io.stagger.coordinator.proto.ResultLease;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.runtime.EventLoop;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Runs each client request on the event loop, after confirming that this node still leads. */
+final class LeaderService implements ClusterService {
+  private final EventLoop loop;
+  private final ReplicatedLog log;
+  private final Supplier<Leader> currentLeader;
+
+  LeaderService(EventLoop loop, ReplicatedLog log, Supplier<Leader> currentLeader) {
+    this.loop = loop;
+    this.log = log;
+    this.currentLeader = currentLeader;
+  }
+
+  /** One request. An exception in any of its steps fails its future. */
+  private final class Call<T> {
+    private final CompletableFuture<T> future = new CompletableFuture<>();
+
+    void runAsLeader(Consumer<Leader> step) {
+      log.awaitCurrentState(
+          () -> runStep(() -> step.accept(currentLeader.get())), future::completeExceptionally);
+    }
+
+    /** A refusal is confirmed like a read, because workers do not answer a deposed leader. */
+    void runIfDomainsAnswer(Leader leader, Consumer<Leader> step) {
+      leader
+          .getAdmission()
+          .probeFailureDomains(
+              () -> runStep(() -> step.accept(currentLeader.get())),
+              refusal -> runAsLeader(_ -> future.completeExceptionally(refusal)));
+    }
+
+    void propose(Leader leader, LogEntry.Builder entry, Function<EntryReply, T> toResult) {
+      leader
+          .getTerm()
+          .propose(
+              entry,
+              reply -> runStep(() -> future.complete(toResult.apply(reply))),
+              future::completeExceptionally);
+    }
+
+    private void runStep(Runnable step) {
+      try {
+        step.run();
+      } catch (RuntimeException e) {
+        future.completeExceptionally(e);
+      }
+    }
+  }
+
+  private <T> CompletableFuture<T> startCall(BiConsumer<Leader, Call<T>> firstStep) {
+    Call<T> call = new Call<>();
+    loop.execute(() -> call.runAsLeader(leader -> firstStep.accept(leader, call)));
+    return call.future;
+  }
+
+  private <T> CompletableFuture<T> read(Function<Leader, T> query) {
+    return startCall((leader, call) -> call.future.complete(query.apply(leader)));
+  }
+
+  private CompletableFuture<Void> write(Function<Leader, LogEntry.Builder> createEntry) {
+    return this.<EntryReply>startCall(
+            (leader, call) -> call.propose(leader, createEntry.apply(leader), reply -> reply))
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<JobView> submitJob(JobSpec spec) {
+    return startCall((leader, call) -> {
+      Consumer<Leader> submit =
+          current ->
+              call.propose(
+                  current,
+                  LogEntry.newBuilder().setSubmitJob(spec),
+                  reply -> current.getViews().describeJob(reply.getJobId()));
+      ClusterState state = leader.getTerm().getState();
+      JobRecord existing = state.getJobs().findByKey(spec.getIdempotencyKey());
+      if (existing != null && JobTable.ownsKey(existing)) {
+        submit.accept(leader);
+      } else {
+        Consumer<Leader> checkFit = current -> current.getAdmission().checkDatasetFits(spec);
+        call.runIfDomainsAnswer(leader, checkFit.andThen(submit));
+      }
+    });
+  }
+
+  @Override
+  public CompletableFuture<JobView> getJob(String jobId) {
+    return read(leader -> leader.getViews().describeJob(jobId));
+  }
+
+  @Override
+  public CompletableFuture<JobView> awaitJob(String jobId, Duration timeout) {
+    return startCall((leader, call) -> {
+      JobTable jobs = leader.getTerm().getState().getJobs();
+      boolean wasAccepted = jobs.getJob(jobId).getAccepted();
+      leader
+          .getWaiters()
+          .waitUntil(
+              () -> {
+                JobRecord job = jobs.findJob(jobId);
+                return job == null || !JobTable.isActive(job) || job.getAccepted() != wasAccepted;
+              },
+              timeout,
+              () -> call.runStep(() -> call.future.complete(leader.getViews().describeJob(jobId))));
+    });
+  }
+
+  @Override
+  public CompletableFuture<List<JobView>> listJobs() {
+    return read(leader -> leader.getViews().listJobs());
+  }
+
+  @Override
+  public CompletableFuture<JobView> cancelJob(String jobId) {
+    return startCall((leader, call) -> {
+      JobRecord job = leader.getTerm().getState().getJobs().getJob(jobId);
+      call.propose(
+          leader,
+          LogEntry.newBuilder()
+              .setEndJob(leader.getMonitor().createEndCommand(job, JobState.JOB_STATE_CANCELLED)),
+          _ -> leader.getViews().describeJob(jobId));
+    });
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteJob(String jobId) {
+    return write(_ -> LogEntry.newBuilder().setDeleteJob(jobId));
+  }
+
+  @Override
+  public CompletableFuture<JobTimeline> getTimeline(String jobId) {
+    return read(leader -> {
+      JobRecord job = leader.getTerm().getState().getJobs().getJob(jobId);
+      return leader.getMonitor().getActivity(job.getId()).buildTimeline();
+    });
+  }
+
+  @Override
+  public CompletableFuture<List<DatasetView>> listDatasets() {
+    return read(leader -> leader.getViews().listDatasets());
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteDataset(String name) {
+    return write(_ -> LogEntry.newBuilder().setDeleteDataset(name));
+  }
+
+  @Override
+  public CompletableFuture<ClusterView> getCluster() {
+    return read(leader -> leader.getViews().describeCluster());
+  }
+
+  @Override
+  public CompletableFuture<Void> drainWorker(String nodeId) {
+    return write(_ -> LogEntry.newBuilder().setDrainWorker(nodeId));
+  }
+
+  @Override
+  public CompletableFuture<Void> removeWorker(String nodeId) {
+    return write(_ -> LogEntry.newBuilder().setRemoveWorker(nodeId));
+  }
+
+  @Override
+  public CompletableFuture<Long> openUpload() {
+    LogEntry.Builder entry = LogEntry.newBuilder().setOpenLease(OpenLease.getDefaultInstance());
+    return startCall((leader, call) ->
+        call.runIfDomainsAnswer(
+            leader, current -> call.propose(current, entry, EntryReply::getLeaseId)));
+  }
+
+  @Override
+  public CompletableFuture<BlockRef> uploadBlock(long leaseId, MemorySegment content) {
+    return startCall((leader, call) ->
+        leader
+            .getLeases()
+            .uploadBlock(
+                leaseId, content, call.future::complete, call.future::completeExceptionally));
+  }
+
+  @Override
+  public CompletableFuture<ResultLease> openResult(String jobId, boolean latestRound) {
+    OpenLease.Builder open = OpenLease.newBuilder().setJobId(jobId).setLatestRound(latestRound);
+    return startCall((leader, call) ->
+        call.propose(
+            leader,
+            LogEntry.newBuilder().setOpenLease(open),
+            reply ->
+                ResultLease.newBuilder()
+                    .setLeaseId(reply.getLeaseId())
+                    .setManifest(
+                        leader.getTerm().getState().getLease(reply.getLeaseId()).getManifest())
+                    .setJob(leader.getViews().describeJob(jobId))
+                    .build()));
+  }
+
+  @Override
+  public CompletableFuture<MemorySegment> readResultBlock(long leaseId, int entryIndex) {
+    return startCall((leader, call) ->
+        leader
+            .getLeases()
+            .readBlock(
+                leaseId, entryIndex, call.future::complete, call.future::completeExceptionally));
+  }
+
+  @Override
+  public CompletableFuture<Void> closeLease(long leaseId) {
+    return write(leader -> leader.getLeases().createCloseEntry(leaseId));
+  }
+}

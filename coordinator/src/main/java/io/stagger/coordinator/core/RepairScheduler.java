@@ -1,0 +1,173 @@
+package io.stagger.coordinator.core;
+
+import io.stagger.coordinator.metadata.BlockTable;
+import io.stagger.coordinator.metadata.WorkerTable;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.ReplicaUpdate;
+import io.stagger.coordinator.proto.ReplicaUpdates;
+import io.stagger.transport.Peer;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.CopyRequest;
+import io.stagger.transport.proto.CopyResult;
+import io.stagger.transport.proto.LeaderMessage;
+import io.stagger.transport.proto.WorkerInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** Restores missing copies, and gives final results their third, at a bounded rate per worker. */
+final class RepairScheduler {
+  private static final int RESULT_COPY_COUNT = 3;
+  private static final int TICKS_PER_SCAN = 10;
+  private static final int MAX_COPIES_PER_TARGET = 2;
+  private static final long COPY_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** Leaves the disks to the export that usually follows completion. */
+  private static final long THIRD_COPY_DELAY_MILLIS = 2_000;
+
+  private record Copy(WorkerInfo target, long startNanos) {}
+
+  private final Term term;
+  private final BlockTable blocks;
+  private final WorkerSessions sessions;
+  private final RandomGenerator random;
+  private final Set<BlockId> queuedBlocks = new LinkedHashSet<>();
+  private final Map<BlockId, Copy> runningCopies = new HashMap<>();
+  private final Set<ReplicaUpdate> unproposedUpdates = new LinkedHashSet<>();
+  private long tickCount;
+  private long healthyVersion = -1;
+
+  RepairScheduler(Term term, WorkerSessions sessions, RandomGenerator random) {
+    this.term = term;
+    this.sessions = sessions;
+    this.random = random;
+    blocks = term.getState().getBlocks();
+  }
+
+  /** Copies blocks whose holders are up but do not answer. */
+  void requestExtraCopies(Collection<BlockId> blockIds) {
+    blockIds.stream().filter(block -> !runningCopies.containsKey(block)).forEach(queuedBlocks::add);
+  }
+
+  void recordLostBlocks(long incarnation, List<BlockId> lostBlocks) {
+    for (BlockId block : lostBlocks) {
+      if (blocks.listLiveHolders(block).stream()
+          .anyMatch(holder -> holder.getIncarnation() == incarnation)) {
+        unproposedUpdates.add(
+            ReplicaUpdate.newBuilder().setBlock(block).setIncarnation(incarnation).build());
+      }
+    }
+  }
+
+  void onCopyResult(Peer sender, CopyResult result) {
+    if (result.getSynced()) {
+      unproposedUpdates.add(
+          ReplicaUpdate.newBuilder()
+              .setBlock(result.getBlock())
+              .setIncarnation(sender.incarnation())
+              .setPresent(true)
+              .build());
+    } else {
+      runningCopies.remove(result.getBlock());
+    }
+  }
+
+  void onTick() {
+    proposeUpdates();
+    long nowNanos = term.getLoop().nanoTime();
+    runningCopies
+        .values()
+        .removeIf(copy ->
+            nowNanos - copy.startNanos() > COPY_TIMEOUT_NANOS
+                || !sessions.isResponsive(copy.target()));
+    if (++tickCount % TICKS_PER_SCAN == 0
+        && healthyVersion != term.getState().getVersion()
+        && !sessions.isSettling()) {
+      scanBlocks();
+    }
+    if (!queuedBlocks.isEmpty()) {
+      startCopies();
+    }
+  }
+
+  private void proposeUpdates() {
+    if (unproposedUpdates.isEmpty()) {
+      return;
+    }
+    List<ReplicaUpdate> updates = List.copyOf(unproposedUpdates);
+    unproposedUpdates.clear();
+    term.propose(
+        LogEntry.newBuilder().setUpdateReplicas(ReplicaUpdates.newBuilder().addAllUpdates(updates)),
+        _ -> updates.forEach(update -> runningCopies.remove(update.getBlock())),
+        _ -> {});
+  }
+
+  private void scanBlocks() {
+    queuedBlocks.clear();
+    blocks.listBlocks().stream().filter(blocks::isUnderReplicated).forEach(queuedBlocks::add);
+    int resultCopyCount =
+        Math.min(
+            RESULT_COPY_COUNT,
+            WorkerTable.countFailureDomains(term.getState().getWorkers().listSchedulable()));
+    boolean hasRecentResult = false;
+    for (JobRecord job : term.getState().getJobs().listJobs()) {
+      if (Math.abs(term.getLoop().currentTimeMillis() - job.getEndMillis())
+          < THIRD_COPY_DELAY_MILLIS) {
+        hasRecentResult = true;
+      } else {
+        BlockTable.listBlockIds(job.getLastRound()).stream()
+            .filter(block -> blocks.countLastingCopies(block) < resultCopyCount)
+            .forEach(queuedBlocks::add);
+      }
+    }
+    if (queuedBlocks.isEmpty() && !hasRecentResult) {
+      healthyVersion = term.getState().getVersion();
+    }
+    queuedBlocks.removeAll(runningCopies.keySet());
+  }
+
+  private void startCopies() {
+    Map<Long, Integer> copyCounts = new HashMap<>();
+    runningCopies
+        .values()
+        .forEach(copy -> copyCounts.merge(copy.target().getIncarnation(), 1, Integer::sum));
+    List<WorkerInfo> freeSlots = new ArrayList<>();
+    for (WorkerInfo worker : sessions.listResponsive()) {
+      int slotCount = MAX_COPIES_PER_TARGET - copyCounts.getOrDefault(worker.getIncarnation(), 0);
+      freeSlots.addAll(Collections.nCopies(slotCount, worker));
+    }
+    Collections.shuffle(freeSlots, random);
+    for (Iterator<BlockId> queue = queuedBlocks.iterator();
+        queue.hasNext() && !freeSlots.isEmpty(); ) {
+      // A block that finds no source or target now returns with the next scan.
+      startCopy(queue.next(), freeSlots);
+      queue.remove();
+    }
+  }
+
+  private void startCopy(BlockId block, List<WorkerInfo> freeSlots) {
+    List<WorkerInfo> holders = blocks.listLiveHolders(block);
+    Set<String> usedDomains = blocks.listLastingDomains(block);
+    for (int slot = 0; slot < freeSlots.size() && !holders.isEmpty(); slot++) {
+      WorkerInfo target = freeSlots.get(slot);
+      if (!usedDomains.contains(target.getFailureDomain())
+          && sessions.getLastHeartbeat(target.getIncarnation()).getFreeDiskBytes()
+              > blocks.getLength(block)) {
+        runningCopies.put(block, new Copy(freeSlots.remove(slot), term.getLoop().nanoTime()));
+        CopyRequest.Builder request =
+            CopyRequest.newBuilder().setBlock(block).addAllHolders(holders);
+        term.send(Peer.of(target), LeaderMessage.newBuilder().setCopy(request));
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.stagger.coordinator.core;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.metadata.ClusterState;
+import io.stagger.coordinator.proto.EntryReply;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.transport.Network;
+import io.stagger.transport.Peer;
+import io.stagger.transport.Service;
+import io.stagger.transport.proto.LeaderMessage;
+import io.stagger.transport.runtime.EventLoop;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the components of a leader share during one term: the state, the clock and the outputs. */
+final class Term {
+  private static final Logger LOG = LoggerFactory.getLogger(Term.class);
+
+  private final long number;
+  private final ClusterState state;
+  private final EventLoop loop;
+  private final Network network;
+  private final ReplicatedLog log;
+  private final Set<String> pendingDecisions = new HashSet<>();
+
+  Term(long number, ClusterState state, EventLoop loop, Network network, ReplicatedLog log) {
+    this.number = number;
+    this.state = state;
+    this.loop = loop;
+    this.network = network;
+    this.log = log;
+  }
+
+  long getNumber() {
+    return number;
+  }
+
+  ClusterState getState() {
+    return state;
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  Network getNetwork() {
+    return network;
+  }
+
+  void send(Peer worker, LeaderMessage.Builder message) {
+    network.send(worker, Service.CONTROL, message.build().toByteArray());
+  }
+
+  void propose(
+      LogEntry.Builder entry, Consumer<EntryReply> onApplied, Consumer<Throwable> onFailure) {
+    entry.setFormatVersion(ClusterState.FORMAT_VERSION).setTimeMillis(loop.currentTimeMillis());
+    log.appendEntry(
+        entry.build().toByteArray(),
+        encoded -> {
+          EntryReply reply = parseReply(encoded);
+          if (reply.getErrorCode().isEmpty()) {
+            onApplied.accept(reply);
+          } else {
+            onFailure.accept(
+                new StaggerException(
+                    ErrorCode.valueOf(reply.getErrorCode()), reply.getErrorMessage()));
+          }
+        },
+        onFailure);
+  }
+
+  /**
+   * Proposes one of the leader's own decisions, unless one with the same description is in flight.
+   * A failure needs no handling, because the next reconciliation decides again.
+   */
+  void proposeDecision(String description, LogEntry.Builder entry) {
+    if (pendingDecisions.add(description)) {
+      LOG.info("{}", description);
+      propose(
+          entry,
+          _ -> pendingDecisions.remove(description),
+          _ -> pendingDecisions.remove(description));
+    }
+  }
+
+  private static EntryReply parseReply(byte[] encoded) {
+    try {
+      return EntryReply.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the reply of a log entry is malformed", e);
+    }
+  }
+}

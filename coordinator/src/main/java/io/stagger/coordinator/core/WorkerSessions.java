@@ -1,0 +1,164 @@
+package io.stagger.coordinator.core;
+
+import io.stagger.coordinator.metadata.WorkerTable;
+import io.stagger.coordinator.proto.IncarnationList;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.WorkerRecord;
+import io.stagger.transport.Peer;
+import io.stagger.transport.proto.Heartbeat;
+import io.stagger.transport.proto.Registration;
+import io.stagger.transport.proto.WorkerInfo;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Tracks which workers answer, and declares the others down. Silence is counted in the leader's own
+ * ticks, so a pause of the leader does not count against a worker.
+ */
+final class WorkerSessions {
+  /** A worker that is silent for this long gets no new stage or copy. */
+  private static final long UNRESPONSIVE_TICKS =
+      Duration.ofSeconds(3).dividedBy(Leader.TICK_INTERVAL);
+
+  /** After a registration, a stage waits this long for the other workers of a restart. */
+  private static final long SETTLE_TICKS = Duration.ofSeconds(2).dividedBy(Leader.TICK_INTERVAL);
+
+  /** Scales timeouts while many workers are late together, which indicates overload. */
+  private static final int OVERLOAD_TIMEOUT_FACTOR = 6;
+
+  private static final int MIN_OVERLOADED_WORKERS = 20;
+
+  private static final class Session {
+    private Heartbeat heartbeat = Heartbeat.getDefaultInstance();
+    private long lastTick;
+
+    Session(long lastTick) {
+      this.lastTick = lastTick;
+    }
+  }
+
+  private final Term term;
+  private final WorkerTable workers;
+  private final long failureTicks;
+  private final Map<Long, Session> sessions = new HashMap<>();
+  private long tickCount;
+  private long lastRegistrationTick;
+  private long overloadEndTick;
+  private long probe;
+
+  WorkerSessions(Term term, Duration failureTimeout) {
+    this.term = term;
+    workers = term.getState().getWorkers();
+    failureTicks = failureTimeout.dividedBy(Leader.TICK_INTERVAL);
+  }
+
+  /** Returns false for a heartbeat that a newer one has overtaken. */
+  boolean recordHeartbeat(long incarnation, Heartbeat heartbeat) {
+    Session session = getSession(incarnation);
+    if (heartbeat.getSequence() <= session.heartbeat.getSequence()) {
+      return false;
+    }
+    session.heartbeat = heartbeat;
+    session.lastTick = tickCount;
+    return true;
+  }
+
+  Heartbeat getLastHeartbeat(long incarnation) {
+    return getSession(incarnation).heartbeat;
+  }
+
+  void registerWorker(Registration registration, Consumer<List<WorkerInfo>> onRegistered) {
+    WorkerInfo worker = registration.getWorker();
+    if (!workers.isUp(worker.getIncarnation())) {
+      lastRegistrationTick = tickCount;
+      term.propose(
+          LogEntry.newBuilder().setRegisterWorker(registration),
+          _ -> {
+            getSession(worker.getIncarnation()).lastTick = tickCount;
+            onRegistered.accept(List.of(worker));
+          },
+          _ -> {});
+    }
+  }
+
+  long getProbe() {
+    return probe;
+  }
+
+  /** Returns a number that only the directives sent from now on carry. */
+  long startProbe() {
+    return ++probe;
+  }
+
+  boolean hasAnswered(WorkerInfo worker, long startedProbe) {
+    Heartbeat heartbeat = getLastHeartbeat(worker.getIncarnation());
+    return heartbeat.getTerm() == term.getNumber() && heartbeat.getProbe() >= startedProbe;
+  }
+
+  boolean isResponsive(WorkerInfo worker) {
+    return hasAnswered(worker, 0) && !isSilent(worker, UNRESPONSIVE_TICKS * getTimeoutFactor());
+  }
+
+  List<WorkerInfo> listResponsive() {
+    return workers.listSchedulable().stream().filter(this::isResponsive).toList();
+  }
+
+  /** Returns whether more workers are likely to answer within seconds, as during a restart. */
+  boolean isSettling() {
+    return tickCount - lastRegistrationTick < SETTLE_TICKS
+        && !workers.listWorkers().stream()
+            .allMatch(worker -> worker.getUp() && isResponsive(worker.getInfo()));
+  }
+
+  void onProcessExit(Peer peer) {
+    WorkerRecord worker = workers.findIncarnation(peer.incarnation());
+    if (worker != null && worker.getUp()) {
+      markDown(List.of(worker.getInfo()), "process exited");
+    }
+  }
+
+  void onTick() {
+    tickCount++;
+    sessions.keySet().removeIf(incarnation -> !workers.isUp(incarnation));
+    List<WorkerInfo> late =
+        workers.listWorkers().stream()
+            .filter(WorkerRecord::getUp)
+            .map(WorkerRecord::getInfo)
+            .filter(worker -> isSilent(worker, Math.min(failureTicks, UNRESPONSIVE_TICKS / 2)))
+            .toList();
+    if (late.size() >= MIN_OVERLOADED_WORKERS) {
+      overloadEndTick = tickCount + failureTicks;
+    }
+    List<WorkerInfo> failed =
+        late.stream()
+            .filter(worker -> isSilent(worker, failureTicks * getTimeoutFactor()))
+            .toList();
+    if (!failed.isEmpty()) {
+      markDown(failed, "no heartbeat");
+    }
+  }
+
+  private int getTimeoutFactor() {
+    return tickCount < overloadEndTick ? OVERLOAD_TIMEOUT_FACTOR : 1;
+  }
+
+  private boolean isSilent(WorkerInfo worker, long ticks) {
+    return tickCount - getSession(worker.getIncarnation()).lastTick >= ticks;
+  }
+
+  private void markDown(List<WorkerInfo> failed, String reason) {
+    IncarnationList.Builder incarnations = IncarnationList.newBuilder();
+    failed.forEach(worker -> incarnations.addIncarnations(worker.getIncarnation()));
+    term.proposeDecision(
+        "declaring %s down: %s"
+            .formatted(failed.stream().map(WorkerInfo::getNodeId).toList(), reason),
+        LogEntry.newBuilder().setMarkDown(incarnations));
+  }
+
+  private Session getSession(long incarnation) {
+    return sessions.computeIfAbsent(incarnation, _ -> new Session(tickCount));
+  }
+}

@@ -1,0 +1,186 @@
+package io.stagger.coordinator.metadata;
+
+import io.stagger.coordinator.proto.AttemptRecord;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.StageRecord;
+import io.stagger.coordinator.proto.StageView;
+import io.stagger.coordinator.proto.StartAttempt;
+import io.stagger.storage.BlockClient;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.PlacementChange;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.WorkerInfo;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** Starts and aborts stage attempts, and changes their placement when members are lost. */
+final class AttemptTransitions {
+  /** Sorts worker-2 before worker-10. */
+  private static final Comparator<String> NAME_ORDER =
+      Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+
+  private static final Comparator<WorkerInfo> MEMBER_ORDER =
+      Comparator.comparing(WorkerInfo::getFailureDomain, NAME_ORDER)
+          .thenComparing(WorkerInfo::getNodeId, NAME_ORDER);
+
+  private final ClusterState state;
+  private final JobTable jobs;
+
+  AttemptTransitions(ClusterState state) {
+    this.state = state;
+    jobs = state.getJobs();
+  }
+
+  void startAttempt(StartAttempt command) {
+    Set<Long> excluded = Set.copyOf(command.getExcludedIncarnationsList());
+    for (JobStage stage : JobStage.listStages(jobs.getJob(command.getJobId()))) {
+      if (stage.getKind() == command.getKind() && stage.isStartable()) {
+        List<WorkerInfo> members = chooseMembers(stage, excluded);
+        if (WorkerTable.countFailureDomains(members) >= BlockClient.DURABLE_COPY_COUNT) {
+          recordAttempt(stage, createAssignment(stage, members, excluded));
+        }
+      }
+    }
+  }
+
+  private List<WorkerInfo> chooseMembers(JobStage stage, Set<Long> excluded) {
+    if (!stage.hasDurableInput()) {
+      // The partitions of a layout exist only in the memory of the import's members.
+      return new JobStage(stage.job(), 0).getAssignment().getMembersList();
+    }
+    return state.getWorkers().listSchedulable().stream()
+        .filter(worker -> !excluded.contains(worker.getIncarnation()))
+        .sorted(MEMBER_ORDER)
+        .toList();
+  }
+
+  private StageAssignment createAssignment(
+      JobStage stage, List<WorkerInfo> members, Set<Long> excluded) {
+    JobRecord job = stage.job();
+    Set<String> absentDomains = new TreeSet<>();
+    state
+        .getWorkers()
+        .listWorkers()
+        .forEach(worker -> absentDomains.add(worker.getInfo().getFailureDomain()));
+    members.forEach(member -> absentDomains.remove(member.getFailureDomain()));
+    StageAssignment.Builder assignment =
+        StageAssignment.newBuilder()
+            .setAttemptId(state.allocateScope())
+            .setJobId(job.getId())
+            .setKind(stage.getKind())
+            .setSpec(job.getSpec())
+            .addAllMembers(members)
+            .addAllAbsentFailureDomains(absentDomains);
+    if (stage.getKind() != StageKind.STAGE_KIND_IMPORT) {
+      assignment.setSource(stage.getSource());
+    }
+    if (stage.followsJoin()) {
+      assignment.setVertexValues(job.getStages(stage.index() - 1).getResult());
+    }
+    // A checkpoint can be recomputed, so the stage does not wait for an unreadable one.
+    if (stage.getRecord().hasCheckpoint()
+        && isReadable(stage.getRecord().getCheckpoint(), excluded)) {
+      assignment.setCheckpoint(stage.getRecord().getCheckpoint());
+    }
+    if (stage.getKind() != StageKind.STAGE_KIND_EXPORT) {
+      BitSet allMembers = new BitSet();
+      allMembers.set(0, members.size());
+      OwnerChooser chooser = new OwnerChooser(state.getBlocks(), assignment, allMembers);
+      IntStream partitions = IntStream.range(0, assignment.getSource().getPartitionCount());
+      IntStream.of(chooser.replaceLostOwners(partitions.map(chooser::findPreferredOwner).toArray()))
+          .forEach(assignment::addInitialOwners);
+    }
+    return assignment.build();
+  }
+
+  private void recordAttempt(JobStage stage, StageAssignment assignment) {
+    StageView.Builder view = stage.getRecord().getView().toBuilder();
+    if (view.getAttemptCount() == 0) {
+      view.setStartMillis(state.getEntryMillis());
+    }
+    StageRecord.Builder record =
+        stage.getRecord().toBuilder()
+            .setView(view.setAttemptCount(view.getAttemptCount() + 1))
+            .setAttempt(AttemptRecord.newBuilder().setAssignment(assignment));
+    JobRecord.Builder job = stage.replaceRecord(record).setState(JobState.JOB_STATE_RUNNING);
+    if (!job.hasReservation() && assignment.getSource().hasEstimate()) {
+      job.setReservation(assignment.getSource().getEstimate());
+    }
+    jobs.putJob(job);
+  }
+
+  /** Ends an attempt, together with a later stage that started on its layout. */
+  void abortAttempt(long attemptId) {
+    JobStage stage = jobs.findAttempt(attemptId);
+    if (stage != null) {
+      JobRecord.Builder job = stage.job().toBuilder();
+      for (int index = stage.index(); index < job.getStagesCount(); index++) {
+        job.setStages(index, job.getStages(index).toBuilder().clearAttempt());
+      }
+      jobs.putJob(job);
+    }
+  }
+
+  void removeDownMembers() {
+    for (JobStage listed : jobs.listRunningStages()) {
+      JobStage stage = jobs.findAttempt(listed.getAttemptId());
+      if (stage != null) {
+        removeDownMembers(stage);
+      }
+    }
+  }
+
+  private void removeDownMembers(JobStage stage) {
+    StageAssignment assignment = stage.getAssignment();
+    BitSet live = stage.getLiveMembers();
+    PlacementChange.Builder change = PlacementChange.newBuilder();
+    live.stream()
+        .filter(member -> !state.getWorkers().isUp(assignment.getMembers(member).getIncarnation()))
+        .forEach(change::addLostMembers);
+    if (change.getLostMembersCount() == 0) {
+      return;
+    }
+    change.getLostMembersList().forEach(live::clear);
+    List<WorkerInfo> survivors = live.stream().mapToObj(assignment::getMembers).toList();
+    if (stage.getKind() != StageKind.STAGE_KIND_ITERATE
+        || WorkerTable.countFailureDomains(survivors) < BlockClient.DURABLE_COPY_COUNT
+        || !isReadable(assignment.getSource(), Set.of())) {
+      abortAttempt(stage.getAttemptId());
+      return;
+    }
+    int[] previousOwners = listOwners(stage.getAttempt());
+    int[] owners =
+        new OwnerChooser(state.getBlocks(), assignment, live).replaceLostOwners(previousOwners);
+    for (int partition = 0; partition < owners.length; partition++) {
+      if (owners[partition] != previousOwners[partition]) {
+        change.addPartitions(partition).addNewOwners(owners[partition]);
+      }
+    }
+    AttemptRecord.Builder attempt = stage.getAttempt().toBuilder().addChanges(change);
+    jobs.putJob(stage.replaceRecord(stage.getRecord().toBuilder().setAttempt(attempt)));
+  }
+
+  private static int[] listOwners(AttemptRecord attempt) {
+    int[] owners =
+        attempt.getAssignment().getInitialOwnersList().stream().mapToInt(owner -> owner).toArray();
+    for (PlacementChange change : attempt.getChangesList()) {
+      for (int i = 0; i < change.getPartitionsCount(); i++) {
+        owners[change.getPartitions(i)] = change.getNewOwners(i);
+      }
+    }
+    return owners;
+  }
+
+  private boolean isReadable(Manifest manifest, Set<Long> excluded) {
+    return manifest.getEntriesList().stream()
+        .allMatch(entry ->
+            state.getBlocks().listLiveHolders(entry.getBlock()).stream()
+                .anyMatch(holder -> !excluded.contains(holder.getIncarnation())));
+  }
+}

@@ -1,0 +1,177 @@
+package io.stagger.coordinator.metadata;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.proto.DatasetRecord;
+import io.stagger.coordinator.proto.LeaseRecord;
+import io.stagger.coordinator.proto.Snapshot;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.StageKind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that the coordinators replicate. Only this package changes it. */
+public final class ClusterState {
+  /** The version of the formats of log entries and snapshots. */
+  public static final int FORMAT_VERSION = 1;
+
+  private final WorkerTable workers = new WorkerTable();
+  private final BlockTable blocks = new BlockTable(workers);
+  private final JobTable jobs = new JobTable(blocks);
+  private final Map<String, DatasetRecord> datasets = new TreeMap<>();
+  private final Map<Long, LeaseRecord> leases = new TreeMap<>();
+  private long version;
+  private long nextScope;
+  private long entryMillis;
+
+  public static ClusterState fromSnapshot(Snapshot snapshot) {
+    checkFormatVersion(snapshot.getFormatVersion());
+    ClusterState state = new ClusterState();
+    state.version = snapshot.getStateVersion();
+    state.nextScope = snapshot.getNextScope();
+    snapshot.getWorkersList().forEach(state.workers::putWorker);
+    snapshot.getJobsList().forEach(job -> state.jobs.putJob(job.toBuilder()));
+    snapshot.getDatasetsList().forEach(state::addDataset);
+    snapshot.getLeasesList().forEach(state::putLease);
+    snapshot.getBlocksList().forEach(state.blocks::restoreHolders);
+    return state;
+  }
+
+  static void checkFormatVersion(int formatVersion) {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "metadata has format version %d, but this release reads version %d"
+              .formatted(formatVersion, FORMAT_VERSION));
+    }
+  }
+
+  public Snapshot toSnapshot() {
+    return Snapshot.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setStateVersion(version)
+        .setNextScope(nextScope)
+        .addAllWorkers(workers.listWorkers())
+        .addAllJobs(jobs.listJobs())
+        .addAllDatasets(datasets.values())
+        .addAllLeases(leases.values())
+        .addAllBlocks(blocks.snapshotHolders())
+        .build();
+  }
+
+  public WorkerTable getWorkers() {
+    return workers;
+  }
+
+  public BlockTable getBlocks() {
+    return blocks;
+  }
+
+  public JobTable getJobs() {
+    return jobs;
+  }
+
+  /** Returns the number of applied entries. */
+  public long getVersion() {
+    return version;
+  }
+
+  public long getNextScope() {
+    return nextScope;
+  }
+
+  public List<DatasetRecord> listDatasets() {
+    return List.copyOf(datasets.values());
+  }
+
+  public List<LeaseRecord> listLeases() {
+    return List.copyOf(leases.values());
+  }
+
+  public LeaseRecord getLease(long leaseId) {
+    LeaseRecord lease = findLease(leaseId);
+    if (lease == null) {
+      throw new StaggerException(
+          ErrorCode.NOT_FOUND, "lease " + leaseId + " is closed or has expired");
+    }
+    return lease;
+  }
+
+  /**
+   * Selects the blocks that a committed tombstone covers: no retained manifest names them, and no
+   * later commit can. This never becomes false again, so a deposed leader's answer is safe too.
+   */
+  public List<BlockId> selectGarbage(List<BlockId> inventory) {
+    Map<Long, Long> firstOpenSequences = new HashMap<>();
+    leases.keySet().forEach(scope -> firstOpenSequences.put(scope, Long.MIN_VALUE));
+    for (JobStage stage : jobs.listRunningStages()) {
+      boolean iterates = stage.getKind() == StageKind.STAGE_KIND_ITERATE;
+      firstOpenSequences.put(
+          stage.getAttemptId(),
+          iterates ? stage.getAttempt().getNextSequence() - 1 : Long.MIN_VALUE);
+    }
+    return inventory.stream()
+        .filter(id -> id.getScope() < nextScope && !blocks.isReferenced(id))
+        .filter(id -> {
+          Long firstOpenSequence = firstOpenSequences.get(id.getScope());
+          return firstOpenSequence == null || id.getSequence() < firstOpenSequence;
+        })
+        .toList();
+  }
+
+  void beginEntry(long timeMillis) {
+    if (version++ == 0) {
+      // Coordinators that are formatted again must not reuse the ids of blocks on old disks.
+      nextScope = timeMillis;
+    }
+    entryMillis = timeMillis;
+  }
+
+  long getEntryMillis() {
+    return entryMillis;
+  }
+
+  long allocateScope() {
+    return nextScope++;
+  }
+
+  boolean hasDataset(String name) {
+    return datasets.containsKey(name);
+  }
+
+  public DatasetRecord getDataset(String name) {
+    DatasetRecord dataset = datasets.get(name);
+    if (dataset == null) {
+      throw new StaggerException(ErrorCode.NOT_FOUND, "dataset '" + name + "' does not exist");
+    }
+    return dataset;
+  }
+
+  void addDataset(DatasetRecord dataset) {
+    datasets.put(dataset.getName(), dataset);
+    blocks.replaceReferences(List.of(), List.of(dataset.getManifest()));
+  }
+
+  void removeDataset(String name) {
+    blocks.replaceReferences(List.of(getDataset(name).getManifest()), List.of());
+    datasets.remove(name);
+  }
+
+  @Nullable LeaseRecord findLease(long leaseId) {
+    return leases.get(leaseId);
+  }
+
+  void putLease(LeaseRecord lease) {
+    LeaseRecord previous = leases.put(lease.getId(), lease);
+    blocks.replaceReferences(
+        previous == null ? List.of() : List.of(previous.getManifest()),
+        List.of(lease.getManifest()));
+  }
+
+  void removeLease(LeaseRecord lease) {
+    leases.remove(lease.getId());
+    blocks.replaceReferences(List.of(lease.getManifest()), List.of());
+  }
+}

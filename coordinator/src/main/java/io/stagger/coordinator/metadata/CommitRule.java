@@ -1,0 +1,94 @@
+package io.stagger.coordinator.metadata;
+
+import io.stagger.coordinator.proto.AttemptRecord;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.StageCommit;
+import io.stagger.coordinator.proto.StageRecord;
+import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.CommitRequest;
+import io.stagger.transport.proto.Manifest;
+import java.util.List;
+import java.util.Objects;
+
+/** Decides whether a manifest commits, and applies it as one transition (P3). */
+public final class CommitRule {
+  private static final int MAX_REMEMBERED_REQUESTS = 256;
+
+  /** The state of a commit request. */
+  public enum Verdict {
+    /** This request has been applied. */
+    COMMITTED,
+    /** Applying this request now would commit it. */
+    ACCEPTABLE,
+    /** The import under this attempt is not durable yet. */
+    DEFERRED,
+    REJECTED,
+    /** The attempt has ended or has lost the sender, whose next directive says so. */
+    FENCED
+  }
+
+  private final ClusterState state;
+
+  public CommitRule(ClusterState state) {
+    this.state = state;
+  }
+
+  public Verdict evaluateCommit(StageCommit commit) {
+    CommitRequest request = commit.getRequest();
+    JobStage stage = state.getJobs().findAttempt(request.getAttemptId());
+    if (stage == null || !stage.hasLiveMember(commit.getIncarnation())) {
+      return Verdict.FENCED;
+    } else if (stage.getAttempt().getCommittedRequestIdsList().contains(request.getRequestId())) {
+      return Verdict.COMMITTED;
+    } else if (request.getManifest().getSequence() < stage.getAttempt().getNextSequence()) {
+      return Verdict.REJECTED;
+    } else if (!stage.hasDurableInput()) {
+      return Verdict.DEFERRED;
+    }
+    boolean layout = request.getKind() == CommitKind.COMMIT_KIND_LAYOUT;
+    return layout || state.getBlocks().isCommittable(request.getManifest())
+        ? Verdict.ACCEPTABLE
+        : Verdict.REJECTED;
+  }
+
+  void applyCommit(StageCommit commit) {
+    if (evaluateCommit(commit) != Verdict.ACCEPTABLE) {
+      return;
+    }
+    CommitRequest request = commit.getRequest();
+    Manifest manifest = request.getManifest();
+    JobStage stage = Objects.requireNonNull(state.getJobs().findAttempt(request.getAttemptId()));
+    List<Long> requestIds = stage.getAttempt().getCommittedRequestIdsList();
+    AttemptRecord.Builder attempt =
+        stage.getAttempt().toBuilder()
+            .setNextSequence(manifest.getSequence() + 1)
+            .clearCommittedRequestIds()
+            .addCommittedRequestIds(request.getRequestId())
+            .addAllCommittedRequestIds(requestIds.stream().limit(MAX_REMEMBERED_REQUESTS).toList());
+    StageRecord.Builder record = stage.getRecord().toBuilder();
+    switch (request.getKind()) {
+      case COMMIT_KIND_CHECKPOINT ->
+          record
+              .setAttempt(attempt)
+              .setPreviousCheckpoint(record.getCheckpoint())
+              .setCheckpoint(manifest);
+      case COMMIT_KIND_LAYOUT -> record.setAttempt(attempt.setLayout(manifest));
+      case COMMIT_KIND_FINAL ->
+          record
+              .clear()
+              .setView(
+                  stage.getRecord().getView().toBuilder()
+                      .setEndMillis(state.getEntryMillis())
+                      .setFraction(1))
+              .setResult(manifest);
+      case UNRECOGNIZED ->
+          throw new IllegalStateException("unknown commit kind " + request.getKindValue());
+    }
+    JobRecord.Builder job = stage.replaceRecord(record);
+    if (manifest.hasEstimate()) {
+      job.setReservation(manifest.getEstimate());
+    }
+    // A job that is not accepted yet is in its import, whose result makes the input durable (P5).
+    state.getJobs().putJob(job.setAccepted(job.getAccepted() || record.hasResult()));
+  }
+}

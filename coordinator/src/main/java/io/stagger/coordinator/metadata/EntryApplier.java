@@ -1,0 +1,55 @@
+package io.stagger.coordinator.metadata;
+
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.proto.EntryReply;
+import io.stagger.coordinator.proto.LogEntry;
+
+/** Dispatches each committed log entry to its transition. */
+public final class EntryApplier {
+  private final ClusterState state;
+  private final AttemptTransitions attempts;
+  private final WorkerTransitions workers;
+  private final JobSubmission submission;
+  private final JobTermination termination;
+  private final LeaseTransitions leases;
+  private final CommitRule commits;
+
+  public EntryApplier(ClusterState state) {
+    this.state = state;
+    attempts = new AttemptTransitions(state);
+    workers = new WorkerTransitions(state, attempts);
+    submission = new JobSubmission(state);
+    termination = new JobTermination(state);
+    leases = new LeaseTransitions(state, termination);
+    commits = new CommitRule(state);
+  }
+
+  public EntryReply applyEntry(LogEntry entry) {
+    ClusterState.checkFormatVersion(entry.getFormatVersion());
+    state.beginEntry(entry.getTimeMillis());
+    EntryReply.Builder reply = EntryReply.newBuilder();
+    try {
+      switch (entry.getCommandCase()) {
+        case REGISTER_WORKER -> workers.registerWorker(entry.getRegisterWorker());
+        case MARK_DOWN -> workers.markDown(entry.getMarkDown().getIncarnationsList());
+        case DRAIN_WORKER -> workers.drainWorker(entry.getDrainWorker());
+        case REMOVE_WORKER -> workers.removeWorker(entry.getRemoveWorker());
+        case UPDATE_REPLICAS -> workers.updateReplicas(entry.getUpdateReplicas());
+        case SUBMIT_JOB -> reply.setJobId(submission.submitJob(entry.getSubmitJob()));
+        case START_ATTEMPT -> attempts.startAttempt(entry.getStartAttempt());
+        case ABORT_ATTEMPT -> attempts.abortAttempt(entry.getAbortAttempt());
+        case COMMIT -> commits.applyCommit(entry.getCommit());
+        case END_JOB -> termination.endJob(entry.getEndJob());
+        case DELETE_JOB -> termination.deleteJob(entry.getDeleteJob());
+        case DELETE_DATASET -> state.removeDataset(entry.getDeleteDataset());
+        case OPEN_LEASE -> reply.setLeaseId(leases.openLease(entry.getOpenLease()));
+        case ADD_LEASE_BLOCK -> leases.addBlock(entry.getAddLeaseBlock());
+        case CLOSE_LEASE -> leases.closeLease(entry.getCloseLease());
+        case COMMAND_NOT_SET -> throw new IllegalStateException("log entry has an unknown command");
+      }
+    } catch (StaggerException e) {
+      reply.setErrorCode(e.getCode().name()).setErrorMessage(String.valueOf(e.getMessage()));
+    }
+    return reply.build();
+  }
+}

@@ -1,0 +1,110 @@
+package io.stagger.coordinator.metadata;
+
+import io.stagger.coordinator.proto.AttemptRecord;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.StageRecord;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.WorkerInfo;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One stage of a job, as of one version of the job's record. */
+public record JobStage(JobRecord job, int index) {
+  public static List<JobStage> listStages(JobRecord job) {
+    return IntStream.range(0, job.getStagesCount()).mapToObj(i -> new JobStage(job, i)).toList();
+  }
+
+  public static JobStage getLastStage(JobRecord job) {
+    return new JobStage(job, job.getStagesCount() - 1);
+  }
+
+  public StageRecord getRecord() {
+    return job.getStages(index);
+  }
+
+  public StageKind getKind() {
+    return getRecord().getView().getKind();
+  }
+
+  public boolean isRunning() {
+    return getRecord().hasAttempt();
+  }
+
+  public boolean isFinished() {
+    return getRecord().hasResult();
+  }
+
+  public AttemptRecord getAttempt() {
+    return getRecord().getAttempt();
+  }
+
+  public StageAssignment getAssignment() {
+    return getAttempt().getAssignment();
+  }
+
+  public long getAttemptId() {
+    return getAssignment().getAttemptId();
+  }
+
+  /** Returns whether every earlier stage has made its final commit. */
+  public boolean hasDurableInput() {
+    return index == 0 || job.getStages(index - 1).hasResult();
+  }
+
+  /** Returns whether an attempt should start. Iteration may start on an import's layout. */
+  public boolean isStartable() {
+    return JobTable.isActive(job)
+        && !isRunning()
+        && !isFinished()
+        && (hasDurableInput()
+            || (getKind() == StageKind.STAGE_KIND_ITERATE
+                && job.getStages(index - 1).getAttempt().hasLayout()));
+  }
+
+  /** Returns the dataset or the round that the stage reads. */
+  public Manifest getSource() {
+    if (job.hasSource() || index == 0) {
+      return job.getSource();
+    }
+    StageRecord importStage = job.getStages(0);
+    return importStage.hasResult() ? importStage.getResult() : importStage.getAttempt().getLayout();
+  }
+
+  boolean followsJoin() {
+    return index > 0 && job.getStages(index - 1).getView().getKind() == StageKind.STAGE_KIND_JOIN;
+  }
+
+  /** Lists the committed manifests without which the stage cannot run. */
+  public List<Manifest> listRequiredInputs() {
+    if (!hasDurableInput()) {
+      return List.of(job.getUploads());
+    }
+    return followsJoin()
+        ? List.of(job.getUploads(), getSource(), job.getStages(index - 1).getResult())
+        : List.of(job.getUploads(), getSource());
+  }
+
+  public BitSet getLiveMembers() {
+    BitSet live = new BitSet();
+    live.set(0, getAssignment().getMembersCount());
+    getAttempt()
+        .getChangesList()
+        .forEach(change -> change.getLostMembersList().forEach(live::clear));
+    return live;
+  }
+
+  public List<WorkerInfo> listLiveWorkers() {
+    return getLiveMembers().stream().mapToObj(getAssignment()::getMembers).toList();
+  }
+
+  public boolean hasLiveMember(long incarnation) {
+    return listLiveWorkers().stream().anyMatch(member -> member.getIncarnation() == incarnation);
+  }
+
+  JobRecord.Builder replaceRecord(StageRecord.Builder record) {
+    return job.toBuilder().setStages(index, record);
+  }
+}

@@ -1,0 +1,168 @@
+package io.stagger.coordinator.metadata;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.proto.DatasetRecord;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.StageRecord;
+import io.stagger.coordinator.proto.StageView;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.DatasetKind;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.transport.proto.StageKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Turns a specification into a job record, once for each idempotency key. */
+final class JobSubmission {
+  private static final int MAX_ACTIVE_JOBS = 1_000;
+
+  private final ClusterState state;
+  private final JobTable jobs;
+
+  JobSubmission(ClusterState state) {
+    this.state = state;
+    jobs = state.getJobs();
+  }
+
+  String submitJob(JobSpec spec) {
+    JobRecord existing = jobs.findByKey(spec.getIdempotencyKey());
+    if (existing != null && JobTable.ownsKey(existing)) {
+      if (!listIdentityFields(existing.getSpec()).equals(listIdentityFields(spec))) {
+        throw new StaggerException(
+            ErrorCode.CONFLICT,
+            "idempotency key '%s' belongs to job %s, which has other inputs or parameters"
+                .formatted(spec.getIdempotencyKey(), existing.getId()));
+      }
+      return existing.getId();
+    }
+    if (jobs.listActiveJobs().size() >= MAX_ACTIVE_JOBS) {
+      throw new StaggerException(
+          ErrorCode.REFUSED, "the queue is at its limit of " + MAX_ACTIVE_JOBS + " jobs");
+    }
+    JobRecord.Builder job =
+        JobRecord.newBuilder()
+            .setSpec(spec)
+            .setSubmitMillis(state.getEntryMillis())
+            .setUploads(collectUploads(spec));
+    planStages(job);
+    if (existing != null) {
+      jobs.removeEndedJob(existing);
+    }
+    jobs.putJob(job.setId("job-" + Long.toString(state.allocateScope(), Character.MAX_RADIX)));
+    return job.getId();
+  }
+
+  private void planStages(JobRecord.Builder job) {
+    JobSpec spec = job.getSpec();
+    if (spec.hasExport()) {
+      JobRecord sourceJob = jobs.getJob(spec.getExport().getSourceJobId());
+      job.setSource(
+          LeaseTransitions.getReadableRound(sourceJob, spec.getExport().getLatestRound()));
+      addStage(job.setAccepted(true), StageKind.STAGE_KIND_EXPORT);
+      return;
+    }
+    if (spec.hasInput()) {
+      addStage(job, StageKind.STAGE_KIND_IMPORT);
+    } else {
+      attachDataset(job);
+    }
+    if (spec.getAlgorithm().isEmpty()) {
+      checkDatasetNameIsFree(spec.getDatasetName());
+      return;
+    }
+    if (spec.getVertexValuesCount() > 0) {
+      addStage(job, StageKind.STAGE_KIND_JOIN);
+    }
+    addStage(job, StageKind.STAGE_KIND_ITERATE);
+  }
+
+  private void attachDataset(JobRecord.Builder job) {
+    JobSpec spec = job.getSpec();
+    DatasetRecord dataset = state.getDataset(spec.getDatasetName());
+    if (spec.getDatasetKind() != DatasetKind.DATASET_KIND_UNSPECIFIED
+        && spec.getDatasetKind() != dataset.getKind()) {
+      String content = dataset.getKind() == DatasetKind.DATASET_KIND_GRAPH ? "a graph" : "points";
+      throw StaggerException.invalidInput(
+          "dataset '%s' holds %s, which algorithm '%s' does not read"
+              .formatted(dataset.getName(), content, spec.getAlgorithm()));
+    }
+    for (BlockId block : BlockTable.listBlockIds(dataset.getManifest())) {
+      if (state.getBlocks().listLiveHolders(block).isEmpty()) {
+        throw new StaggerException(
+            state.getBlocks().listHolders(block).isEmpty()
+                ? ErrorCode.DATA_LOST
+                : ErrorCode.REFUSED,
+            "dataset '%s': %s"
+                .formatted(dataset.getName(), state.getBlocks().describeUnavailable(block)));
+      }
+    }
+    job.setSpec(spec.toBuilder().setDatasetKind(dataset.getKind()));
+    job.setSource(dataset.getManifest()).setAccepted(true);
+  }
+
+  private void checkDatasetNameIsFree(String name) {
+    if (name.isEmpty()) {
+      throw StaggerException.invalidInput("a job needs an algorithm or a dataset name");
+    }
+    boolean importing =
+        jobs.listActiveJobs().stream()
+            .map(JobRecord::getSpec)
+            .anyMatch(spec -> spec.getAlgorithm().isEmpty() && spec.getDatasetName().equals(name));
+    if (importing || state.hasDataset(name)) {
+      throw new StaggerException(ErrorCode.CONFLICT, "dataset '" + name + "' already exists");
+    }
+  }
+
+  private static void addStage(JobRecord.Builder job, StageKind kind) {
+    job.addStages(StageRecord.newBuilder().setView(StageView.newBuilder().setKind(kind)));
+  }
+
+  private Manifest collectUploads(JobSpec spec) {
+    Manifest.Builder uploads = Manifest.newBuilder();
+    for (BlockRef block : listUploadedBlocks(spec)) {
+      if (!state.getBlocks().isReferenced(block.getId())) {
+        throw new StaggerException(
+            ErrorCode.NOT_FOUND,
+            "uploaded block %s does not exist; its lease may have expired"
+                .formatted(BlockTable.formatBlockId(block.getId())));
+      }
+      uploads.addEntries(ManifestEntry.newBuilder().setBlock(block));
+    }
+    return uploads.build();
+  }
+
+  /** Lists what two submissions with one key must share. A retry uploads under new block ids. */
+  private static List<Object> listIdentityFields(JobSpec spec) {
+    List<Object> fields =
+        new ArrayList<>(
+            List.of(
+                spec.getAlgorithm(),
+                spec.getParametersMap(),
+                spec.getDatasetName(),
+                spec.getExport()));
+    listInputs(spec).forEach(input -> fields.add(input.toBuilder().clearUploadedFiles().build()));
+    new TreeMap<>(spec.getAttachmentsMap())
+        .forEach((name, block) -> fields.add(List.of(name, block.getLength(), block.getCrc32C())));
+    return fields;
+  }
+
+  private static List<BlockRef> listUploadedBlocks(JobSpec spec) {
+    List<BlockRef> blocks = new ArrayList<>(new TreeMap<>(spec.getAttachmentsMap()).values());
+    for (InputSpec input : listInputs(spec)) {
+      input.getUploadedFilesList().forEach(file -> blocks.addAll(file.getBlocksList()));
+    }
+    return blocks;
+  }
+
+  private static List<InputSpec> listInputs(JobSpec spec) {
+    List<InputSpec> inputs = new ArrayList<>(List.of(spec.getInput(), spec.getVertexList()));
+    inputs.addAll(new TreeMap<>(spec.getVertexValuesMap()).values());
+    return inputs;
+  }
+}

@@ -1,0 +1,139 @@
+package io.stagger.coordinator.metadata;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.proto.DatasetRecord;
+import io.stagger.coordinator.proto.EndJob;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.StageRecord;
+import io.stagger.coordinator.proto.StageView;
+import io.stagger.storage.BlockClient;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.JobSummary;
+import io.stagger.transport.proto.Manifest;
+import java.util.Comparator;
+import java.util.List;
+
+/** Ends and deletes jobs, and applies retention to the ones that have ended. */
+public final class JobTermination {
+  /** Of results that were exported. A result that was never exported stays until it is deleted. */
+  private static final int RETAINED_RESULT_COUNT = 20;
+
+  /** Of jobs without a result. A record keeps its idempotency key in use. */
+  private static final int RETAINED_RECORD_COUNT = 1_000;
+
+  private final ClusterState state;
+  private final JobTable jobs;
+
+  JobTermination(ClusterState state) {
+    this.state = state;
+    jobs = state.getJobs();
+  }
+
+  /** Merges the committed summaries of a job's input and stages. */
+  public static JobSummary summarizeJob(JobRecord job) {
+    JobSummary.Builder summary =
+        job.getSummary().toBuilder().mergeFrom(job.getSource().getSummary());
+    for (StageRecord stage : job.getStagesList()) {
+      summary.mergeFrom(
+          (stage.hasResult() ? stage.getResult() : stage.getCheckpoint()).getSummary());
+    }
+    return summary.build();
+  }
+
+  void endJob(EndJob command) {
+    JobRecord job = jobs.getJob(command.getJobId());
+    boolean complete = command.getState() == JobState.JOB_STATE_COMPLETE;
+    if (!JobTable.isActive(job) || (complete && !hasDurableResult(JobStage.getLastStage(job)))) {
+      return;
+    }
+    if (job.getAccepted() && command.getFailure().getKind() == FailureKind.FAILURE_KIND_REFUSED) {
+      // The job was accepted while its refusal was in flight (P5).
+      return;
+    }
+    JobRecord.Builder ended =
+        job.toBuilder()
+            .setState(command.getState())
+            .setEndMillis(state.getEntryMillis())
+            .setSummary(summarizeJob(job))
+            .clearSource()
+            .clearUploads()
+            .clearReservation();
+    if (command.hasFailure()) {
+      ended.setFailure(command.getFailure());
+    }
+    for (int index = 0; index < job.getStagesCount(); index++) {
+      StageView.Builder view = job.getStages(index).getView().toBuilder();
+      ended.setStages(
+          index,
+          StageRecord.newBuilder().setView(view.setStatistics(command.getStatistics(index))));
+    }
+    if (complete) {
+      publishResult(job, ended);
+    }
+    jobs.putJob(ended);
+    applyRetention();
+  }
+
+  /** A holder may have been lost between the leader's confirmation and this entry (P1). */
+  private boolean hasDurableResult(JobStage stage) {
+    return stage.isFinished()
+        && BlockTable.listBlockIds(stage.getRecord().getResult()).stream()
+            .map(state.getBlocks()::listLiveHolders)
+            .allMatch(holders ->
+                WorkerTable.countFailureDomains(holders) >= BlockClient.DURABLE_COPY_COUNT);
+  }
+
+  private void publishResult(JobRecord job, JobRecord.Builder ended) {
+    JobSpec spec = job.getSpec();
+    Manifest result = JobStage.getLastStage(job).getRecord().getResult();
+    if (spec.hasExport()) {
+      if (!spec.getExport().getLatestRound()) {
+        recordExport(spec.getExport().getSourceJobId());
+      }
+    } else if (spec.getAlgorithm().isEmpty()) {
+      state.addDataset(
+          DatasetRecord.newBuilder()
+              .setName(spec.getDatasetName())
+              .setKind(spec.getDatasetKind())
+              .setCreateMillis(state.getEntryMillis())
+              .setManifest(result)
+              .build());
+    } else {
+      ended.setLastRound(result);
+    }
+  }
+
+  void recordExport(String jobId) {
+    JobRecord job = jobs.findJob(jobId);
+    if (job != null) {
+      jobs.putJob(job.toBuilder().setExportVersion(state.getVersion()));
+    }
+  }
+
+  void deleteJob(String jobId) {
+    JobRecord job = jobs.getJob(jobId);
+    if (JobTable.isActive(job)) {
+      throw new StaggerException(
+          ErrorCode.CONFLICT, "job '" + jobId + "' has not ended; cancel it first");
+    }
+    jobs.removeEndedJob(job);
+  }
+
+  private void applyRetention() {
+    List<JobRecord> ended =
+        jobs.listJobs().stream().filter(job -> !JobTable.isActive(job)).toList();
+    ended.stream()
+        .filter(job -> job.hasLastRound() && job.getExportVersion() > 0)
+        .sorted(Comparator.comparingLong(JobRecord::getExportVersion).reversed())
+        .skip(RETAINED_RESULT_COUNT)
+        .forEach(job -> jobs.putJob(job.toBuilder().clearLastRound()));
+    ended.stream()
+        .filter(job -> !job.hasLastRound())
+        .sorted(Comparator.comparingLong(JobRecord::getEndMillis).reversed())
+        .skip(RETAINED_RECORD_COUNT)
+        .forEach(jobs::removeEndedJob);
+  }
+}

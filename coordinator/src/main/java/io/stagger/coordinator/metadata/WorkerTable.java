@@ -1,0 +1,70 @@
+package io.stagger.coordinator.metadata;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.proto.WorkerRecord;
+import io.stagger.transport.proto.WorkerInfo;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The registered workers, each with its current incarnation. */
+public final class WorkerTable {
+  private final Map<String, WorkerRecord> byNodeId = new TreeMap<>();
+  private final Map<Long, WorkerRecord> byIncarnation = new HashMap<>();
+
+  public static int countFailureDomains(Collection<WorkerInfo> workers) {
+    return (int) workers.stream().map(WorkerInfo::getFailureDomain).distinct().count();
+  }
+
+  public Collection<WorkerRecord> listWorkers() {
+    return Collections.unmodifiableCollection(byNodeId.values());
+  }
+
+  /** Lists the workers that may get new stages and copies. */
+  public List<WorkerInfo> listSchedulable() {
+    return byNodeId.values().stream()
+        .filter(worker -> worker.getUp() && !worker.getDraining())
+        .map(WorkerRecord::getInfo)
+        .toList();
+  }
+
+  public @Nullable WorkerRecord findWorker(String nodeId) {
+    return byNodeId.get(nodeId);
+  }
+
+  public WorkerRecord getWorker(String nodeId) {
+    WorkerRecord worker = byNodeId.get(nodeId);
+    if (worker == null) {
+      throw new StaggerException(ErrorCode.NOT_FOUND, "worker '" + nodeId + "' does not exist");
+    }
+    return worker;
+  }
+
+  /** Returns null for an incarnation that has been replaced. */
+  public @Nullable WorkerRecord findIncarnation(long incarnation) {
+    return byIncarnation.get(incarnation);
+  }
+
+  public boolean isUp(long incarnation) {
+    WorkerRecord worker = byIncarnation.get(incarnation);
+    return worker != null && worker.getUp();
+  }
+
+  void putWorker(WorkerRecord worker) {
+    removeWorker(worker.getInfo().getNodeId());
+    byNodeId.put(worker.getInfo().getNodeId(), worker);
+    byIncarnation.put(worker.getInfo().getIncarnation(), worker);
+  }
+
+  void removeWorker(String nodeId) {
+    WorkerRecord removed = byNodeId.remove(nodeId);
+    if (removed != null) {
+      byIncarnation.remove(removed.getInfo().getIncarnation());
+    }
+  }
+}

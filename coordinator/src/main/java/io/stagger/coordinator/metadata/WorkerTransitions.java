@@ -1,0 +1,92 @@
+package io.stagger.coordinator.metadata;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.proto.ReplicaUpdate;
+import io.stagger.coordinator.proto.ReplicaUpdates;
+import io.stagger.coordinator.proto.WorkerRecord;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.Registration;
+import io.stagger.transport.proto.WorkerInfo;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Membership. A registration makes a worker up, a failure makes it down, and removal forgets it. A
+ * new incarnation replaces the old one, and counts as a holder only of the blocks that it reports.
+ */
+final class WorkerTransitions {
+  private static final int MAX_RETIRED_INCARNATIONS = 8;
+
+  private final WorkerTable workers;
+  private final BlockTable blocks;
+  private final AttemptTransitions attempts;
+
+  WorkerTransitions(ClusterState state, AttemptTransitions attempts) {
+    workers = state.getWorkers();
+    blocks = state.getBlocks();
+    this.attempts = attempts;
+  }
+
+  void registerWorker(Registration registration) {
+    WorkerInfo info = registration.getWorker();
+    WorkerRecord found = workers.findWorker(info.getNodeId());
+    WorkerRecord previous = found == null ? WorkerRecord.getDefaultInstance() : found;
+    long previousIncarnation = previous.getInfo().getIncarnation();
+    if (previousIncarnation != registration.getPreviousIncarnation()
+        || workers.isUp(info.getIncarnation())) {
+      return;
+    }
+    WorkerRecord.Builder worker = previous.toBuilder().setInfo(info).setUp(true);
+    if (found != null && previousIncarnation != info.getIncarnation()) {
+      markDown(List.of(previousIncarnation));
+      worker.clearRetiredIncarnations().addRetiredIncarnations(previousIncarnation);
+      previous.getRetiredIncarnationsList().stream()
+          .limit(MAX_RETIRED_INCARNATIONS)
+          .forEach(worker::addRetiredIncarnations);
+    }
+    workers.putWorker(worker.build());
+    blocks.replaceInventory(info.getNodeId(), Set.copyOf(registration.getInventoryList()));
+  }
+
+  void markDown(List<Long> incarnations) {
+    for (long incarnation : incarnations) {
+      WorkerRecord worker = workers.findIncarnation(incarnation);
+      if (worker != null) {
+        workers.putWorker(worker.toBuilder().setUp(false).build());
+      }
+    }
+    attempts.removeDownMembers();
+  }
+
+  void drainWorker(String nodeId) {
+    workers.putWorker(workers.getWorker(nodeId).toBuilder().setDraining(true).build());
+  }
+
+  void removeWorker(String nodeId) {
+    WorkerRecord worker = workers.getWorker(nodeId);
+    if (worker.getUp() && !(worker.getDraining() && hasNoNeededCopy(worker))) {
+      throw new StaggerException(
+          ErrorCode.CONFLICT,
+          "worker '" + nodeId + "' is up and not drained; drain it and wait for the state DRAINED");
+    }
+    markDown(List.of(worker.getInfo().getIncarnation()));
+    blocks.replaceInventory(nodeId, Set.of());
+    workers.removeWorker(nodeId);
+  }
+
+  private boolean hasNoNeededCopy(WorkerRecord worker) {
+    for (BlockId block : blocks.listBlocks()) {
+      if (blocks.isUnderReplicated(block) && blocks.listHolders(block).contains(worker)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void updateReplicas(ReplicaUpdates updates) {
+    for (ReplicaUpdate update : updates.getUpdatesList()) {
+      blocks.updateHolder(update.getBlock(), update.getIncarnation(), update.getPresent());
+    }
+  }
+}
