@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * does not depend on the order or grouping of its terms. Use {@link ExactSumFormat} to store
  * floating-point sums.
  *
- * <p>A missing row of sums is all zeros. A key's sums have the same length in every round. Rows are
- * the unit of distribution among reducers, so split a large sum into rows of a few kilobytes.
+ * <p>A missing row of sums is all zeros. A key's sums have the same length in every iteration. Rows
+ * are the unit of distribution among reducers, so split a large sum into rows of a few kilobytes.
  *
  * <p>Several threads may add at once. Reads are valid only while no thread adds.
  */

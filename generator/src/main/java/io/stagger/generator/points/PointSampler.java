@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
  */
 public final class PointSampler {
   private static final int THEME_COUNT = 32;
-  private static final int TOPIC_COUNT = 4096;
+  private static final int TOPIC_COUNT = 2048;
   private static final int ROWS_PER_SITE = 16;
   private static final int REPEATED_ROW_COUNT = 10_000;
   private static final double MAIN_TOPIC_PROBABILITY = 0.8;
@@ -20,7 +20,7 @@ public final class PointSampler {
   private static final double COMMON_NORM = 0.4;
   private static final double THEME_NORM = 0.6;
   private static final double TOPIC_NORM = 0.7;
-  private static final double SITE_NORM = 0.4;
+  private static final double SITE_NORM = 0.3;
   private static final double NOISE_NORM = 0.8;
   private static final double MAX_TRANSLATION = 1000;
 

@@ -1,0 +1,33 @@
+package io.stagger.algorithms.kmeans;
+
+import java.util.stream.IntStream;
+
+/**
+ * Upper bounds on the scaled distance that centroids moved between two models.
+ *
+ * @param byGroup the maximum over each group's centroids
+ */
+record CentroidDrift(float[] byCentroid, float[] byGroup) {
+  static CentroidDrift measure(
+      Centroids source, Centroids target, CentroidGroups groups, float scale) {
+    float[] byCentroid = new float[source.getCount()];
+    float[] byGroup = new float[groups.getCount()];
+    for (int centroid = 0; centroid < byCentroid.length; centroid++) {
+      float[] row = source.copyRow(centroid);
+      double distance = Math.sqrt(target.computeSquaredDistance(centroid, row)) * scale;
+      byCentroid[centroid] = distance == 0 ? 0 : Math.nextUp((float) distance);
+      int group = groups.getGroup(groups.getColumn(centroid));
+      byGroup[group] = Math.max(byGroup[group], byCentroid[centroid]);
+      if (source.isDuplicate(centroid) && !target.isDuplicate(centroid)) {
+        // No bound has covered this centroid so far.
+        byGroup[group] = Float.POSITIVE_INFINITY;
+      }
+    }
+    return new CentroidDrift(byCentroid, byGroup);
+  }
+
+  double computeGroupMean() {
+    return IntStream.range(0, byGroup.length).mapToDouble(group -> byGroup[group]).sum()
+        / byGroup.length;
+  }
+}

@@ -1,0 +1,56 @@
+package io.stagger.algorithms.kmeans;
+
+import java.util.Arrays;
+
+/** An order of the centroids, cut into groups of equal size. A point has one bound per group. */
+final class CentroidGroups {
+  private static final int MIN_GROUP_LIMIT = 16;
+
+  private final int[] centroidByColumn;
+  private final int[] columnByCentroid;
+  private final int groupSize;
+
+  CentroidGroups(int[] centroidByColumn, int dimensionCount) {
+    this.centroidByColumn = centroidByColumn;
+    columnByCentroid = new int[centroidByColumn.length];
+    for (int column = 0; column < centroidByColumn.length; column++) {
+      columnByCentroid[centroidByColumn[column]] = column;
+    }
+    groupSize = chooseGroupSize(centroidByColumn.length, dimensionCount);
+  }
+
+  /** Caps the bounds, at one byte each, at 5/16 of a point's own size. */
+  static int chooseGroupSize(int centroidCount, int dimensionCount) {
+    int groupLimit = Math.max(MIN_GROUP_LIMIT, dimensionCount * 5 / 4);
+    return DistanceKernel.padLength(Math.max(1, Math.ceilDiv(centroidCount, groupLimit)));
+  }
+
+  int getCount() {
+    return Math.ceilDiv(centroidByColumn.length, groupSize);
+  }
+
+  int getGroupSize() {
+    return groupSize;
+  }
+
+  int getGroup(int column) {
+    return column / groupSize;
+  }
+
+  int getCentroid(int column) {
+    return centroidByColumn[column];
+  }
+
+  int getColumn(int centroid) {
+    return columnByCentroid[centroid];
+  }
+
+  /** Returns the centroid of each column without copying. */
+  int[] getOrder() {
+    return centroidByColumn;
+  }
+
+  boolean hasSameOrder(CentroidGroups other) {
+    return Arrays.equals(centroidByColumn, other.centroidByColumn);
+  }
+}

@@ -1,0 +1,75 @@
+package io.stagger.algorithms.kmeans;
+
+import io.stagger.api.exact.ExactSumFormat;
+import io.stagger.api.points.ExponentRange;
+import io.stagger.api.points.PointDataset;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Consumer;
+
+/** What all mappers and models of one job share on one worker. Thread-safe. */
+final class JobContext {
+  /** Scaled coordinates are below 2 to this power, so no score overflows. */
+  private static final int SCALED_MAX_EXPONENT = 50;
+
+  /** Bounds log2 of a squared distance over the largest squared coordinate: 4 x 2^14 terms. */
+  private static final int DISTANCE_HEADROOM_BITS = 17;
+
+  final KMeansSettings settings;
+  final PointDataset dataset;
+  final DistanceKernel kernel;
+  final CentroidHistory history = new CentroidHistory();
+
+  /** The power of two by which float32 distance computations multiply every coordinate. */
+  final float scale;
+
+  /** A cluster's row of sums has this format, followed by its point count. */
+  final ExactSumFormat clusterFormat;
+
+  /** The format of the sum of squared distances. */
+  final ExactSumFormat inertiaFormat;
+
+  private final Deque<TileSearch> idleSearches = new ConcurrentLinkedDeque<>();
+
+  JobContext(KMeansSettings settings, PointDataset dataset, DistanceKernel kernel) {
+    this.settings = settings;
+    this.dataset = dataset;
+    this.kernel = kernel;
+    ExponentRange range = dataset.exponentRange();
+    if (settings.initialCentroids() != null) {
+      float[] values = settings.initialCentroids().getValues();
+      range = range.union(ExponentRange.of(values, 0, values.length));
+    }
+    if (range.equals(ExponentRange.EMPTY)) {
+      range = new ExponentRange(0, 1);
+    }
+    scale = Math.scalb(1f, Math.min(Float.MAX_EXPONENT, SCALED_MAX_EXPONENT - range.maxExponent()));
+    clusterFormat =
+        new ExactSumFormat(dataset.dimensionCount(), dataset.exponentRange(), dataset.pointCount());
+    inertiaFormat =
+        new ExactSumFormat(
+            1,
+            new ExponentRange(
+                2 * range.minExponent(), 2 * range.maxExponent() + DISTANCE_HEADROOM_BITS),
+            dataset.pointCount());
+  }
+
+  /** Returns the sum of {@code squaredDistances} in {@link #inertiaFormat}. */
+  long[] sumDistances(double[] squaredDistances) {
+    long[] sum = new long[inertiaFormat.getRowLength()];
+    for (double distance : squaredDistances) {
+      inertiaFormat.addTerm(sum, 0, distance);
+    }
+    return sum;
+  }
+
+  /** Runs {@code action} with scratch space that no other thread uses meanwhile. */
+  void runSearch(Consumer<TileSearch> action) {
+    TileSearch search = idleSearches.pollFirst();
+    if (search == null) {
+      search = new TileSearch(dataset.dimensionCount());
+    }
+    action.accept(search);
+    idleSearches.addFirst(search);
+  }
+}

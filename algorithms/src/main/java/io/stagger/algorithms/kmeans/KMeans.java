@@ -1,0 +1,20 @@
+package io.stagger.algorithms.kmeans;
+
+import io.stagger.api.JobParameters;
+import io.stagger.api.exact.ExactRoundAlgorithm;
+import io.stagger.api.exact.ExactRoundJob;
+import io.stagger.api.points.PointDataset;
+
+/** The algorithm {@code kmeans}. docs/kmeans.md lists its parameters, outputs and limits. */
+public final class KMeans implements ExactRoundAlgorithm {
+  @Override
+  public String getName() {
+    return "kmeans";
+  }
+
+  @Override
+  public ExactRoundJob<?> createJob(JobParameters parameters, PointDataset dataset) {
+    return new KMeansJob(
+        KMeansSettings.parse(parameters, dataset), dataset, DistanceKernel.createPreferred());
+  }
+}

@@ -1,0 +1,138 @@
+package io.stagger.algorithms.kmeans;
+
+import io.stagger.api.exact.PartitionMapper;
+import io.stagger.api.exact.RowTable;
+import io.stagger.api.points.PointPartition;
+import io.stagger.api.result.ResultPart;
+import io.stagger.api.result.ResultValues;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Labels one partition, and updates the cluster sums from the labels that changed. */
+final class KMeansMapper implements PartitionMapper<KMeansModel> {
+  /** The key of the sum of squared distances. Other keys are clusters, or rows while seeding. */
+  static final long INERTIA_KEY = -1;
+
+  private static final int NO_LABEL = -1;
+
+  private final PointPartition partition;
+  private final JobContext context;
+  private final PartitionLabels labels;
+  private final int[] combinedLabels;
+  private final long[] combinedInertia;
+  private long[] inertia;
+  private @Nullable Centroids mappedCentroids;
+  private @Nullable Centroids combinedCentroids;
+
+  /** Set while the last mapped model is one of seeding. */
+  private @Nullable SeedSampler seedSampler;
+
+  KMeansMapper(PointPartition partition, JobContext context) {
+    this.partition = partition;
+    this.context = context;
+    labels = new PartitionLabels(partition, context);
+    combinedLabels = new int[partition.rowCount()];
+    Arrays.fill(combinedLabels, NO_LABEL);
+    combinedInertia = new long[context.inertiaFormat.getRowLength()];
+    inertia = new long[combinedInertia.length];
+  }
+
+  @Override
+  public void map(KMeansModel model) {
+    switch (model) {
+      case KMeansModel.Seeding seeding -> {
+        if (seedSampler == null) {
+          seedSampler = new SeedSampler(partition, context, labels);
+        }
+        seedSampler.mapModel(seeding);
+      }
+      case KMeansModel.Lloyd lloyd -> mapLloyd(lloyd);
+      case KMeansModel.Finished _ -> throw new IllegalArgumentException("the job is finished");
+    }
+  }
+
+  private void mapLloyd(KMeansModel.Lloyd model) {
+    seedSampler = null;
+    mappedCentroids = model.index().centroids;
+    if (model.prunes()) {
+      labels.updateWithPruning(model.index());
+    } else {
+      labels.updateWithoutPruning(model.index());
+    }
+    inertia =
+        context.sumDistances(
+            model.isLastRound() ? labels.computeSquaredDistances(mappedCentroids) : new double[0]);
+  }
+
+  @Override
+  public void combine(RowTable changes) {
+    if (seedSampler != null) {
+      changes.addAll(seedSampler.getSums(), 1);
+      return;
+    }
+    combinedCentroids = mappedCentroids;
+    if (!Arrays.equals(inertia, combinedInertia)) {
+      changes.addRow(INERTIA_KEY, combinedInertia, -1);
+      changes.addRow(INERTIA_KEY, inertia, 1);
+      System.arraycopy(inertia, 0, combinedInertia, 0, inertia.length);
+    }
+    int[] mappedLabels = labels.getLabels();
+    float[] point = new float[partition.dimensionCount()];
+    double[] terms = new double[point.length];
+    long[] sums = new long[context.clusterFormat.getRowLength() + 1];
+    for (int row = 0; row < mappedLabels.length; row++) {
+      if (mappedLabels[row] != combinedLabels[row]) {
+        partition.copyRow(row, point, 0);
+        convertToSums(point, terms, sums);
+        changes.addRow(mappedLabels[row], sums, 1);
+        if (combinedLabels[row] != NO_LABEL) {
+          changes.addRow(combinedLabels[row], sums, -1);
+        }
+        combinedLabels[row] = mappedLabels[row];
+      }
+    }
+  }
+
+  private void convertToSums(float[] point, double[] terms, long[] sums) {
+    for (int dimension = 0; dimension < point.length; dimension++) {
+      terms[dimension] = point[dimension];
+    }
+    Arrays.fill(sums, 0);
+    context.clusterFormat.addTermsUnchecked(sums, terms);
+    sums[sums.length - 1] = 1;
+  }
+
+  @Override
+  public boolean hasCache() {
+    return true;
+  }
+
+  @Override
+  public ByteBuffer encodeCache() {
+    WordBuffer buffer =
+        WordBuffer.allocate(
+            combinedLabels.length + 2 * combinedInertia.length + labels.getEncodedLength());
+    buffer.putInts(combinedLabels);
+    Arrays.stream(combinedInertia).forEach(buffer::putLong);
+    labels.writeTo(buffer, combinedCentroids);
+    return buffer.toBytes();
+  }
+
+  @Override
+  public void restoreCache(ByteBuffer encoded) {
+    WordBuffer buffer = new WordBuffer(encoded);
+    buffer.getInts(combinedLabels);
+    Arrays.setAll(combinedInertia, _ -> buffer.getLong());
+    labels.readFrom(buffer);
+    combinedCentroids = labels.findCachedCentroids();
+  }
+
+  @Override
+  public List<ResultPart> listResultParts() {
+    return List.of(
+        new ResultPart.ArraySlice(
+            "assignments", partition.firstRow(), 0, ResultValues.of(labels.getLabels().clone())));
+  }
+}

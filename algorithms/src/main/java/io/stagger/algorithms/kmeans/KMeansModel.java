@@ -1,0 +1,29 @@
+package io.stagger.algorithms.kmeans;
+
+/** The state of a job between two rounds. */
+sealed interface KMeansModel {
+  /**
+   * Fewer than k centroids are chosen. With none, the round fetches the first. Then rounds
+   * alternate: one sums the squared distances, and the next samples candidates by that sum.
+   *
+   * @param inertia the sum of the squared distances to the chosen centroids, or 0 if unknown
+   */
+  record Seeding(CentroidIndex index, double inertia) implements KMeansModel {}
+
+  /**
+   * A round of Lloyd's algorithm.
+   *
+   * @param updateCount the number of centroid updates so far
+   * @param isLastRound whether the centroids are final, so that the round only labels the points
+   * @param prunes whether mappers keep and use bounds
+   */
+  record Lloyd(
+      CentroidIndex index,
+      Centroids initialCentroids,
+      int updateCount,
+      boolean isLastRound,
+      boolean prunes)
+      implements KMeansModel {}
+
+  record Finished(Lloyd lastRound, long[] clusterSizes, double inertia) implements KMeansModel {}
+}

@@ -1,0 +1,90 @@
+package io.stagger.algorithms.kmeans;
+
+import io.stagger.algorithms.kmeans.KMeansModel.Finished;
+import io.stagger.algorithms.kmeans.KMeansModel.Lloyd;
+import io.stagger.algorithms.kmeans.KMeansModel.Seeding;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The stored form of a model: a version, a kind, and that kind's fields. */
+final class ModelCodec {
+  private static final int VERSION = 1;
+  private static final int SEEDING = 0;
+  private static final int LLOYD = 1;
+  private static final int FINISHED = 2;
+  private static final int MAX_SCALAR_WORD_COUNT = 8;
+
+  private ModelCodec() {}
+
+  static ByteBuffer encodeModel(KMeansModel model, JobContext context) {
+    int wordsPerCluster = 2 * context.dataset.dimensionCount() + 3;
+    WordBuffer buffer =
+        WordBuffer.allocate(
+            MAX_SCALAR_WORD_COUNT + wordsPerCluster * context.settings.clusterCount());
+    buffer.putInt(VERSION);
+    switch (model) {
+      case Seeding seeding -> {
+        buffer.putInt(SEEDING);
+        putCentroids(seeding.index().centroids, buffer);
+        buffer.putLong(Double.doubleToRawLongBits(seeding.inertia()));
+      }
+      case Lloyd lloyd -> {
+        buffer.putInt(LLOYD);
+        putRound(lloyd, buffer);
+      }
+      case Finished finished -> {
+        buffer.putInt(FINISHED);
+        putRound(finished.lastRound(), buffer);
+        Arrays.stream(finished.clusterSizes()).forEach(buffer::putLong);
+        buffer.putLong(Double.doubleToRawLongBits(finished.inertia()));
+      }
+    }
+    return buffer.toBytes();
+  }
+
+  static KMeansModel decodeModel(ByteBuffer encoded, JobContext context, ModelFactory models) {
+    WordBuffer buffer = new WordBuffer(encoded);
+    int version = buffer.getInt();
+    if (version != VERSION) {
+      throw new IllegalArgumentException(
+          "the k-means model has format version %d, but this release reads version %d"
+              .formatted(version, VERSION));
+    }
+    int kind = buffer.getInt();
+    Centroids centroids = getCentroids(buffer, context);
+    if (kind == SEEDING) {
+      return models.createSeeding(centroids, Double.longBitsToDouble(buffer.getLong()));
+    }
+    int[] order = new int[centroids.getCount()];
+    buffer.getInts(order);
+    CentroidGroups groups = new CentroidGroups(order, centroids.getDimensionCount());
+    Centroids initial = getCentroids(buffer, context);
+    int updateCount = buffer.getInt();
+    Lloyd round = models.createRound(centroids, groups, initial, updateCount, buffer.getInt() != 0);
+    if (kind == LLOYD) {
+      return round;
+    }
+    long[] clusterSizes = new long[centroids.getCount()];
+    Arrays.setAll(clusterSizes, _ -> buffer.getLong());
+    return new Finished(round, clusterSizes, Double.longBitsToDouble(buffer.getLong()));
+  }
+
+  private static void putRound(Lloyd round, WordBuffer buffer) {
+    putCentroids(round.index().centroids, buffer);
+    buffer.putInts(round.index().groups.getOrder());
+    putCentroids(round.initialCentroids(), buffer);
+    buffer.putInt(round.updateCount());
+    buffer.putInt(round.isLastRound() ? 1 : 0);
+  }
+
+  private static void putCentroids(Centroids centroids, WordBuffer buffer) {
+    buffer.putInt(centroids.getValues().length);
+    buffer.putFloats(centroids.getValues());
+  }
+
+  private static Centroids getCentroids(WordBuffer buffer, JobContext context) {
+    float[] values = new float[buffer.getInt()];
+    buffer.getFloats(values);
+    return new Centroids(values, context.dataset.dimensionCount());
+  }
+}

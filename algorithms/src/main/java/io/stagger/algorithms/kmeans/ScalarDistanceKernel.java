@@ -1,0 +1,98 @@
+package io.stagger.algorithms.kmeans;
+
+/** The kernel for a JVM without the Vector API, or a CPU without SIMD or FMA. */
+final class ScalarDistanceKernel implements DistanceKernel {
+  @Override
+  public int getBlockWidth() {
+    return 2;
+  }
+
+  @Override
+  public float packRow(float[] values, float scale, float[] origin, long[] pairs, int offset) {
+    double norm = 0;
+    for (int pair = 0; pair < values.length / 2; pair++) {
+      float even = values[2 * pair] * scale - origin[2 * pair];
+      float odd = values[2 * pair + 1] * scale - origin[2 * pair + 1];
+      pairs[offset + pair] =
+          Integer.toUnsignedLong(Float.floatToRawIntBits(even))
+              | ((long) Float.floatToRawIntBits(odd) << 32);
+      norm += even * even + odd * odd;
+    }
+    return (float) norm;
+  }
+
+  @Override
+  public float computeDotProduct(long[] left, int leftOffset, long[] right) {
+    double sum = 0;
+    for (int pair = 0; pair < right.length; pair++) {
+      long leftPair = left[leftOffset + pair];
+      sum += getEven(leftPair) * getEven(right[pair]) + getOdd(leftPair) * getOdd(right[pair]);
+    }
+    return (float) sum;
+  }
+
+  @Override
+  public void computeScores(
+      PointTile tile,
+      int[] rows,
+      int fromIndex,
+      int toIndex,
+      CentroidIndex index,
+      ScoreBatch batch) {
+    for (int position = 0; position < toIndex - fromIndex; position++) {
+      int row = rows[fromIndex + position];
+      for (int offset = 0; offset < batch.columnCount; offset++) {
+        int column = batch.firstColumn + offset;
+        float[] block = index.blocks[column / 2];
+        float evenSum = 0;
+        float oddSum = 0;
+        for (int pair = 0; pair < block.length / 4; pair++) {
+          long point = tile.pairs[row * tile.stride + pair];
+          evenSum += getEven(point) * block[4 * pair + 2 * (column & 1)];
+          oddSum += getOdd(point) * block[4 * pair + 3 - 2 * (column & 1)];
+        }
+        batch.scores[position * batch.columnCount + offset] =
+            evenSum + oddSum + index.reducedNorms[column] + tile.reducedNorms[row];
+      }
+      batch.minima[position] = batch.scores[findMinimumIndex(batch, position)];
+    }
+  }
+
+  @Override
+  public int removeMinimum(ScoreBatch batch, int position) {
+    int removedIndex = findMinimumIndex(batch, position);
+    batch.scores[removedIndex] = Float.POSITIVE_INFINITY;
+    batch.minima[position] = batch.scores[findMinimumIndex(batch, position)];
+    return batch.firstColumn + removedIndex - position * batch.columnCount;
+  }
+
+  @Override
+  public int selectRows(
+      int[] levels, int shift, float[] steps, float drift, float[] thresholds, int[] rows) {
+    int count = 0;
+    for (int row = 0; row < levels.length; row++) {
+      if (((levels[row] >>> shift) & 0xff) * steps[row] - drift < thresholds[row]) {
+        rows[count++] = row;
+      }
+    }
+    return count;
+  }
+
+  private static int findMinimumIndex(ScoreBatch batch, int position) {
+    int minIndex = position * batch.columnCount;
+    for (int index = minIndex + 1; index < (position + 1) * batch.columnCount; index++) {
+      if (batch.scores[index] < batch.scores[minIndex]) {
+        minIndex = index;
+      }
+    }
+    return minIndex;
+  }
+
+  private static float getEven(long pair) {
+    return Float.intBitsToFloat((int) pair);
+  }
+
+  private static float getOdd(long pair) {
+    return Float.intBitsToFloat((int) (pair >>> 32));
+  }
+}

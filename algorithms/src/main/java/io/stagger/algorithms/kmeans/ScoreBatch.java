@@ -1,0 +1,27 @@
+package io.stagger.algorithms.kmeans;
+
+/** The scores of a few rows against a range of columns. Small enough to stay in the L1 cache. */
+final class ScoreBatch {
+  /** A multiple of the row count of every kernel's register block. */
+  static final int ROW_CAPACITY = 24;
+
+  final float[] minima = new float[ROW_CAPACITY];
+
+  /** Row-major, with {@link #columnCount} scores in each row. */
+  float[] scores = new float[0];
+
+  int firstColumn;
+  int columnCount;
+
+  void setColumnRange(int firstColumn, int columnCount) {
+    this.firstColumn = firstColumn;
+    this.columnCount = columnCount;
+    if (scores.length < ROW_CAPACITY * columnCount) {
+      scores = new float[ROW_CAPACITY * columnCount];
+    }
+  }
+
+  boolean containsColumn(int column) {
+    return column >= firstColumn && column < firstColumn + columnCount;
+  }
+}

@@ -1,0 +1,118 @@
+package io.stagger.algorithms.kmeans;
+
+import java.util.Arrays;
+
+/**
+ * For each row of one tile and each group, a one-byte lower bound on the scaled distance to the
+ * group's centroids, other than the row's own.
+ *
+ * <p>A <em>level</em> above 0 stands for {@code bases[row] + level * steps[row] - drift}, where the
+ * drift is the group's total since the levels were last requantized. Level 0 gives no bound. Levels
+ * stay unchanged while centroids move, so quantization errors do not accumulate in every round.
+ */
+final class TileBounds {
+  static final int MAX_LEVEL = 255;
+
+  /**
+   * Subtracted before a level is rounded down. Every operand of a useful bound is below 512 steps,
+   * so the float32 errors of storing and of testing it are below 2^-11 steps together.
+   */
+  private static final float LEVEL_SLACK = 0x1p-7f;
+
+  /** Indexed by {@code group / 4} and row. Each element holds the levels of four groups. */
+  private final int[][] levels;
+
+  /** At most 256 steps each. */
+  private final float[] bases;
+
+  private final float[] steps;
+
+  TileBounds(int rowCount, int groupCount) {
+    int capacity = Math.ceilDiv(rowCount, Long.SIZE) * Long.SIZE;
+    levels = new int[Math.ceilDiv(groupCount, Integer.BYTES)][capacity];
+    bases = new float[capacity];
+    steps = new float[capacity];
+  }
+
+  /** Returns the positive value that {@code level * step - drift} must reach to prune a group. */
+  float computeThreshold(int row, float upperBound) {
+    float threshold = upperBound - bases[row];
+    return threshold > Float.MIN_NORMAL ? threshold : Float.MIN_NORMAL;
+  }
+
+  /** Sets the sign bit of {@code flags[row]} if some group does not reach the row's threshold. */
+  void flagRows(float[] drifts, float[] thresholds, int[] flags) {
+    for (int group = 0; group < drifts.length; group++) {
+      flagRows(levels[group >> 2], getShift(group), steps, drifts[group], thresholds, flags);
+    }
+  }
+
+  private static void flagRows(
+      int[] levels, int shift, float[] steps, float drift, float[] thresholds, int[] flags) {
+    for (int row = 0; row < levels.length; row++) {
+      float bound = ((levels[row] >>> shift) & MAX_LEVEL) * steps[row] - drift;
+      flags[row] |= Float.floatToRawIntBits(bound - thresholds[row]);
+    }
+  }
+
+  /** Lists the rows whose bound for {@code group} is below their threshold; returns the count. */
+  int selectRows(DistanceKernel kernel, int group, float drift, float[] thresholds, int[] rows) {
+    return kernel.selectRows(levels[group >> 2], getShift(group), steps, drift, thresholds, rows);
+  }
+
+  /** Returns the highest level that is valid for a squared distance of at least {@code score}. */
+  int computeLevel(int row, float score, float drift) {
+    // A negative score gives NaN, which converts to 0.
+    int level = (int) (((float) Math.sqrt(score) + drift - bases[row]) / steps[row] - LEVEL_SLACK);
+    return Math.min(MAX_LEVEL, Math.max(0, level));
+  }
+
+  int getLevel(int row, int group) {
+    return (levels[group >> 2][row] >>> getShift(group)) & MAX_LEVEL;
+  }
+
+  void setLevel(int row, int group, int level) {
+    int[] packed = levels[group >> 2];
+    packed[row] = (packed[row] & ~(MAX_LEVEL << getShift(group))) | (level << getShift(group));
+  }
+
+  /** Converts all levels to {@code newBases}, {@code newSteps} and a drift of 0. */
+  void requantizeLevels(float[] drifts, float[] newBases, float[] newSteps) {
+    for (int group = 0; group < drifts.length; group++) {
+      requantizeGroup(levels[group >> 2], getShift(group), drifts[group], newBases, newSteps);
+    }
+    System.arraycopy(newBases, 0, bases, 0, bases.length);
+    System.arraycopy(newSteps, 0, steps, 0, steps.length);
+  }
+
+  private void requantizeGroup(
+      int[] packed, int shift, float drift, float[] newBases, float[] newSteps) {
+    for (int row = 0; row < packed.length; row++) {
+      int level = (packed[row] >>> shift) & MAX_LEVEL;
+      float bound = bases[row] + level * steps[row] - drift;
+      int newLevel = (int) ((bound - newBases[row]) / newSteps[row] - LEVEL_SLACK);
+      newLevel = Math.min(MAX_LEVEL, Math.max(0, newLevel)) & (-level >> 31);
+      packed[row] ^= (level ^ newLevel) << shift;
+    }
+  }
+
+  int getEncodedLength() {
+    return (levels.length + 2) * bases.length;
+  }
+
+  void writeTo(WordBuffer buffer) {
+    buffer.putFloats(bases);
+    buffer.putFloats(steps);
+    Arrays.stream(levels).forEach(buffer::putInts);
+  }
+
+  void readFrom(WordBuffer buffer) {
+    buffer.getFloats(bases);
+    buffer.getFloats(steps);
+    Arrays.stream(levels).forEach(buffer::getInts);
+  }
+
+  private static int getShift(int group) {
+    return (group & 3) * Byte.SIZE;
+  }
+}

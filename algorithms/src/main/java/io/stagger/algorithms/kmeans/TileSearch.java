@@ -1,0 +1,173 @@
+package io.stagger.algorithms.kmeans;
+
+import io.stagger.api.points.PointPartition;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the nearest centroids of one tile's rows. Scores decide wherever their intervals are
+ * disjoint, and the reference rule decides otherwise. Holds scratch space for one thread.
+ */
+final class TileSearch {
+  /** Without bounds, a batch covers this many bytes of centroids, which stay in the L1 cache. */
+  private static final int UNPRUNED_RANGE_BYTES = 32 << 10;
+
+  private static final int MAX_UNPRUNED_RANGE_LENGTH = 256;
+
+  private final PointTile tile;
+  private final ScoreBatch batch = new ScoreBatch();
+  private final int[] selectedRows;
+  private final int[] bestColumns;
+  private final float[] bestScores;
+
+  /** Upper bounds on the squared distance to each row's best column. */
+  private final float[] bestLimits;
+
+  private final float[] point;
+
+  @SuppressWarnings("NullAway.Init") // Set by beginTile.
+  private PointPartition partition;
+
+  @SuppressWarnings("NullAway.Init") // Set by beginTile.
+  private CentroidIndex index;
+
+  private int firstRow;
+
+  TileSearch(int dimensionCount) {
+    int capacity = PointTile.getRowCapacity(dimensionCount);
+    tile = new PointTile(dimensionCount);
+    selectedRows = new int[capacity + DistanceKernel.MAX_EXTRA_ROW_COUNT];
+    bestColumns = new int[capacity];
+    bestScores = new float[capacity];
+    bestLimits = new float[capacity];
+    point = new float[dimensionCount];
+  }
+
+  /** Starts the tile whose row 0 is row {@code firstRow} of {@code partition}. */
+  void beginTile(PointPartition partition, int firstRow, CentroidIndex index) {
+    this.partition = partition;
+    this.firstRow = firstRow;
+    this.index = index;
+  }
+
+  /** Adds {@code row} to the search, with {@code centroid} as its best so far. */
+  void loadRow(int row, int centroid) {
+    tile.loadRow(row, partition, firstRow + row, index);
+    int column = index.groups.getColumn(index.centroids.getCanonical(centroid));
+    float product =
+        index.kernel.computeDotProduct(tile.pairs, row * tile.stride, index.packedRows[column]);
+    setBest(row, column, index.reducedNorms[column] - 2 * product + tile.reducedNorms[row]);
+  }
+
+  int getBestCentroid(int row) {
+    return index.groups.getCentroid(bestColumns[row]);
+  }
+
+  /** Returns an upper bound on the scaled distance to the best centroid. */
+  float getUpperBound(int row) {
+    return Math.nextUp((float) Math.sqrt(bestLimits[row]));
+  }
+
+  /** Labels the tile's first {@code rowCount} rows by comparing them with every centroid. */
+  void labelRows(int[] labels, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      loadRow(row, Math.min(labels[firstRow + row], index.centroids.getCount() - 1));
+    }
+    Arrays.setAll(selectedRows, row -> Math.min(row, rowCount - 1));
+    int rangeLength =
+        DistanceKernel.padLength(
+            Math.clamp(
+                UNPRUNED_RANGE_BYTES / (point.length * Float.BYTES), 1, MAX_UNPRUNED_RANGE_LENGTH));
+    for (int column = 0; column < index.getColumnCount(); column += rangeLength) {
+      searchColumns(column, rangeLength, rowCount, null, new float[0]);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      labels[firstRow + row] = getBestCentroid(row);
+    }
+  }
+
+  /**
+   * Compares each row with the groups whose bound is below its threshold, and renews those bounds.
+   * Returns the number of such pairs of a row and a group.
+   */
+  int searchGroups(TileBounds bounds, float[] drifts, float[] thresholds) {
+    int groupSize = index.groups.getGroupSize();
+    int pairCount = 0;
+    for (int group = 0; group < drifts.length; group++) {
+      int count = bounds.selectRows(index.kernel, group, drifts[group], thresholds, selectedRows);
+      searchColumns(group * groupSize, groupSize, count, bounds, drifts);
+      pairCount += count;
+    }
+    return pairCount;
+  }
+
+  private void searchColumns(
+      int firstColumn, int maxCount, int rowCount, @Nullable TileBounds bounds, float[] drifts) {
+    batch.setColumnRange(firstColumn, Math.min(maxCount, index.getColumnCount() - firstColumn));
+    int group = index.groups.getGroup(firstColumn);
+    for (int fromIndex = 0; fromIndex < rowCount; fromIndex += ScoreBatch.ROW_CAPACITY) {
+      int count = Math.min(ScoreBatch.ROW_CAPACITY, rowCount - fromIndex);
+      index.kernel.computeScores(tile, selectedRows, fromIndex, fromIndex + count, index, batch);
+      for (int position = 0; position < count; position++) {
+        int row = selectedRows[fromIndex + position];
+        float minimum = batch.minima[position];
+        if (minimum <= bestLimits[row]) {
+          minimum = compareCandidates(row, position, bounds, drifts);
+        }
+        if (bounds != null) {
+          bounds.setLevel(row, group, bounds.computeLevel(row, minimum, drifts[group]));
+        }
+      }
+    }
+  }
+
+  /** Updates the best column of {@code row}. Returns the batch's minimum over the other columns. */
+  private float compareCandidates(
+      int row, int position, @Nullable TileBounds bounds, float[] drifts) {
+    float minRejectedScore = Float.POSITIVE_INFINITY;
+    while (batch.minima[position] <= bestLimits[row]) {
+      float score = batch.minima[position];
+      int column = index.kernel.removeMinimum(batch, position);
+      if (column == bestColumns[row]) {
+        continue;
+      }
+      int rejectedColumn = column;
+      float rejectedScore = score;
+      if (isNearerThanBest(row, column, score)) {
+        rejectedColumn = bestColumns[row];
+        rejectedScore = bestScores[row];
+        setBest(row, column, score);
+      }
+      if (batch.containsColumn(rejectedColumn)) {
+        minRejectedScore = Math.min(minRejectedScore, rejectedScore);
+      } else if (bounds != null) {
+        int group = index.groups.getGroup(rejectedColumn);
+        int level = bounds.computeLevel(row, rejectedScore, drifts[group]);
+        bounds.setLevel(row, group, Math.min(level, bounds.getLevel(row, group)));
+      }
+    }
+    return Math.min(minRejectedScore, batch.minima[position]);
+  }
+
+  private boolean isNearerThanBest(int row, int column, float score) {
+    if (computeLimit(row, column, score) < bestScores[row]) {
+      return true;
+    }
+    partition.copyRow(firstRow + row, point, 0);
+    int centroid = index.groups.getCentroid(column);
+    int bestCentroid = getBestCentroid(row);
+    double distance = index.centroids.computeSquaredDistance(centroid, point);
+    double bestDistance = index.centroids.computeSquaredDistance(bestCentroid, point);
+    return distance < bestDistance || (distance == bestDistance && centroid < bestCentroid);
+  }
+
+  private void setBest(int row, int column, float score) {
+    bestColumns[row] = column;
+    bestScores[row] = score;
+    bestLimits[row] = computeLimit(row, column, score);
+  }
+
+  private float computeLimit(int row, int column, float score) {
+    return score + 2 * (tile.margins[row] + index.margins[column]);
+  }
+}

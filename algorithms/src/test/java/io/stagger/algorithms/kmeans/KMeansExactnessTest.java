@@ -1,0 +1,109 @@
+package io.stagger.algorithms.kmeans;
+
+import static io.stagger.algorithms.kmeans.KMeansFixture.createParameters;
+import static io.stagger.algorithms.kmeans.KMeansFixture.createSeededParameters;
+import static io.stagger.algorithms.kmeans.KMeansFixture.getLabels;
+import static io.stagger.algorithms.kmeans.KMeansFixture.getMatrix;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.api.JobParameters;
+import io.stagger.api.result.ResultPart;
+import io.stagger.generator.points.PointShape;
+import io.stagger.reference.kmeans.LloydReference;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Results equal the reference bit for bit, under speculation, handover and loss of caches. */
+class KMeansExactnessTest {
+  private enum Distribution {
+    GAUSSIAN,
+    LATTICE_WITH_TIES,
+    FAR_APART_CLUMPS,
+    HEAVY_TAILED_NORMS,
+    ALL_EXPONENTS,
+    SUBNORMAL,
+    NEAR_OVERFLOW,
+    ADJACENT_FLOATS
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TOPICS, 4000, 128, 200",
+    "TOPICS, 1200, 768, 50",
+    "TOPICS, 6000, 3, 600",
+    "UNSTRUCTURED, 8000, 37, 64",
+    "DUPLICATES, 4000, 50, 150",
+    "FAR_FROM_ORIGIN, 4000, 33, 100"
+  })
+  void matchesReferenceOnGeneratedShapes(
+      PointShape shape, int pointCount, int dimensionCount, int clusterCount) {
+    assertMatchesReference(
+        KMeansFixture.generate(shape, pointCount, dimensionCount),
+        createSeededParameters(clusterCount, 20, 3),
+        new Random(1));
+  }
+
+  /** Set the system property {@code kmeans.seedCount} for a longer run. */
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("kmeans.seedCount", 160));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesReferenceOnExtremeValues(int seed) {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    List<Distribution> distributions = List.of(Distribution.values());
+    Distribution distribution = distributions.get(seed % distributions.size());
+    int dimensionCount = 1 + random.nextInt(random.nextBoolean() ? 4 : 40);
+    float[][] points = new float[1 + random.nextInt(random.nextInt(4) == 0 ? 20 : 2500)][];
+    Arrays.setAll(points, _ -> samplePoint(distribution, dimensionCount, random));
+    float[][] initial = new float[1 + random.nextInt(Math.min(points.length, 120))][];
+    Arrays.setAll(initial, _ -> points[random.nextInt(Math.min(points.length, 200))]);
+    int maxRounds = random.nextInt(25);
+    assertMatchesReference(
+        new KMeansFixture(points),
+        random.nextBoolean()
+            ? createParameters(initial, maxRounds)
+            : createSeededParameters(initial.length, maxRounds, seed),
+        random);
+  }
+
+  private static float[] samplePoint(Distribution distribution, int dimensionCount, Random random) {
+    float[] point = new float[dimensionCount];
+    double rowFactor = random.nextGaussian();
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      double value =
+          switch (distribution) {
+            case GAUSSIAN -> random.nextGaussian();
+            case LATTICE_WITH_TIES -> random.nextInt(-2, 3) * Math.signum(rowFactor);
+            case FAR_APART_CLUMPS -> Math.rint(rowFactor) * 1e4 + random.nextGaussian();
+            case HEAVY_TAILED_NORMS -> Math.exp(3 * rowFactor) * random.nextGaussian();
+            case ALL_EXPONENTS -> Math.scalb(random.nextDouble(-1, 1), random.nextInt(-150, 128));
+            case SUBNORMAL -> random.nextInt(-99, 99) * (double) Float.MIN_VALUE;
+            case NEAR_OVERFLOW -> random.nextDouble(-1, 1) * Float.MAX_VALUE;
+            case ADJACENT_FLOATS -> 1000 + random.nextInt(9) * (double) Math.ulp(1000f);
+          };
+      point[dimension] = (float) value;
+    }
+    return point;
+  }
+
+  private static void assertMatchesReference(
+      KMeansFixture fixture, JobParameters parameters, Random random) {
+    List<ResultPart> parts = new RandomizedRunner(fixture, parameters, random).runToCompletion();
+
+    LloydReference.Clustering expected =
+        LloydReference.computeClustering(
+            fixture.points(),
+            getMatrix(parts, "initial-centroids"),
+            parameters.getInt("max-rounds", 0));
+    assertThat(getLabels(parts)).isEqualTo(expected.labels());
+    assertThat(getMatrix(parts, "centroids")).isEqualTo(expected.centroids());
+  }
+}

@@ -1,0 +1,62 @@
+package io.stagger.generator;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Iterator;
+import java.util.Locale;
+import java.util.function.LongFunction;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+
+/**
+ * Rows that are encoded in parallel chunks and written as equal part files.
+ *
+ * @param headerEncoder returns the start of a file, given its row count
+ */
+public record PartFiles(
+    String extension,
+    long rowCount,
+    int chunkRowCount,
+    LongFunction<byte[]> headerEncoder,
+    ChunkEncoder chunkEncoder) {
+  /** Encodes the rows {@code [firstRow, endRow)}. Must be thread-safe. */
+  public interface ChunkEncoder {
+    byte[] encodeRows(long firstRow, long endRow);
+  }
+
+  /** Writes the files of shard {@code shardIndex}: a contiguous range of the part files. */
+  public void writeShard(Path directory, int partCount, int shardIndex, int shardCount)
+      throws IOException {
+    Files.createDirectories(directory);
+    long endPart = partCount * (shardIndex + 1L) / shardCount;
+    for (long part = (long) partCount * shardIndex / shardCount; part < endPart; part++) {
+      writePart(
+          directory.resolve(String.format(Locale.ROOT, "part-%05d.%s", part, extension)),
+          rowCount * part / partCount,
+          rowCount * (part + 1) / partCount);
+    }
+  }
+
+  private void writePart(Path file, long firstRow, long endRow) throws IOException {
+    // Readers skip hidden files, so an interrupted run leaves no truncated part.
+    Path temporaryFile = file.resolveSibling("." + file.getFileName());
+    Iterator<byte[]> chunks =
+        LongStream.iterate(firstRow, row -> row < endRow, row -> row + chunkRowCount)
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    2 * Runtime.getRuntime().availableProcessors(),
+                    row -> chunkEncoder.encodeRows(row, Math.min(endRow, row + chunkRowCount))))
+            .iterator();
+    try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+      output.write(headerEncoder.apply(endRow - firstRow));
+      while (chunks.hasNext()) {
+        output.write(chunks.next());
+      }
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}

@@ -1,0 +1,129 @@
+package io.stagger.reference.kmeans;
+
+import static io.stagger.api.StaggerException.invalidInput;
+
+import io.stagger.api.points.PointDataset;
+import io.stagger.api.result.ElementType;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.FileSplit;
+import io.stagger.formats.file.InputFile;
+import io.stagger.formats.npy.NpyArray;
+import io.stagger.formats.point.PointReader;
+import java.io.IOException;
+import java.nio.FloatBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares an exported k-means result with {@link LloydReference}, bit for bit. */
+public final class KMeansVerifier {
+  /**
+   * The differences between a result and the reference.
+   *
+   * @param foreignSeedCount the distinct initial centroids of a seeded run that are no input point
+   */
+  public record Report(
+      int pointCount,
+      int clusterCount,
+      int roundCount,
+      long wrongLabelCount,
+      long wrongCentroidCount,
+      int foreignSeedCount) {
+    public boolean isMatch() {
+      return wrongLabelCount == 0 && wrongCentroidCount == 0 && foreignSeedCount == 0;
+    }
+  }
+
+  private KMeansVerifier() {}
+
+  /** Loads all rows of {@code files} into the heap. */
+  public static float[][] readPoints(List<InputFile> files, ReadOptions options) {
+    List<float[]> points = new ArrayList<>();
+    float[] batch = new float[4 * PointDataset.MAX_DIMENSION_COUNT];
+    for (InputFile file : files) {
+      try (PointReader reader = PointReader.open(FileSplit.of(file), options)) {
+        int length = Math.max(1, reader.getDimensionCount());
+        int rowCount;
+        while ((rowCount = reader.readRows(batch, batch.length / length)) > 0) {
+          if (!points.isEmpty() && points.getFirst().length != length) {
+            throw PointReader.createDimensionError(
+                file.name(), length, "an earlier file", points.getFirst().length);
+          }
+          points.addAll(Arrays.asList(splitRows(batch, rowCount, length)));
+        }
+      }
+    }
+    return points.toArray(float[][]::new);
+  }
+
+  /**
+   * Verifies the {@code .npy} files in {@code resultDirectory}.
+   *
+   * @param initialCentroids null for a seeded run, whose result includes them
+   */
+  public static Report verifyResult(
+      float[][] points, float @Nullable [][] initialCentroids, int maxRounds, Path resultDirectory)
+      throws IOException {
+    float[][] centroids = readMatrix(resultDirectory.resolve("centroids.npy"));
+    Path labelFile = resultDirectory.resolve("assignments.npy");
+    int[] labels = readArray(labelFile, ElementType.INT32, 1).values().toIntArray();
+    float[][] initial =
+        initialCentroids == null
+            ? readMatrix(resultDirectory.resolve("initial-centroids.npy"))
+            : initialCentroids;
+    if (points.length == 0 || initial.length == 0 || points[0].length != initial[0].length) {
+      throw invalidInput(
+          "the points and the initial centroids must be non-empty and have equal dimension counts");
+    }
+    LloydReference.Clustering expected =
+        LloydReference.computeClustering(points, initial, maxRounds);
+    long equalLabelCount =
+        IntStream.range(0, Math.min(points.length, labels.length))
+            .filter(row -> labels[row] == expected.labels()[row])
+            .count();
+    long equalCentroidCount =
+        IntStream.range(0, Math.min(initial.length, centroids.length))
+            .filter(row -> Arrays.equals(centroids[row], expected.centroids()[row]))
+            .count();
+    return new Report(
+        points.length,
+        initial.length,
+        expected.roundCount(),
+        Math.max(points.length, labels.length) - equalLabelCount,
+        Math.max(initial.length, centroids.length) - equalCentroidCount,
+        initialCentroids == null ? countForeignSeeds(initial, points) : 0);
+  }
+
+  private static int countForeignSeeds(float[][] seeds, float[][] points) {
+    Set<FloatBuffer> unmatched = new HashSet<>();
+    Arrays.stream(seeds).map(FloatBuffer::wrap).forEach(unmatched::add);
+    Arrays.stream(points).map(FloatBuffer::wrap).forEach(unmatched::remove);
+    return unmatched.size();
+  }
+
+  private static float[][] readMatrix(Path file) throws IOException {
+    NpyArray array = readArray(file, ElementType.FLOAT32, 2);
+    return splitRows(array.values().toFloatArray(), (int) array.shape()[0], (int) array.shape()[1]);
+  }
+
+  private static NpyArray readArray(Path file, ElementType type, int rank) throws IOException {
+    NpyArray array = NpyArray.read(file);
+    if (array.values().type() != type || array.shape().length != rank) {
+      throw invalidInput(
+          "%s must be a %d-D array of %s, but has shape %s and type %s"
+              .formatted(file, rank, type, Arrays.toString(array.shape()), array.values().type()));
+    }
+    return array;
+  }
+
+  private static float[][] splitRows(float[] values, int rowCount, int rowLength) {
+    float[][] rows = new float[rowCount][];
+    Arrays.setAll(rows, row -> Arrays.copyOfRange(values, row * rowLength, (row + 1) * rowLength));
+    return rows;
+  }
+}
