@@ -1,0 +1,188 @@
+package io.stagger.storage.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.Stream;
+
+/** The {@code blocks} directory of a data directory, which it locks against other processes. */
+public final class FileDisk implements Disk, AutoCloseable {
+  private static final int WRITE_BUFFER_BYTES = (1 << 20) + ALIGNMENT;
+
+  /** Space that blocks leave to logs and to a coordinator on the same file system. */
+  private static final long MAX_RESERVED_BYTES = 256 << 20;
+
+  private final Path directory;
+  private final FileStore fileStore;
+  private final FileChannel lockChannel;
+  private final Set<OpenOption> writeOptions;
+
+  /** Aligned buffers for direct I/O, most recently used first: one for each concurrent write. */
+  private final ConcurrentLinkedDeque<MemorySegment> writeBuffers = new ConcurrentLinkedDeque<>();
+
+  private FileDisk(Path dataDirectory) throws IOException {
+    directory = dataDirectory.resolve("blocks");
+    createSyncedDirectory(directory);
+    fileStore = Files.getFileStore(directory);
+    lockChannel = acquireLock(dataDirectory);
+    writeOptions = chooseWriteOptions(dataDirectory.resolve("direct-io-probe"));
+  }
+
+  /** Creates {@code dataDirectory} if needed, and fails if another process has it open. */
+  public static FileDisk open(Path dataDirectory) throws IOException {
+    return new FileDisk(dataDirectory.toAbsolutePath());
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @Override
+  public long getFileSize(String name) throws IOException {
+    return Files.size(directory.resolve(name));
+  }
+
+  @Override
+  public void writeFile(String name, long position, List<MemorySegment> parts) throws IOException {
+    MemorySegment buffer = writeBuffers.poll();
+    if (buffer == null) {
+      buffer = Arena.ofAuto().allocate(WRITE_BUFFER_BYTES, ALIGNMENT);
+    }
+    try (FileChannel channel = FileChannel.open(directory.resolve(name), writeOptions)) {
+      channel.position(position);
+      long bufferedBytes = 0;
+      for (MemorySegment part : parts) {
+        for (long offset = 0; offset < part.byteSize(); ) {
+          long length = Math.min(part.byteSize() - offset, buffer.byteSize() - bufferedBytes);
+          MemorySegment.copy(part, offset, buffer, bufferedBytes, length);
+          offset += length;
+          bufferedBytes += length;
+          if (bufferedBytes == buffer.byteSize()) {
+            writeFully(channel, buffer);
+            bufferedBytes = 0;
+          }
+        }
+      }
+      writeFully(channel, buffer.asSlice(0, bufferedBytes));
+    } finally {
+      writeBuffers.push(buffer);
+    }
+  }
+
+  @Override
+  public void readFile(String name, long position, MemorySegment target) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
+      ByteBuffer buffer = target.asByteBuffer();
+      while (buffer.hasRemaining()) {
+        if (channel.read(buffer, position + buffer.position()) < 0) {
+          throw new EOFException(name + " ends before byte " + (position + target.byteSize()));
+        }
+      }
+    }
+  }
+
+  @Override
+  public MemorySegment mapFile(String name) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+    }
+  }
+
+  @Override
+  public void syncFile(String name) throws IOException {
+    syncPath(directory.resolve(name));
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    syncPath(directory);
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+  }
+
+  @Override
+  public long getFreeBytes() throws IOException {
+    long reservedBytes = Math.min(MAX_RESERVED_BYTES, fileStore.getTotalSpace() / 20);
+    return Math.max(0, fileStore.getUsableSpace() - reservedBytes);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  private static FileChannel acquireLock(Path dataDirectory) throws IOException {
+    FileChannel channel = FileChannel.open(dataDirectory.resolve("blocks.lock"), CREATE, WRITE);
+    try {
+      if (channel.tryLock() != null) {
+        return channel;
+      }
+    } catch (OverlappingFileLockException expected) {
+      // This process holds the lock already.
+    }
+    channel.close();
+    throw new IOException("Another worker is using the data directory " + dataDirectory);
+  }
+
+  /**
+   * Prefers direct I/O, which some file systems lack. Blocks are rarely read back, and filling the
+   * page cache costs more CPU time than the write: see journal/block-writes.md.
+   */
+  private Set<OpenOption> chooseWriteOptions(Path probeFile) throws IOException {
+    Set<OpenOption> direct = Set.of(CREATE, WRITE, ExtendedOpenOption.DIRECT);
+    try (FileChannel channel = FileChannel.open(probeFile, direct)) {
+      writeFully(channel, Arena.ofAuto().allocate(ALIGNMENT, ALIGNMENT));
+      return direct;
+    } catch (IOException | UnsupportedOperationException e) {
+      return Set.of(CREATE, WRITE);
+    } finally {
+      Files.deleteIfExists(probeFile);
+    }
+  }
+
+  /** Syncs the entry of each new ancestor too, or a power loss could drop the whole subtree. */
+  private static void createSyncedDirectory(Path path) throws IOException {
+    Path parent = path.getParent();
+    if (parent != null && !Files.isDirectory(path)) {
+      createSyncedDirectory(parent);
+      Files.createDirectories(
+          path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      syncPath(parent);
+    }
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  private static void writeFully(FileChannel channel, MemorySegment content) throws IOException {
+    ByteBuffer buffer = content.asByteBuffer();
+    while (buffer.hasRemaining()) {
+      channel.write(buffer);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.stagger.storage.local;
+
+import io.stagger.storage.disk.Disk;
+import io.stagger.transport.proto.BlockRef;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One copy of a block on a disk. Each attempt to store a block has its own file name, so the late
+ * deletion of an earlier copy can never remove an acknowledged one.
+ */
+public record BlockFile(Disk disk, String name, BlockRef block) {
+  static final String SUFFIX = ".block";
+
+  /**
+   * Writes content from {@code offset}, in order. The last call adds the trailer and syncs the
+   * file; the others write a multiple of {@link Disk#ALIGNMENT} bytes. It blocks.
+   */
+  public void writeContent(long offset, List<MemorySegment> parts) throws IOException {
+    if (offset == 0 && disk.getFreeBytes() < BlockFormat.getFileSize(block.getLength())) {
+      throw new IOException(
+          "The disk is full: the block has %d bytes and %d are free"
+              .formatted(block.getLength(), disk.getFreeBytes()));
+    }
+    long endOffset = offset;
+    for (MemorySegment part : parts) {
+      endOffset += part.byteSize();
+    }
+    if (endOffset < block.getLength()) {
+      disk.writeFile(name, offset, parts);
+      return;
+    }
+    var finalParts = new ArrayList<>(parts);
+    finalParts.add(BlockFormat.encodeSuffix(block));
+    disk.writeFile(name, offset, finalParts);
+    disk.syncFile(name);
+  }
+}

@@ -1,0 +1,135 @@
+package io.stagger.storage.local;
+
+import io.stagger.storage.disk.Disk;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * A block file is the content, zero padding and a trailer. The content comes first so that its
+ * mapping is page-aligned. docs/storage.md gives the layout. Methods that take a disk block.
+ */
+public final class BlockFormat {
+  private static final int MAGIC = 0x53544742; // "STGB"
+  private static final int VERSION = 1;
+  private static final int TRAILER_BYTES = 48;
+  private static final int COPY_BUFFER_BYTES = 32 << 10;
+  private static final int READ_BUFFER_BYTES = 256 << 10;
+
+  private BlockFormat() {}
+
+  /** Returns the id as it appears in file names and messages. */
+  public static String formatId(BlockId id) {
+    return id.getScope() + "_" + id.getSequence() + "_" + id.getWriter() + "_" + id.getIndex();
+  }
+
+  /** Returns the id, length and checksum of a block, without holders. */
+  public static BlockRef describeBlock(BlockId id, MemorySegment content) {
+    var checksum = new CRC32C();
+    if (content.isNative()) {
+      checksum.update(content.asByteBuffer());
+    } else {
+      // A heap segment has a buffer view only if its array is a byte[].
+      byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_BYTES, content.byteSize())];
+      for (long offset = 0; offset < content.byteSize(); offset += buffer.length) {
+        int length = (int) Math.min(buffer.length, content.byteSize() - offset);
+        MemorySegment.copy(content, ValueLayout.JAVA_BYTE, offset, buffer, 0, length);
+        checksum.update(buffer, 0, length);
+      }
+    }
+    return createRef(id, content.byteSize(), (int) checksum.getValue());
+  }
+
+  static long getFileSize(long contentLength) {
+    return Math.ceilDiv(contentLength + TRAILER_BYTES, Disk.ALIGNMENT) * Disk.ALIGNMENT;
+  }
+
+  /** Returns the padding and the trailer. */
+  static MemorySegment encodeSuffix(BlockRef block) {
+    byte[] suffix = new byte[(int) (getFileSize(block.getLength()) - block.getLength())];
+    ByteBuffer trailer =
+        ByteBuffer.wrap(suffix).slice(suffix.length - TRAILER_BYTES, TRAILER_BYTES);
+    BlockId id = block.getId();
+    trailer.putLong(id.getScope()).putLong(id.getSequence());
+    trailer.putInt(id.getWriter()).putInt(id.getIndex());
+    trailer.putLong(block.getLength()).putInt(block.getCrc32C()).putInt(MAGIC).putInt(VERSION);
+    trailer.putInt(computeTrailerChecksum(trailer));
+    return MemorySegment.ofArray(suffix);
+  }
+
+  /**
+   * Reads the whole file and returns the block that it holds.
+   *
+   * @throws CorruptBlockException if the file is damaged
+   * @throws IllegalStateException if it is intact but has another format version
+   */
+  static BlockRef verifyFile(Disk disk, String name) throws IOException {
+    BlockRef block = readTrailer(disk, name);
+    var checksum = new CRC32C();
+    byte[] buffer = new byte[(int) Math.min(READ_BUFFER_BYTES, block.getLength())];
+    for (long offset = 0; offset < block.getLength(); offset += buffer.length) {
+      int length = (int) Math.min(buffer.length, block.getLength() - offset);
+      disk.readFile(name, offset, MemorySegment.ofArray(buffer).asSlice(0, length));
+      checksum.update(buffer, 0, length);
+    }
+    if ((int) checksum.getValue() != block.getCrc32C()) {
+      throw new CorruptBlockException(name, "content checksum mismatch");
+    }
+    return block;
+  }
+
+  /** Maps the content of the file and checks it against {@code expected}. */
+  static MemorySegment mapContent(Disk disk, String name, BlockRef expected) throws IOException {
+    MemorySegment file = disk.mapFile(name);
+    MemorySegment content = file.asSlice(0, Math.min(file.byteSize(), expected.getLength()));
+    if (!describeBlock(expected.getId(), content).equals(expected)) {
+      throw new CorruptBlockException(name, "content length or checksum mismatch");
+    }
+    return content;
+  }
+
+  private static BlockRef readTrailer(Disk disk, String name) throws IOException {
+    long fileSize = disk.getFileSize(name);
+    if (fileSize < TRAILER_BYTES) {
+      throw new CorruptBlockException(name, "no trailer in " + fileSize + " bytes");
+    }
+    ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES);
+    disk.readFile(name, fileSize - TRAILER_BYTES, MemorySegment.ofBuffer(trailer));
+    BlockId id =
+        BlockId.newBuilder()
+            .setScope(trailer.getLong())
+            .setSequence(trailer.getLong())
+            .setWriter(trailer.getInt())
+            .setIndex(trailer.getInt())
+            .build();
+    BlockRef block = createRef(id, trailer.getLong(), trailer.getInt());
+    int magic = trailer.getInt();
+    int version = trailer.getInt();
+    if (magic != MAGIC || trailer.getInt() != computeTrailerChecksum(trailer)) {
+      throw new CorruptBlockException(name, "trailer checksum mismatch");
+    }
+    if (version != VERSION) {
+      throw new IllegalStateException(
+          "Block file %s has format version %d; this release reads version %d"
+              .formatted(name, version, VERSION));
+    }
+    if (block.getLength() < 0 || getFileSize(block.getLength()) != fileSize) {
+      throw new CorruptBlockException(name, "content length does not match the file size");
+    }
+    return block;
+  }
+
+  private static int computeTrailerChecksum(ByteBuffer trailer) {
+    var checksum = new CRC32C();
+    checksum.update(trailer.slice(0, TRAILER_BYTES - Integer.BYTES));
+    return (int) checksum.getValue();
+  }
+
+  private static BlockRef createRef(BlockId id, long length, int checksum) {
+    return BlockRef.newBuilder().setId(id).setLength(length).setCrc32C(checksum).build();
+  }
+}

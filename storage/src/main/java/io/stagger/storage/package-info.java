@@ -1,0 +1,2 @@
+/** The interfaces of the replicated block store. Uses only {@code transport} and {@code api}. */
+package io.stagger.storage;

@@ -1,0 +1,89 @@
+package io.stagger.storage.replication;
+
+import io.stagger.storage.local.LocalBlocks;
+import io.stagger.storage.proto.StorageMessage.Kind;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.runtime.EventLoop;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the chunk requests of remote readers. All readers of a block share one verified mapping,
+ * so queued chunks occupy no heap.
+ */
+final class ChunkServer {
+  private static final Duration MAPPING_IDLE_TIMEOUT = Duration.ofSeconds(2);
+
+  private record Request(TransferChannel channel, long offset) {}
+
+  private final EventLoop eventLoop;
+  private final LocalBlocks blocks;
+  private final Map<BlockId, OpenBlock> openBlocks = new HashMap<>();
+
+  ChunkServer(EventLoop eventLoop, LocalBlocks blocks) {
+    this.eventLoop = eventLoop;
+    this.blocks = blocks;
+  }
+
+  void handleFetch(TransferChannel channel, BlockId id, long offset) {
+    OpenBlock openBlock = openBlocks.get(id);
+    if (openBlock == null) {
+      BlockRef block = blocks.findBlock(id);
+      if (block == null) {
+        channel.sendAbort("The worker does not hold the block");
+        return;
+      }
+      openBlock = new OpenBlock(block);
+      openBlocks.put(id, openBlock);
+      blocks.readBlock(id, openBlock::handleContent, openBlock::handleReadFailure);
+    }
+    openBlock.serveRequest(new Request(channel, offset));
+  }
+
+  private final class OpenBlock {
+    private final BlockRef block;
+    private final Set<Request> pendingRequests = new LinkedHashSet<>();
+    private @Nullable MemorySegment content;
+    private boolean recentlyUsed;
+
+    OpenBlock(BlockRef block) {
+      this.block = block;
+    }
+
+    void serveRequest(Request request) {
+      recentlyUsed = true;
+      if (content == null) {
+        pendingRequests.add(request);
+      } else {
+        request.channel().sendContent(Kind.CHUNK, block, content, request.offset());
+      }
+    }
+
+    void handleContent(MemorySegment mapping) {
+      content = mapping;
+      pendingRequests.forEach(this::serveRequest);
+      pendingRequests.clear();
+      closeIfIdle();
+    }
+
+    void handleReadFailure(Throwable cause) {
+      openBlocks.remove(block.getId());
+      pendingRequests.forEach(request -> request.channel().sendAbort(cause.toString()));
+    }
+
+    private void closeIfIdle() {
+      if (recentlyUsed) {
+        recentlyUsed = false;
+        eventLoop.schedule(MAPPING_IDLE_TIMEOUT, this::closeIfIdle);
+      } else {
+        openBlocks.remove(block.getId());
+      }
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.stagger.storage.replication;
+
+import static io.stagger.storage.replication.TransferChannel.CHUNK_BYTES;
+
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.runtime.TaskPool;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.zip.CRC32C;
+
+/**
+ * Pulls one block into a sink and verifies it. It requests no chunk more than one window past what
+ * the sink has written, so a slow disk slows the sender and memory stays bounded. The owner
+ * arranges for the first chunk to be sent.
+ */
+final class Download<R> {
+  static final int MAX_WINDOW_CHUNKS = 8;
+
+  private final TaskPool ioPool;
+  private final TransferChannel channel;
+  private final BlockRef block;
+  private final BlockSink<R> sink;
+  private final IntSupplier windowChunks;
+  private final Consumer<R> onResult;
+  private final Consumer<Throwable> onFailure;
+  private final int chunkCount;
+  private final CRC32C checksum = new CRC32C();
+  private final Map<Long, MemorySegment> reorderedChunks = new HashMap<>();
+  private List<MemorySegment> consecutiveChunks = new ArrayList<>();
+
+  // Chunk counts: writtenCount <= receivedCount <= requestedCount <= chunkCount.
+  private long writtenCount;
+  private long receivedCount;
+  private long requestedCount = 1;
+  private boolean writing;
+  private boolean closed;
+
+  Download(
+      TaskPool ioPool,
+      TransferChannel channel,
+      BlockRef block,
+      BlockSink<R> sink,
+      IntSupplier windowChunks,
+      Consumer<R> onResult,
+      Consumer<Throwable> onFailure) {
+    this.ioPool = ioPool;
+    this.channel = channel;
+    this.block = block;
+    this.sink = sink;
+    this.windowChunks = windowChunks;
+    this.onResult = onResult;
+    this.onFailure = onFailure;
+    chunkCount = (int) Math.max(1, Math.ceilDiv(block.getLength(), CHUNK_BYTES));
+  }
+
+  long getReceivedBytes() {
+    return Math.min(block.getLength(), receivedCount * CHUNK_BYTES);
+  }
+
+  /** Returns whether the chunk was new. A duplicate or an unrequested chunk is ignored. */
+  boolean addChunk(long offset, ByteBuffer payload) {
+    long index = offset / CHUNK_BYTES;
+    if (closed
+        || offset % CHUNK_BYTES != 0
+        || index < receivedCount
+        || index >= requestedCount
+        || payload.remaining() != Math.min(CHUNK_BYTES, block.getLength() - offset)
+        || reorderedChunks.putIfAbsent(index, MemorySegment.ofBuffer(payload)) != null) {
+      return false;
+    }
+    while (reorderedChunks.containsKey(receivedCount)) {
+      MemorySegment chunk = reorderedChunks.remove(receivedCount++);
+      // This takes microseconds while the chunk is still in the CPU cache.
+      checksum.update(chunk.asByteBuffer());
+      consecutiveChunks.add(chunk);
+    }
+    advanceWindow();
+    return true;
+  }
+
+  void repeatRequests() {
+    for (long index = receivedCount; index < requestedCount; index++) {
+      if (!reorderedChunks.containsKey(index)) {
+        channel.sendFetch(block.getId(), index * CHUNK_BYTES);
+      }
+    }
+  }
+
+  /** Discards an incomplete block. A block whose commit has begun is still completed. */
+  void abortDownload() {
+    if (!closed && !writing) {
+      sink.discardBlock();
+    }
+    closed = true;
+  }
+
+  private void advanceWindow() {
+    int window = windowChunks.getAsInt();
+    while (requestedCount < Math.min(chunkCount, writtenCount + window)) {
+      channel.sendFetch(block.getId(), requestedCount++ * CHUNK_BYTES);
+    }
+    // The sink writes one half of the window while the other half arrives.
+    boolean isBatchReady = consecutiveChunks.size() >= window / 2 || receivedCount == chunkCount;
+    if (!writing && isBatchReady && !consecutiveChunks.isEmpty()) {
+      writeBatch();
+    }
+  }
+
+  private void writeBatch() {
+    List<MemorySegment> batch = consecutiveChunks;
+    consecutiveChunks = new ArrayList<>();
+    long offset = writtenCount * CHUNK_BYTES;
+    boolean isCorrupt =
+        receivedCount == chunkCount && (int) checksum.getValue() != block.getCrc32C();
+    writing = true;
+    ioPool.submit(
+        () -> {
+          if (isCorrupt) {
+            throw new IOException("The received content does not match the block's checksum");
+          }
+          sink.writeChunks(offset, batch);
+          return batch.size();
+        },
+        this::handleBatchWritten,
+        this::handleWriteFailure);
+  }
+
+  private void handleBatchWritten(int batchSize) {
+    writing = false;
+    writtenCount += batchSize;
+    if (closed) {
+      sink.discardBlock();
+    } else if (writtenCount == chunkCount) {
+      closed = true;
+      sink.commitBlock(onResult, onFailure);
+    } else {
+      advanceWindow();
+    }
+  }
+
+  private void handleWriteFailure(Throwable cause) {
+    sink.discardBlock();
+    if (!closed) {
+      closed = true;
+      onFailure.accept(cause);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.stagger.storage.replication;
+
+import io.stagger.storage.local.BlockFile;
+import io.stagger.storage.local.LocalBlocks;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.transport.runtime.TaskPool;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/** Writes a block to this worker's disk, in steps so that no I/O thread is held for long. */
+final class LocalWrite extends Transfer<BlockRef> {
+  private static final int STEP_BYTES = 8 << 20;
+
+  private final TaskPool ioPool;
+  private final LocalBlocks blocks;
+  private final BlockFile file;
+  private final MemorySegment content;
+  private boolean closed;
+
+  LocalWrite(
+      TaskPool ioPool,
+      LocalBlocks blocks,
+      WorkerInfo worker,
+      BlockRef block,
+      MemorySegment content,
+      Listener<BlockRef> listener) {
+    super(worker, block.getLength(), listener);
+    this.ioPool = ioPool;
+    this.blocks = blocks;
+    this.content = content;
+    file = blocks.createFile(block);
+  }
+
+  @Override
+  void start() {
+    writeStep(0);
+  }
+
+  @Override
+  void close() {
+    closed = true;
+  }
+
+  private void writeStep(long offset) {
+    MemorySegment part = content.asSlice(offset, Math.min(STEP_BYTES, length - offset));
+    ioPool.submit(
+        () -> {
+          file.writeContent(offset, List.of(part));
+          return offset + part.byteSize();
+        },
+        this::handleStepWritten,
+        cause -> {
+          blocks.discardFile(file);
+          listener.handleFailure(this, cause.toString());
+        });
+  }
+
+  private void handleStepWritten(long endOffset) {
+    recordProgress(endOffset);
+    if (closed) {
+      blocks.discardFile(file);
+    } else if (endOffset < length) {
+      writeStep(endOffset);
+    } else {
+      blocks.commitFile(
+          file,
+          () -> listener.handleSuccess(this, file.block()),
+          cause -> listener.handleFailure(this, cause.toString()));
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.stagger.storage.replication;
+
+import io.stagger.storage.BlockClient;
+import io.stagger.storage.proto.StorageMessage;
+import io.stagger.storage.proto.StorageMessage.Kind;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.transport.runtime.TaskPool;
+import java.nio.ByteBuffer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Downloads a block from one holder. The first chunk gives the length and the checksum. */
+final class RemoteRead<R> extends RemoteTransfer<R> {
+  private final TaskPool ioPool;
+  private final BlockId id;
+  private final Function<BlockRef, BlockSink<R>> sinkFactory;
+  private @Nullable Download<R> download;
+
+  RemoteRead(
+      ClientEndpoint endpoint,
+      TaskPool ioPool,
+      WorkerInfo holder,
+      BlockId id,
+      Function<BlockRef, BlockSink<R>> sinkFactory,
+      Listener<R> listener) {
+    super(endpoint, holder, UNKNOWN_LENGTH, listener);
+    this.ioPool = ioPool;
+    this.id = id;
+    this.sinkFactory = sinkFactory;
+  }
+
+  @Override
+  void sendFirstMessage() {
+    channel.sendFetch(id, 0);
+  }
+
+  @Override
+  void retransmit() {
+    if (download == null) {
+      sendFirstMessage();
+    } else {
+      download.repeatRequests();
+    }
+  }
+
+  @Override
+  void handleMessage(StorageMessage message, ByteBuffer payload) {
+    BlockRef block = message.getBlock();
+    if (message.getKind() != Kind.CHUNK
+        || !block.getId().equals(id)
+        || block.getLength() > BlockClient.MAX_BLOCK_BYTES) {
+      return;
+    }
+    if (download == null) {
+      length = block.getLength();
+      download =
+          new Download<>(
+              ioPool,
+              channel,
+              block,
+              sinkFactory.apply(block),
+              () -> Download.MAX_WINDOW_CHUNKS,
+              result -> listener.handleSuccess(this, result),
+              cause -> listener.handleFailure(this, cause.toString()));
+    }
+    if (download.addChunk(message.getOffset(), payload)) {
+      recordProgress(download.getReceivedBytes());
+    }
+  }
+
+  @Override
+  void close() {
+    super.close();
+    if (download != null) {
+      download.abortDownload();
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.stagger.storage.replication;
+
+import io.stagger.storage.proto.StorageMessage;
+import io.stagger.storage.proto.StorageMessage.Kind;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.WorkerInfo;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+
+/** Offers a block to a worker and serves the chunks that it requests. */
+final class RemoteWrite extends RemoteTransfer<BlockRef> {
+  private final BlockRef block;
+  private final MemorySegment content;
+  private boolean stored;
+
+  RemoteWrite(
+      ClientEndpoint endpoint,
+      WorkerInfo worker,
+      BlockRef block,
+      MemorySegment content,
+      Listener<BlockRef> listener) {
+    super(endpoint, worker, block.getLength(), listener);
+    this.block = block;
+    this.content = content;
+  }
+
+  @Override
+  void sendFirstMessage() {
+    channel.sendContent(Kind.OFFER, block, content, 0);
+  }
+
+  @Override
+  void retransmit() {
+    channel.sendContent(Kind.OFFER, block, content.asSlice(0, 0), 0);
+  }
+
+  @Override
+  void handleMessage(StorageMessage message, ByteBuffer payload) {
+    if (message.getKind() == Kind.FETCH) {
+      channel.sendContent(Kind.CHUNK, block, content, message.getOffset());
+      // Requests run up to one window ahead of the chunks that the worker has written.
+      long windowBytes = (long) Download.MAX_WINDOW_CHUNKS * TransferChannel.CHUNK_BYTES;
+      recordProgress(message.getOffset() + TransferChannel.CHUNK_BYTES - windowBytes);
+    } else if (message.getKind() == Kind.STORED) {
+      stored = true;
+      listener.handleSuccess(this, block);
+    }
+  }
+
+  @Override
+  void close() {
+    super.close();
+    if (!stored) {
+      channel.sendSignal(Kind.ABORT);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.stagger.storage.replication;
+
+import io.stagger.storage.BlockClient;
+import io.stagger.storage.local.LocalBlocks;
+import io.stagger.storage.proto.StorageMessage.Kind;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.runtime.EventLoop;
+import io.stagger.transport.runtime.TaskPool;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Stores the blocks that peers offer, and acknowledges each one once it is synced. */
+final class ReplicaReceiver {
+  /** All transfers share 16 MiB of chunks, but each gets at least one. */
+  private static final int SHARED_WINDOW_CHUNKS = 64;
+
+  private static final int MAX_TRANSFER_COUNT = 256;
+  private static final int IDLE_TIMEOUT_TICKS = 30 * Ticker.TICKS_PER_SECOND;
+
+  private final TaskPool ioPool;
+  private final LocalBlocks blocks;
+  private final Ticker ticker;
+  private final Map<TransferChannel, IncomingBlock> transfers = new LinkedHashMap<>();
+
+  ReplicaReceiver(EventLoop eventLoop, TaskPool ioPool, LocalBlocks blocks) {
+    this.ioPool = ioPool;
+    this.blocks = blocks;
+    ticker = new Ticker(eventLoop, this::checkTransfers);
+  }
+
+  void handleOffer(TransferChannel channel, BlockRef block, ByteBuffer firstChunk) {
+    if (transfers.containsKey(channel)) {
+      return;
+    }
+    BlockRef storedBlock = blocks.findBlock(block.getId());
+    if (block.equals(storedBlock)) {
+      channel.sendSignal(Kind.STORED);
+    } else if (storedBlock != null) {
+      channel.sendAbort("The worker holds other content under the same block id");
+    } else if (block.getLength() < 0 || block.getLength() > BlockClient.MAX_BLOCK_BYTES) {
+      channel.sendAbort("Invalid block length " + block.getLength());
+    } else if (transfers.size() >= MAX_TRANSFER_COUNT) {
+      channel.sendAbort("The worker is already receiving " + transfers.size() + " blocks");
+    } else {
+      var transfer = new IncomingBlock(channel, block);
+      transfers.put(channel, transfer);
+      ticker.ensureRunning();
+      if (!transfer.download.addChunk(0, firstChunk)) {
+        transfer.download.repeatRequests();
+      }
+    }
+  }
+
+  void handleChunk(TransferChannel channel, long offset, ByteBuffer chunk) {
+    IncomingBlock transfer = transfers.get(channel);
+    if (transfer != null && transfer.download.addChunk(offset, chunk)) {
+      transfer.idleTicks = 0;
+    }
+  }
+
+  void abortTransfer(TransferChannel channel) {
+    IncomingBlock transfer = transfers.remove(channel);
+    if (transfer != null) {
+      transfer.download.abortDownload();
+    }
+  }
+
+  private int getWindowChunks() {
+    return Math.clamp(
+        SHARED_WINDOW_CHUNKS / Math.max(1, transfers.size()), 1, Download.MAX_WINDOW_CHUNKS);
+  }
+
+  private boolean checkTransfers() {
+    for (IncomingBlock transfer : List.copyOf(transfers.values())) {
+      if (++transfer.idleTicks > IDLE_TIMEOUT_TICKS) {
+        abortTransfer(transfer.channel);
+        transfer.channel.sendAbort("The transfer timed out on the receiving worker");
+      } else if (Ticker.isRetransmissionDue(transfer.idleTicks)) {
+        transfer.download.repeatRequests();
+      }
+    }
+    return !transfers.isEmpty();
+  }
+
+  private final class IncomingBlock {
+    final TransferChannel channel;
+    final Download<BlockRef> download;
+    int idleTicks;
+
+    IncomingBlock(TransferChannel channel, BlockRef block) {
+      this.channel = channel;
+      download =
+          new Download<>(
+              ioPool,
+              channel,
+              block,
+              new FileSink(blocks, block),
+              ReplicaReceiver.this::getWindowChunks,
+              _ -> {
+                transfers.remove(channel, this);
+                channel.sendSignal(Kind.STORED);
+              },
+              cause -> {
+                transfers.remove(channel, this);
+                channel.sendAbort(cause.toString());
+              });
+    }
+  }
+}

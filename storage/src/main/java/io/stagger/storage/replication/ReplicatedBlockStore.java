@@ -1,0 +1,175 @@
+package io.stagger.storage.replication;
+
+import io.stagger.storage.BlockStore;
+import io.stagger.storage.disk.Disk;
+import io.stagger.storage.local.LocalBlocks;
+import io.stagger.storage.proto.StorageMessage;
+import io.stagger.transport.Network;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.transport.runtime.Cancellable;
+import io.stagger.transport.runtime.EventLoop;
+import io.stagger.transport.runtime.TaskPool;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** A worker's block store: its own disk, the server for its peers, and a client of theirs. */
+public final class ReplicatedBlockStore implements BlockStore {
+  private final EventLoop eventLoop;
+  private final TaskPool ioPool;
+  private final long incarnation;
+  private final LocalBlocks blocks;
+  private final ReplicaReceiver replicaReceiver;
+  private final ChunkServer chunkServer;
+  private final RemoteBlockClient client;
+  private final OperationQueue repairs;
+  private boolean serving;
+
+  /** Takes over the STORAGE service of {@code network}. */
+  public ReplicatedBlockStore(
+      EventLoop eventLoop, TaskPool ioPool, Network network, Disk disk, RandomGenerator random) {
+    this.eventLoop = eventLoop;
+    this.ioPool = ioPool;
+    incarnation = network.getLocalPeer().incarnation();
+    blocks = new LocalBlocks(eventLoop, ioPool, disk, random);
+    replicaReceiver = new ReplicaReceiver(eventLoop, ioPool, blocks);
+    chunkServer = new ChunkServer(eventLoop, blocks);
+    repairs = new OperationQueue(eventLoop, /* concurrencyLimit= */ 4);
+    client =
+        new RemoteBlockClient(
+            eventLoop, ioPool, new ClientEndpoint(eventLoop, network, this::handleRequest));
+  }
+
+  @Override
+  public void start(
+      Runnable onReady, Consumer<BlockId> onBlockLost, Consumer<Throwable> onFailure) {
+    blocks.start(
+        () -> {
+          serving = true;
+          onReady.run();
+        },
+        onBlockLost,
+        onFailure);
+  }
+
+  @Override
+  public long getDiskId() {
+    return blocks.getDiskId();
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return blocks.getFreeBytes();
+  }
+
+  @Override
+  public List<BlockId> listBlocks() {
+    return blocks.listBlocks();
+  }
+
+  @Override
+  public boolean hasBlock(BlockId id) {
+    return blocks.findBlock(id) != null;
+  }
+
+  @Override
+  public void deleteBlock(BlockId id) {
+    blocks.deleteBlock(id);
+  }
+
+  @Override
+  public Cancellable write(
+      BlockId id,
+      MemorySegment content,
+      List<WorkerInfo> candidates,
+      Consumer<BlockRef> onDurable,
+      Consumer<Throwable> onFailure) {
+    return client.writeCopies(this::createWrite, id, content, candidates, onDurable, onFailure);
+  }
+
+  @Override
+  public Cancellable read(
+      BlockId id,
+      List<WorkerInfo> holders,
+      Consumer<MemorySegment> onContent,
+      Consumer<Throwable> onFailure) {
+    var read =
+        new Cancellable() {
+          private boolean cancelled;
+          private Cancellable remoteRead = () -> {};
+
+          void deliverContent(MemorySegment content) {
+            if (!cancelled) {
+              onContent.accept(content);
+            }
+          }
+
+          void startRemoteRead() {
+            if (!cancelled) {
+              remoteRead = client.read(id, listPeers(holders), onContent, onFailure);
+            }
+          }
+
+          @Override
+          public void cancel() {
+            cancelled = true;
+            remoteRead.cancel();
+          }
+        };
+    if (hasBlock(id)) {
+      blocks.readBlock(id, read::deliverContent, _ -> read.startRemoteRead());
+    } else {
+      read.startRemoteRead();
+    }
+    return read;
+  }
+
+  @Override
+  public void copyBlock(
+      BlockId id, List<WorkerInfo> holders, Runnable onSynced, Consumer<Throwable> onFailure) {
+    if (hasBlock(id)) {
+      eventLoop.execute(onSynced);
+    } else {
+      client.downloadBlock(
+          repairs,
+          id,
+          listPeers(holders),
+          block -> new FileSink(blocks, block),
+          _ -> onSynced.run(),
+          onFailure);
+    }
+  }
+
+  private List<WorkerInfo> listPeers(List<WorkerInfo> workers) {
+    return workers.stream().filter(worker -> worker.getIncarnation() != incarnation).toList();
+  }
+
+  private Transfer<BlockRef> createWrite(
+      WorkerInfo worker,
+      BlockRef block,
+      MemorySegment content,
+      Transfer.Listener<BlockRef> listener) {
+    return worker.getIncarnation() == incarnation
+        ? new LocalWrite(ioPool, blocks, worker, block, content, listener)
+        : client.createRemoteWrite(worker, block, content, listener);
+  }
+
+  private void handleRequest(TransferChannel channel, StorageMessage message, ByteBuffer payload) {
+    if (!serving) {
+      return;
+    }
+    switch (message.getKind()) {
+      case OFFER -> replicaReceiver.handleOffer(channel, message.getBlock(), payload);
+      case CHUNK -> replicaReceiver.handleChunk(channel, message.getOffset(), payload);
+      case ABORT -> replicaReceiver.abortTransfer(channel);
+      case FETCH ->
+          chunkServer.handleFetch(channel, message.getBlock().getId(), message.getOffset());
+      case PING -> channel.sendSignal(StorageMessage.Kind.PONG);
+      case STORED, PONG, KIND_UNSPECIFIED, UNRECOGNIZED -> {}
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.stagger.storage.replication;
+
+import io.stagger.transport.proto.WorkerInfo;
+
+/** The read or write of one copy of a block, as part of a {@link HedgedOperation}. */
+abstract class Transfer<R> {
+  static final long UNKNOWN_LENGTH = -1;
+
+  /** Gets the outcome of a transfer. It ignores a transfer that it has already closed. */
+  interface Listener<R> {
+    void handleSuccess(Transfer<R> transfer, R result);
+
+    void handleFailure(Transfer<R> transfer, String reason);
+  }
+
+  final WorkerInfo worker;
+  final Listener<R> listener;
+  long startNanos;
+  long length;
+  long progressBytes;
+
+  /** Ticks since {@link #progressBytes} last grew. */
+  int idleTicks;
+
+  /** Whether another transfer should be started in its stead. It may still succeed. */
+  boolean late;
+
+  Transfer(WorkerInfo worker, long length, Listener<R> listener) {
+    this.worker = worker;
+    this.length = length;
+    this.listener = listener;
+  }
+
+  /** Starts the transfer. The listener is not called before this method returns. */
+  abstract void start();
+
+  /** Releases the transfer, and stops it if it is incomplete. */
+  abstract void close();
+
+  /** Repeats the messages that may have been lost. */
+  void retransmit() {}
+
+  boolean isRemote() {
+    return false;
+  }
+
+  /** Returns whether the worker has stopped answering. */
+  boolean isPeerSilent() {
+    return false;
+  }
+
+  final void recordProgress(long bytes) {
+    if (bytes > progressBytes) {
+      progressBytes = bytes;
+      idleTicks = 0;
+    }
+  }
+}

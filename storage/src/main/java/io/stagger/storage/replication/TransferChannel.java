@@ -1,0 +1,57 @@
+package io.stagger.storage.replication;
+
+import io.stagger.storage.proto.StorageMessage;
+import io.stagger.storage.proto.StorageMessage.Kind;
+import io.stagger.transport.Network;
+import io.stagger.transport.Peer;
+import io.stagger.transport.Service;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+
+/** Sends the messages of one side of one transfer. */
+record TransferChannel(Network network, Peer peer, long transferId, boolean isClient) {
+  static final int CHUNK_BYTES = 256 << 10;
+
+  void sendSignal(Kind kind) {
+    sendMessage(createMessage(kind), ByteBuffer.allocate(0));
+  }
+
+  void sendAbort(String reason) {
+    sendMessage(createMessage(Kind.ABORT).setReason(reason), ByteBuffer.allocate(0));
+  }
+
+  void sendFetch(BlockId id, long offset) {
+    sendMessage(
+        createMessage(Kind.FETCH).setBlock(BlockRef.newBuilder().setId(id)).setOffset(offset),
+        ByteBuffer.allocate(0));
+  }
+
+  /** Sends a CHUNK or an OFFER with the chunk of {@code content} at {@code offset}, if any. */
+  void sendContent(Kind kind, BlockRef block, MemorySegment content, long offset) {
+    if (offset < 0 || offset > content.byteSize()) {
+      return;
+    }
+    MemorySegment chunk =
+        content.asSlice(offset, Math.min(CHUNK_BYTES, content.byteSize() - offset));
+    boolean hasBufferView = chunk.isNative() || chunk.heapBase().orElse(null) instanceof byte[];
+    sendMessage(
+        createMessage(kind).setBlock(block).setOffset(offset),
+        hasBufferView
+            ? chunk.asByteBuffer()
+            : ByteBuffer.wrap(chunk.toArray(ValueLayout.JAVA_BYTE)));
+  }
+
+  private StorageMessage.Builder createMessage(Kind kind) {
+    return StorageMessage.newBuilder()
+        .setKind(kind)
+        .setFromClient(isClient)
+        .setTransferId(transferId);
+  }
+
+  private void sendMessage(StorageMessage.Builder message, ByteBuffer payload) {
+    network.send(peer, Service.STORAGE, message.build().toByteArray(), payload);
+  }
+}
