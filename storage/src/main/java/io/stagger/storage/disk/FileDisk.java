@@ -3,7 +3,6 @@ package io.stagger.storage.disk;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -151,7 +150,7 @@ public final class FileDisk implements Disk, AutoCloseable {
    * page cache costs more CPU time than the write: see journal/block-writes.md.
    */
   private Set<OpenOption> chooseWriteOptions(Path probeFile) throws IOException {
-    Set<OpenOption> direct = Set.of(CREATE, WRITE, ExtendedOpenOption.DIRECT);
+    Set<OpenOption> direct = Set.of(CREATE, WRITE, loadDirectOption());
     try (FileChannel channel = FileChannel.open(probeFile, direct)) {
       writeFully(channel, Arena.ofAuto().allocate(ALIGNMENT, ALIGNMENT));
       return direct;
@@ -159,6 +158,17 @@ public final class FileDisk implements Disk, AutoCloseable {
       return Set.of(CREATE, WRITE);
     } finally {
       Files.deleteIfExists(probeFile);
+    }
+  }
+
+  /** The JDK exports this option, but a direct reference gives an unsuppressible javac warning. */
+  private static OpenOption loadDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new UnsupportedOperationException(
+          "The Java runtime lacks the module jdk.unsupported", e);
     }
   }
 

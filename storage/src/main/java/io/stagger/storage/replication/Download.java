@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.zip.CRC32C;
@@ -76,7 +77,7 @@ final class Download<R> {
       return false;
     }
     while (reorderedChunks.containsKey(receivedCount)) {
-      MemorySegment chunk = reorderedChunks.remove(receivedCount++);
+      MemorySegment chunk = Objects.requireNonNull(reorderedChunks.remove(receivedCount++));
       // This takes microseconds while the chunk is still in the CPU cache.
       checksum.update(chunk.asByteBuffer());
       consecutiveChunks.add(chunk);

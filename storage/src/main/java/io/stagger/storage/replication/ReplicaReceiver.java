@@ -35,7 +35,7 @@ final class ReplicaReceiver {
       return;
     }
     BlockRef storedBlock = blocks.findBlock(block.getId());
-    if (block.equals(storedBlock)) {
+    if (storedBlock != null && storedBlock.equals(block)) {
       channel.sendSignal(Kind.STORED);
     } else if (storedBlock != null) {
       channel.sendAbort("The worker holds other content under the same block id");

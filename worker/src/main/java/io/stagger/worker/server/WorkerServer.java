@@ -1,0 +1,98 @@
+package io.stagger.worker.server;
+
+import io.stagger.storage.disk.FileDisk;
+import io.stagger.storage.replication.ReplicatedBlockStore;
+import io.stagger.transport.Peer;
+import io.stagger.transport.netty.NettyEventLoop;
+import io.stagger.transport.netty.NettyNetwork;
+import io.stagger.transport.runtime.ThreadTaskPool;
+import io.stagger.transport.security.ClusterCredentials;
+import io.stagger.worker.StageFactory;
+import io.stagger.worker.node.WorkerEnvironment;
+import io.stagger.worker.node.WorkerNode;
+import io.stagger.worker.node.WorkerSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** A running worker. Its threads are daemons, and a fatal error halts the process. */
+public final class WorkerServer implements AutoCloseable {
+  /** Enough that a small block finds a thread while large ones wait for fsync. */
+  private static final int DISK_THREAD_COUNT = 12;
+
+  private static final int MIN_BLOCKING_THREAD_COUNT = 4;
+
+  private final FileDisk disk;
+  private final NettyEventLoop eventLoop;
+  private final ThreadTaskPool computePool;
+  private final ThreadTaskPool blockingPool;
+  private final ThreadTaskPool diskPool;
+
+  private WorkerServer(WorkerConfig config) throws IOException {
+    disk = FileDisk.open(config.dataDirectory());
+    eventLoop = new NettyEventLoop("event-loop");
+    computePool = new ThreadTaskPool("compute", config.threadCount(), eventLoop);
+    int blockingThreadCount = Math.max(MIN_BLOCKING_THREAD_COUNT, config.threadCount());
+    blockingPool = new ThreadTaskPool("blocking", blockingThreadCount, eventLoop);
+    diskPool = new ThreadTaskPool("disk", DISK_THREAD_COUNT, eventLoop);
+  }
+
+  /** Returns once the worker listens. It joins the cluster after verifying its stored blocks. */
+  public static WorkerServer start(WorkerConfig config) throws IOException {
+    ClusterCredentials credentials = ClusterCredentials.load(config.credentialsDirectory());
+    var server = new WorkerServer(config);
+    try {
+      NettyNetwork network =
+          NettyNetwork.bind(
+              server.eventLoop,
+              credentials,
+              config.bindAddress(),
+              config.advertisedHost(),
+              config.advertisedPort());
+      server.eventLoop.execute(() -> server.startNode(config, network));
+      return server;
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    eventLoop.close();
+    computePool.close();
+    blockingPool.close();
+    diskPool.close();
+    try {
+      disk.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void startNode(WorkerConfig config, NettyNetwork network) {
+    var random = new SplittableRandom(network.getLocalPeer().incarnation());
+    var store = new ReplicatedBlockStore(eventLoop, diskPool, network, disk, random.split());
+    var environment =
+        new WorkerEnvironment(
+            eventLoop, computePool, blockingPool, network, store, random, System::gc);
+    List<Peer> coordinators =
+        config.coordinators().stream()
+            .map(address ->
+                new Peer(address.getHostString(), address.getPort(), Peer.ANY_INCARNATION))
+            .toList();
+    var settings =
+        new WorkerSettings(
+            config.nodeId(), config.failureDomain(), config.memoryBytes(), coordinators);
+    new WorkerNode(
+            environment,
+            settings,
+            StageFactory::createStage,
+            cause -> {
+              throw new IllegalStateException(
+                  "Worker " + config.nodeId() + " cannot continue: " + cause.getMessage(), cause);
+            })
+        .start();
+  }
+}
