@@ -12,6 +12,7 @@ import java.util.List;
  * @param advertisedPort the port at which peers reach the worker, or 0 for the bound port
  * @param coordinators the transport addresses of the coordinators
  * @param memoryBytes the memory that jobs may use, heap and native together
+ * @param allowedRoots the directories and {@code s3://} prefixes that jobs may read and write
  */
 public record WorkerConfig(
     String nodeId,
@@ -23,9 +24,11 @@ public record WorkerConfig(
     List<InetSocketAddress> coordinators,
     String failureDomain,
     int threadCount,
-    long memoryBytes) {
+    long memoryBytes,
+    List<String> allowedRoots) {
   public WorkerConfig {
     coordinators = List.copyOf(coordinators);
+    allowedRoots = List.copyOf(allowedRoots);
     if (coordinators.isEmpty()) {
       throw StaggerException.invalidInput("Worker " + nodeId + " has no coordinator address");
     }

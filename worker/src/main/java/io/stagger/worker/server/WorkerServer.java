@@ -1,5 +1,6 @@
 package io.stagger.worker.server;
 
+import io.stagger.formats.file.FileAccess;
 import io.stagger.storage.disk.FileDisk;
 import io.stagger.storage.replication.ReplicatedBlockStore;
 import io.stagger.transport.Peer;
@@ -76,7 +77,14 @@ public final class WorkerServer implements AutoCloseable {
     var store = new ReplicatedBlockStore(eventLoop, diskPool, network, disk, random.split());
     var environment =
         new WorkerEnvironment(
-            eventLoop, computePool, blockingPool, network, store, random, System::gc);
+            eventLoop,
+            computePool,
+            blockingPool,
+            network,
+            store,
+            new FileAccess(config.allowedRoots()),
+            random,
+            System::gc);
     List<Peer> coordinators =
         config.coordinators().stream()
             .map(address ->
