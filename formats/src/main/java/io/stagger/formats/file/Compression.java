@@ -1,6 +1,6 @@
 package io.stagger.formats.file;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.github.luben.zstd.ZstdInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.GZIPInputStream;
@@ -35,7 +35,7 @@ enum Compression {
     InputStream stream =
         this == GZIP
             ? new GZIPInputStream(compressed, GZIP_BUFFER_BYTES)
-            : new ZstdInputStreamNoFinalizer(compressed);
+            : new ZstdInputStream(compressed);
     try {
       stream.skipNBytes(position);
     } catch (IOException e) {

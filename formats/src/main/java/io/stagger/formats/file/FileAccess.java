@@ -74,6 +74,23 @@ public final class FileAccess {
     return new InputFile(name, size, fingerprint, () -> getStore(name).openFile(name, size));
   }
 
+  /** Returns whether this process can add files to the location of a {@link StagingArea}. */
+  public boolean isWritable(String stagingLocation) throws IOException {
+    return getStore(stagingLocation).isWritable(stagingLocation);
+  }
+
+  /** Starts the file {@code name}, which has at most one directory, of a staging area's content. */
+  public PendingFile createFile(String stagingLocation, String name) throws IOException {
+    return getStore(stagingLocation).createFile(stagingLocation, name);
+  }
+
+  /**
+   * Returns the staging area of {@code targetLocation} named by {@code token}, without creating it.
+   */
+  public StagingArea getStagingArea(String targetLocation, String token) throws IOException {
+    return getStore(targetLocation).getStagingArea(targetLocation, token);
+  }
+
   /** Returns the error that users see when {@code cause} prevents reading {@code location}. */
   public static StaggerException createReadError(String location, Exception cause) {
     return new StaggerException(

@@ -1,5 +1,7 @@
 package io.stagger.formats.file;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Locale;
@@ -40,7 +42,14 @@ public enum FileFormat {
    */
   public static boolean needsWholeFile(ByteBuffer head) {
     int magic = head.remaining() < 4 ? 0 : head.slice().order(ByteOrder.LITTLE_ENDIAN).getInt();
-    return magic == PARQUET_MAGIC || Compression.detect(magic) != Compression.NONE;
+    // The only boolean in a .npy header is fortran_order.
+    boolean isColumnMajor =
+        magic == NPY_MAGIC
+            && ISO_8859_1
+                .decode(head.slice(head.position(), Math.min(128, head.remaining())))
+                .toString()
+                .contains("True");
+    return isColumnMajor || magic == PARQUET_MAGIC || Compression.detect(magic) != Compression.NONE;
   }
 
   private static String removeCompressionSuffix(String fileName) {

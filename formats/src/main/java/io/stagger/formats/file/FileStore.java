@@ -12,4 +12,10 @@ interface FileStore {
   List<InputFile> listFiles(String location, NameFilter filter) throws IOException;
 
   ByteSource openFile(String location, long expectedSize) throws IOException;
+
+  boolean isWritable(String stagingLocation) throws IOException;
+
+  PendingFile createFile(String stagingLocation, String name) throws IOException;
+
+  StagingArea getStagingArea(String targetLocation, String token) throws IOException;
 }

@@ -6,9 +6,14 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
 
 /** The machine's file system. Checks the allowed roots after it has resolved symbolic links. */
@@ -78,8 +83,48 @@ final class LocalFileStore implements FileStore {
     return new ChannelSource(FileChannel.open(resolveAllowedPath(Path.of(location))), expectedSize);
   }
 
+  @Override
+  public boolean isWritable(String stagingLocation) throws IOException {
+    Path content = Path.of(stagingLocation, StagingArea.CONTENT_DIRECTORY);
+    return isVisible(content.toString()) && Files.isWritable(content);
+  }
+
+  @Override
+  public PendingFile createFile(String stagingLocation, String name) throws IOException {
+    Path staging = resolveAllowedPath(Path.of(stagingLocation));
+    Path content = staging.resolve(StagingArea.CONTENT_DIRECTORY);
+    String temporaryName = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    return new RenamedFile(
+        Files.createFile(staging.resolve(temporaryName)),
+        content,
+        resolveAllowedPath(content.resolve(name)));
+  }
+
+  @Override
+  public StagingArea getStagingArea(String targetLocation, String token) throws IOException {
+    Path target = resolveAllowedPath(Path.of(targetLocation));
+    Path parent = resolveAllowedPath(Objects.requireNonNullElse(target.getParent(), target));
+    return new LocalStagingArea(target, parent, token);
+  }
+
+  static Path findExistingAncestor(Path absolutePath) {
+    Path parent = absolutePath.getParent();
+    return parent == null || Files.exists(absolutePath, LinkOption.NOFOLLOW_LINKS)
+        ? absolutePath
+        : findExistingAncestor(parent);
+  }
+
+  /** Returns the real path of {@code path}, whose last components need not exist. */
   private Path resolveAllowedPath(Path path) throws IOException {
-    Path realPath = path.toRealPath();
+    Path absolutePath = path.toAbsolutePath();
+    Path ancestor = findExistingAncestor(absolutePath);
+    Path realPath = ancestor.toRealPath();
+    for (int index = ancestor.getNameCount(); index < absolutePath.getNameCount(); index++) {
+      if (absolutePath.getName(index).toString().equals("..")) {
+        throw new NoSuchFileException(realPath.toString());
+      }
+      realPath = realPath.resolve(absolutePath.getName(index)).normalize();
+    }
     if (!isAllowed(realPath)) {
       throw StaggerException.invalidInput(
           "%s resolves to a path outside the allowed roots %s".formatted(path, allowedRoots));
@@ -94,6 +139,26 @@ final class LocalFileStore implements FileStore {
       }
     }
     return false;
+  }
+
+  private record RenamedFile(Path temporaryPath, Path content, Path target) implements PendingFile {
+    @Override
+    public Path getTemporaryPath() {
+      return temporaryPath;
+    }
+
+    /** Fails once the content directory has been published, because it never creates that. */
+    @Override
+    public void commit() throws IOException {
+      LocalStagingArea.syncPath(temporaryPath);
+      Path directory = Objects.requireNonNull(target.getParent());
+      if (!directory.equals(content)
+          && !directory.toFile().mkdir()
+          && !Files.isDirectory(directory)) {
+        throw new IOException("cannot create the directory " + directory);
+      }
+      Files.move(temporaryPath, target, StandardCopyOption.ATOMIC_MOVE);
+    }
   }
 
   private record ChannelSource(FileChannel channel, long expectedSize) implements ByteSource {

@@ -129,14 +129,22 @@ public final class LineBuffer {
 
   /** Counts lines only after an error, since no reader of a later split knows its first line. */
   private String describeLocation(long filePosition) {
+    String byteOffset = "line at byte offset " + filePosition;
+    try {
+      return filePosition > MAX_LINE_COUNT_BYTES ? byteOffset : "line " + countLines(filePosition);
+    } catch (StaggerException e) {
+      // A worker has only the blocks of an uploaded file that its split needs.
+      return byteOffset;
+    }
+  }
+
+  private long countLines(long filePosition) {
     ByteBuffer chunk = ByteBuffer.allocate(WINDOW_BYTES);
     long lineNumber = 1;
     int previous = 0;
     for (long offset = 0; offset < filePosition; offset += WINDOW_BYTES) {
       file.read(offset, chunk.clear().limit((int) Math.min(WINDOW_BYTES, filePosition - offset)));
-      if (chunk.hasRemaining() || filePosition > MAX_LINE_COUNT_BYTES) {
-        return "line at byte offset " + filePosition;
-      }
+
       for (int index = 0; index < chunk.limit(); index++) {
         int character = chunk.get(index);
         if (character == '\r' || (character == '\n' && previous != '\r')) {
@@ -145,6 +153,6 @@ public final class LineBuffer {
         previous = character;
       }
     }
-    return "line " + lineNumber;
+    return lineNumber;
   }
 }

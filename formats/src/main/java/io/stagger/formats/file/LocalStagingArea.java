@@ -1,0 +1,111 @@
+package io.stagger.formats.file;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A sibling of the target directory, so that one rename publishes its content. */
+final class LocalStagingArea implements StagingArea {
+  private final Path target;
+  private final Path parent;
+  private final Path directory;
+
+  LocalStagingArea(Path target, Path parent, String token) {
+    this.target = target;
+    this.parent = parent;
+    directory = parent.resolve(".stagger-staging-" + token);
+  }
+
+  @Override
+  public String getLocation() {
+    return directory.toString();
+  }
+
+  @Override
+  public List<String> listTargetNames() throws IOException {
+    Path ancestor = LocalFileStore.findExistingAncestor(parent);
+    if (!Files.isDirectory(ancestor)) {
+      throw new NotDirectoryException(ancestor.toString());
+    }
+    if (!Files.isWritable(ancestor)) {
+      throw new AccessDeniedException(ancestor.toString());
+    }
+    if (!Files.exists(target)) {
+      return List.of();
+    }
+    if (!Files.getAttribute(target, "unix:dev").equals(Files.getAttribute(parent, "unix:dev"))) {
+      throw new IOException("a mount point cannot be replaced; name a directory below it");
+    }
+    try (Stream<Path> entries = Files.list(target)) {
+      return entries.map(entry -> entry.getFileName().toString()).toList();
+    }
+  }
+
+  @Override
+  public void create() throws IOException {
+    Files.createDirectories(directory.resolve(CONTENT_DIRECTORY));
+  }
+
+  @Override
+  public void replaceTarget(String markerName) throws IOException {
+    Path content = directory.resolve(CONTENT_DIRECTORY);
+    try (Stream<Path> entries = Files.walk(content)) {
+      for (Path subdirectory : entries.filter(Files::isDirectory).toList()) {
+        syncPath(subdirectory);
+      }
+    }
+    Path previous = directory.resolve("previous");
+    boolean hasPrevious = Files.exists(target.resolve(markerName));
+    if (hasPrevious) {
+      Files.move(target, previous, StandardCopyOption.ATOMIC_MOVE);
+    }
+    try {
+      Files.move(content, target, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      if (hasPrevious) {
+        Files.move(previous, target, StandardCopyOption.ATOMIC_MOVE);
+      }
+      throw e;
+    }
+    syncPath(parent);
+  }
+
+  @Override
+  public void delete() throws IOException {
+    // After the rename, a late writer cannot add a file to a directory that is being emptied.
+    Path unreachable = parent.resolve(directory.getFileName() + "-deleted");
+    try {
+      Files.move(directory, unreachable, StandardCopyOption.ATOMIC_MOVE);
+    } catch (NoSuchFileException alreadyDeleted) {
+      return;
+    }
+    deleteTree(unreachable);
+  }
+
+  private static void deleteTree(Path path) throws IOException {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
+        for (Path entry : entries) {
+          deleteTree(entry);
+        }
+      }
+    }
+    Files.deleteIfExists(path);
+  }
+
+  static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

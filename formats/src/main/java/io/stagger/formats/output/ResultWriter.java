@@ -1,0 +1,146 @@
+package io.stagger.formats.output;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.api.result.ResultCodec;
+import io.stagger.api.result.ResultPart;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.PendingFile;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * Writes result parts into the staging location of a {@link StagedOutput}. Thread-safe.
+ *
+ * <p>A file's content depends only on its name and appears atomically, so several processes may
+ * write the same file. A writer that outlives the publication can no longer reach the output.
+ */
+public final class ResultWriter {
+  private final FileAccess files;
+  private final String stagingLocation;
+  private final OutputFormat format;
+  private final double scale;
+  private final Map<String, ArrayFile> arrays = new LinkedHashMap<>();
+
+  /** {@code resultScale} is the factor for every float64 value of a table; 0 means none. */
+  public ResultWriter(
+      FileAccess files, String stagingLocation, OutputFormat format, double resultScale) {
+    this.files = files;
+    this.stagingLocation = stagingLocation;
+    this.format = format;
+    scale = resultScale == 0 ? 1 : resultScale;
+  }
+
+  /** Writes all parts of one block, for a process that writes the whole result by itself. */
+  public void writeBlock(int blockIndex, MemorySegment block) {
+    List<ResultPart> parts = ResultCodec.decode(block);
+    commitFiles(writeTables(parts, blockIndex, 0, 1));
+    writeArraySlices(parts);
+  }
+
+  /**
+   * Writes one of {@code chunkCount} equal row ranges of each table in {@code parts} as the part
+   * file {@code fileIndex}, and returns the files for {@link #commitFiles}.
+   */
+  public List<PendingFile> writeTables(
+      List<ResultPart> parts, int fileIndex, int chunk, int chunkCount) {
+    Map<String, List<ResultPart.Table>> tablesByName = new LinkedHashMap<>();
+    for (ResultPart part : parts) {
+      if (part instanceof ResultPart.Table table) {
+        tablesByName.computeIfAbsent(table.name(), _ -> new ArrayList<>()).add(table);
+      }
+    }
+    List<PendingFile> written = new ArrayList<>();
+    try {
+      for (Map.Entry<String, List<ResultPart.Table>> entry : tablesByName.entrySet()) {
+        PendingFile file =
+            createFile(
+                String.format(
+                    Locale.ROOT,
+                    "%s/part-%05d.%s",
+                    entry.getKey(),
+                    fileIndex,
+                    format.getExtension()));
+        TsvWriter.writeTable(
+            file.getTemporaryPath(), selectRows(entry.getValue(), chunk, chunkCount));
+        written.add(file);
+      }
+    } catch (IOException e) {
+      throw createWriteError(stagingLocation, e);
+    }
+    return written;
+  }
+
+  private List<TableRows> selectRows(List<ResultPart.Table> tables, int chunk, int chunkCount) {
+    long totalCount = tables.stream().mapToLong(table -> table.ids().getCount()).sum();
+    long from = totalCount * chunk / chunkCount;
+    long to = totalCount * (chunk + 1) / chunkCount;
+    List<TableRows> batches = new ArrayList<>();
+    for (ResultPart.Table table : tables) {
+      int count = table.ids().getCount();
+      batches.add(
+          TableRows.copyRange(table, Math.clamp(from, 0, count), Math.clamp(to, 0, count), scale));
+      from -= count;
+      to -= count;
+    }
+    return batches;
+  }
+
+  /** Makes {@code written} durable. Mostly waits for the disk or the object store. */
+  public void commitFiles(List<PendingFile> written) {
+    try {
+      for (PendingFile file : written) {
+        file.commit();
+      }
+    } catch (IOException e) {
+      throw createWriteError(stagingLocation, e);
+    }
+  }
+
+  /** Adds the array slices among the decoded {@code parts}. This writer must get all slices. */
+  public void writeArraySlices(List<ResultPart> parts) {
+    try {
+      for (ResultPart part : parts) {
+        if (part instanceof ResultPart.ArraySlice slice) {
+          getArrayFile(slice).writeSlice(slice);
+        }
+      }
+    } catch (IOException e) {
+      throw createWriteError(stagingLocation, e);
+    }
+  }
+
+  /** Checks that each array is complete, and makes it durable. */
+  public synchronized void finish() {
+    try {
+      for (ArrayFile array : arrays.values()) {
+        array.commit();
+      }
+    } catch (IOException e) {
+      throw createWriteError(stagingLocation, e);
+    }
+  }
+
+  private synchronized ArrayFile getArrayFile(ResultPart.ArraySlice slice) throws IOException {
+    ArrayFile array = arrays.get(slice.name());
+    if (array == null) {
+      array = new ArrayFile(createFile(slice.name() + ".npy"), slice, 0);
+      arrays.put(slice.name(), array);
+    }
+    return array;
+  }
+
+  private PendingFile createFile(String name) throws IOException {
+    return files.createFile(stagingLocation, name);
+  }
+
+  static StaggerException createWriteError(String location, IOException cause) {
+    return new StaggerException(
+        ErrorCode.JOB_FAILED, "cannot write to %s: %s".formatted(location, cause), cause);
+  }
+}

@@ -1,0 +1,99 @@
+package io.stagger.formats.output;
+
+import io.stagger.api.StaggerException;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.PendingFile;
+import io.stagger.formats.file.StagingArea;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** An output directory that is written under a hidden name and then appears whole. */
+public final class StagedOutput implements AutoCloseable {
+  /** The file that marks a directory as the complete output of a job. */
+  public static final String JOB_FILE = "job.json";
+
+  private final FileAccess files;
+  private final String location;
+  private final boolean overwrite;
+  private final StagingArea staging;
+
+  private StagedOutput(FileAccess files, String location, boolean overwrite, String token)
+      throws IOException {
+    this.files = files;
+    this.location = location;
+    this.overwrite = overwrite;
+    staging = files.getStagingArea(location, token);
+  }
+
+  /** Throws if an output could not be published at {@code location}. Changes nothing. */
+  public static void checkTarget(String location, boolean overwrite) {
+    try {
+      new StagedOutput(FileAccess.createUnrestricted(), location, overwrite, "").checkReplaceable();
+    } catch (IOException e) {
+      throw StaggerException.invalidInput("cannot write to %s: %s".formatted(location, e));
+    }
+  }
+
+  /** Creates a new staging location for this process's user. */
+  public static StagedOutput create(String location, boolean overwrite) {
+    String token = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    return create(FileAccess.createUnrestricted(), location, overwrite, token);
+  }
+
+  /** Creates the staging location named by {@code token}, unless another process has done so. */
+  public static StagedOutput create(
+      FileAccess files, String location, boolean overwrite, String token) {
+    try {
+      StagedOutput output = new StagedOutput(files, location, overwrite, token);
+      output.checkReplaceable();
+      output.staging.create();
+      return output;
+    } catch (IOException e) {
+      throw ResultWriter.createWriteError(location, e);
+    }
+  }
+
+  /** Returns the location that a {@link ResultWriter} takes. */
+  public String getStagingLocation() {
+    return staging.getLocation();
+  }
+
+  /** Adds {@link #JOB_FILE} and moves the written files to the output location. */
+  public void publish(byte[] jobJson) {
+    try {
+      PendingFile file = files.createFile(getStagingLocation(), JOB_FILE);
+      Files.write(file.getTemporaryPath(), jobJson);
+      file.commit();
+      checkReplaceable();
+      staging.replaceTarget(JOB_FILE);
+    } catch (IOException e) {
+      throw ResultWriter.createWriteError(location, e);
+    }
+  }
+
+  private void checkReplaceable() throws IOException {
+    List<String> names = staging.listTargetNames();
+    if (!names.isEmpty() && !names.contains(JOB_FILE)) {
+      throw StaggerException.invalidInput(
+          ("the output %s already exists and is not empty; it has no %s, so it is not the output"
+                  + " of a job, and --overwrite does not delete it")
+              .formatted(location, JOB_FILE));
+    }
+    if (!names.isEmpty() && !overwrite) {
+      throw StaggerException.invalidInput(
+          "the output %s already exists; pass --overwrite to replace it".formatted(location));
+    }
+  }
+
+  /** Deletes the staging location, with whatever was not published. */
+  @Override
+  public void close() {
+    try {
+      staging.delete();
+    } catch (IOException e) {
+      throw ResultWriter.createWriteError(getStagingLocation(), e);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package io.stagger.worker.export;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.api.result.ResultPart;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.output.OutputFormat;
+import io.stagger.formats.output.ResultWriter;
+import io.stagger.transport.proto.ExportSpec;
+import io.stagger.worker.export.proto.ExportMessage;
+import io.stagger.worker.stage.Stage;
+import io.stagger.worker.stage.StageContext;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Writes a result into a staging location that every member sees and the client later publishes.
+ *
+ * <p>A member runs the tasks of which it is the first candidate. Then it runs, from the tail, those
+ * of which it is the second and that nobody has started, or that have run too long. Running a task
+ * twice is harmless, so the members need no agreement.
+ */
+public final class ExportStage implements Stage {
+  private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(500);
+  private static final int HEDGE_DELAY_FACTOR = 3;
+
+  private final StageContext context;
+  private final ExportSpec spec;
+  private final int member;
+  private final List<ExportTask> tasks;
+  private final ResultWriter writer;
+  private final DecodedBlocks blocks;
+  private final ExportCollector collector;
+
+  /** This member's tasks in the order of running, with those that it has skipped removed. */
+  private final Deque<ExportTask> queue = new ArrayDeque<>();
+
+  /** The tasks that the other candidate has started and is not late with. */
+  private final BitSet claimedTasks = new BitSet();
+
+  /** The tasks that this member has started or the other candidate has finished. */
+  private final BitSet settledTasks = new BitSet();
+
+  private int idleThreadCount;
+  private long longestTaskNanos;
+
+  public ExportStage(StageContext context) {
+    this.context = context;
+    spec = context.getAssignment().getSpec().getExport();
+    member = context.getMemberIndex();
+    tasks = ExportTask.listTasks(context);
+    writer =
+        new ResultWriter(
+            context.getFiles(),
+            spec.getLocation(),
+            OutputFormat.parse(spec.getOptionsMap()),
+            context.getAssignment().getSource().getResultScale());
+    blocks = new DecodedBlocks(context);
+    collector = new ExportCollector(context, tasks, writer);
+  }
+
+  @Override
+  public void start() {
+    tasks.stream().filter(task -> task.candidates().indexOf(member) == 0).forEach(queue::add);
+    tasks.reversed().stream()
+        .filter(task -> task.candidates().indexOf(member) > 0)
+        .forEach(queue::add);
+    FileAccess files = context.getFiles();
+    context.runBlocking(
+        () -> files.isWritable(spec.getLocation()),
+        isWritable -> {
+          if (!isWritable) {
+            throw new StaggerException(
+                ErrorCode.PATH_NOT_VISIBLE,
+                "%s is missing, read-only or outside the allowed roots on %s"
+                    .formatted(
+                        spec.getLocation(),
+                        context.getAssignment().getMembers(member).getNodeId()));
+          }
+          idleThreadCount = context.getThreadCount();
+          collector.start();
+          startTasks();
+        });
+  }
+
+  @Override
+  public void onMessage(int sender, byte[] header, ByteBuffer payload)
+      throws InvalidProtocolBufferException {
+    ExportMessage message = ExportMessage.parseFrom(header);
+    switch (message.getKind()) {
+      case KIND_STARTED -> {
+        claimedTasks.set(message.getTask());
+        scheduleHedge(tasks.get(message.getTask()), context.getEventLoop().nanoTime());
+      }
+      case KIND_FINISHED -> settledTasks.set(message.getTask());
+      case KIND_REPORT -> collector.onReport(message);
+      default -> throw new InvalidProtocolBufferException("unexpected kind " + message.getKind());
+    }
+  }
+
+  private void scheduleHedge(ExportTask task, long startNanos) {
+    Runnable onTimeout =
+        () -> {
+          if (settledTasks.get(task.index())) {
+            return;
+          }
+          long elapsedNanos = context.getEventLoop().nanoTime() - startNanos;
+          if (elapsedNanos < HEDGE_DELAY_FACTOR * longestTaskNanos) {
+            scheduleHedge(task, startNanos);
+          } else {
+            claimedTasks.clear(task.index());
+            queue.add(task);
+            startTasks();
+          }
+        };
+    context.getEventLoop().schedule(MIN_HEDGE_DELAY, onTimeout);
+  }
+
+  private void startTasks() {
+    while (idleThreadCount > 0 && !queue.isEmpty()) {
+      ExportTask task = queue.removeFirst();
+      if (!claimedTasks.get(task.index()) && !settledTasks.get(task.index())) {
+        settledTasks.set(task.index());
+        idleThreadCount--;
+        notifyCandidates(task, ExportMessage.Kind.KIND_STARTED);
+        long startNanos = context.getEventLoop().nanoTime();
+        blocks.readParts(task.block(), parts -> writeTables(task, parts, startNanos));
+      }
+    }
+  }
+
+  private void writeTables(ExportTask task, List<ResultPart> parts, long startNanos) {
+    context.compute(
+        "write result",
+        () -> writer.writeTables(parts, task.index(), task.chunk(), task.chunkCount()),
+        written -> {
+          context.runBlocking(
+              () -> {
+                writer.commitFiles(written);
+                return parts.stream().anyMatch(ResultPart.ArraySlice.class::isInstance);
+              },
+              hasArrays -> {
+                long elapsedNanos = context.getEventLoop().nanoTime() - startNanos;
+                longestTaskNanos = Math.max(longestTaskNanos, elapsedNanos);
+                notifyCandidates(task, ExportMessage.Kind.KIND_FINISHED);
+                collector.reportTask(task, hasArrays);
+              });
+          idleThreadCount++;
+          startTasks();
+        });
+  }
+
+  private void notifyCandidates(ExportTask task, ExportMessage.Kind kind) {
+    for (int candidate : task.candidates()) {
+      if (candidate != member) {
+        context.send(
+            candidate, ExportMessage.newBuilder().setKind(kind).setTask(task.index()).build());
+      }
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.stagger.worker.input;
+
+import com.google.protobuf.ByteString;
+import io.stagger.formats.IdType;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.edge.EdgeReader;
+import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.FileSplit;
+import io.stagger.formats.file.InputFile;
+import io.stagger.formats.point.PointReader;
+import io.stagger.transport.proto.DatasetKind;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.worker.input.proto.FileRange;
+import io.stagger.worker.input.proto.ListedFile;
+import io.stagger.worker.input.proto.ListedInput;
+import io.stagger.worker.input.proto.Listing;
+import io.stagger.worker.stage.StageContext;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Lists the inputs as one host sees them. The root also lists S3 and uploaded files, for all. */
+final class HostLister {
+  private final StageContext context;
+  private final List<InputSpec> specs;
+  private final Hosts hosts;
+  private final SplitResolver resolver;
+  private final FileAccess files;
+  private final int member;
+
+  HostLister(StageContext context, List<InputSpec> specs, Hosts hosts, SplitResolver resolver) {
+    this.context = context;
+    this.specs = specs;
+    this.hosts = hosts;
+    this.resolver = resolver;
+    files = context.getFiles();
+    member = context.getMemberIndex();
+  }
+
+  /** Returns whether hosts may see different files at the location of {@code spec}. */
+  static boolean isLocalPath(InputSpec spec) {
+    return spec.getUploadedFilesCount() == 0 && !FileAccess.isS3Location(spec.getLocation());
+  }
+
+  void listInputs(Consumer<Listing> onListed) {
+    context.runBlocking(
+        () ->
+            Listing.newBuilder().addAllInputs(specs.stream().map(this::listInput).toList()).build(),
+        listing -> {
+          if (context.getAssignment().getKind() == StageKind.STAGE_KIND_IMPORT) {
+            inspectFiles(listing, 0, onListed);
+          } else {
+            onListed.accept(listing);
+          }
+        });
+  }
+
+  private ListedInput listInput(InputSpec spec) {
+    ListedInput.Builder input = ListedInput.newBuilder();
+    if (!isLocalPath(spec) && member != MemberTree.ROOT) {
+      return input.build();
+    }
+    ByteString hostSet = isLocalPath(spec) ? hosts.getHostSet(member) : hosts.getAllHostsSet();
+    List<InputFile> found;
+    if (spec.getUploadedFilesCount() > 0) {
+      found =
+          spec.getUploadedFilesList().stream()
+              .map(UploadedContent::new)
+              .map(UploadedContent::toFile)
+              .toList();
+    } else if (files.isVisible(spec.getLocation())) {
+      found = files.listFiles(spec.getLocation());
+    } else {
+      return input.build();
+    }
+    for (InputFile file : found) {
+      input.addFiles(
+          ListedFile.newBuilder()
+              .setName(file.name())
+              .setSize(file.size())
+              .setFingerprint(file.fingerprint())
+              .setHosts(hostSet));
+    }
+    return input.setVisible(true).build();
+  }
+
+  /** Adds the properties of the main input's first file with rows, from {@code fileIndex} on. */
+  private void inspectFiles(Listing listing, int fileIndex, Consumer<Listing> onListed) {
+    ListedInput input = listing.getInputs(0);
+    if (fileIndex == input.getFilesCount()) {
+      onListed.accept(listing);
+      return;
+    }
+    DatasetKind kind = context.getAssignment().getSpec().getDatasetKind();
+    Consumer<Optional<ListedInput>> onInspected =
+        properties -> {
+          if (properties.isPresent()) {
+            ListedInput.Builder inspected = input.toBuilder().mergeFrom(properties.get());
+            onListed.accept(listing.toBuilder().setInputs(0, inspected).build());
+          } else {
+            inspectFiles(listing, fileIndex + 1, onListed);
+          }
+        };
+    resolver.resolveRange(
+        listing,
+        FileRange.newBuilder().setFileIndex(fileIndex).build(),
+        head -> context.runBlocking(() -> inspectFile(head.file(), kind), onInspected));
+  }
+
+  private Optional<ListedInput> inspectFile(InputFile file, DatasetKind kind) {
+    ReadOptions options = ReadOptions.parse(specs.getFirst().getOptionsMap());
+    ListedInput.Builder properties = ListedInput.newBuilder();
+    if (kind != DatasetKind.DATASET_KIND_POINTS) {
+      RowShape shape = options.weighted() ? RowShape.WEIGHTED_EDGE : RowShape.EDGE;
+      return EdgeReader.detectIdType(List.of(file), shape, options)
+          .map(idType -> properties.setHasStringIds(idType == IdType.STRING).build());
+    }
+    try (PointReader reader = PointReader.open(FileSplit.of(file), options)) {
+      double valueBytes = (double) reader.getRowCount() * reader.getDimensionCount() * Float.BYTES;
+      return valueBytes == 0
+          ? Optional.empty()
+          : Optional.of(
+              properties.setPointExpansion(Math.max(0, valueBytes / file.size())).build());
+    }
+  }
+}

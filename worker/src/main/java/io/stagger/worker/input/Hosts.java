@@ -1,0 +1,64 @@
+package io.stagger.worker.input;
+
+import com.google.protobuf.ByteString;
+import io.stagger.transport.proto.WorkerInfo;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The hosts of an attempt. Members on one host see the same files, and the first lists them. */
+final class Hosts {
+  private final List<WorkerInfo> members;
+  private final int[] hostIndexes;
+  private final BitSet listers = new BitSet();
+
+  Hosts(List<WorkerInfo> members) {
+    this.members = members;
+    hostIndexes = new int[members.size()];
+    Map<String, Integer> indexesByName = new HashMap<>();
+    for (int member = 0; member < hostIndexes.length; member++) {
+      Integer known =
+          indexesByName.putIfAbsent(members.get(member).getHost(), indexesByName.size());
+      listers.set(member, known == null);
+      hostIndexes[member] = known == null ? indexesByName.size() - 1 : known;
+    }
+  }
+
+  boolean isLister(int member) {
+    return listers.get(member);
+  }
+
+  /** Returns the set that contains only the host of {@code member}. */
+  ByteString getHostSet(int member) {
+    return encodeRange(hostIndexes[member], hostIndexes[member] + 1);
+  }
+
+  ByteString getAllHostsSet() {
+    return encodeRange(0, listers.cardinality());
+  }
+
+  int[] listMembers(ByteString hostSet) {
+    BitSet hosts = BitSet.valueOf(hostSet.toByteArray());
+    return IntStream.range(0, hostIndexes.length)
+        .filter(member -> hosts.get(hostIndexes[member]))
+        .toArray();
+  }
+
+  String getFirstName(ByteString hostSet) {
+    return members.get(listMembers(hostSet)[0]).getHost();
+  }
+
+  static ByteString mergeSets(ByteString first, ByteString second) {
+    BitSet hosts = BitSet.valueOf(first.toByteArray());
+    hosts.or(BitSet.valueOf(second.toByteArray()));
+    return ByteString.copyFrom(hosts.toByteArray());
+  }
+
+  private static ByteString encodeRange(int fromIndex, int toIndex) {
+    BitSet hosts = new BitSet();
+    hosts.set(fromIndex, toIndex);
+    return ByteString.copyFrom(hosts.toByteArray());
+  }
+}

@@ -1,0 +1,171 @@
+package io.stagger.worker.input;
+
+import com.google.protobuf.ByteString;
+import io.stagger.api.JobParameters;
+import io.stagger.formats.IdType;
+import io.stagger.formats.file.FileFormat;
+import io.stagger.transport.proto.ResourceEstimate;
+import io.stagger.worker.input.proto.FileRange;
+import io.stagger.worker.input.proto.ListedFile;
+import io.stagger.worker.input.proto.Listing;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The files of a stage's inputs, and the ranges that each member starts with. Equal on all members.
+ *
+ * <p>The files that one set of hosts sees form one byte sequence. Each member on those hosts gets a
+ * contiguous run of it, in proportion to its thread count.
+ */
+public final class InputListing {
+  /** The tuning key that sets the partition count, however small the input is. */
+  public static final String PARTITIONS_PER_WORKER = "partitions-per-worker";
+
+  private static final long DEFAULT_MIN_SPLIT_BYTES = 64 * 1024;
+  private static final int ESTIMATED_COMPRESSION_RATIO = 4;
+
+  /** The order of ranges in the input. */
+  public static final Comparator<FileRange> RANGE_ORDER =
+      Comparator.comparingInt(FileRange::getInputIndex)
+          .thenComparingInt(FileRange::getFileIndex)
+          .thenComparingLong(FileRange::getStart);
+
+  private final Listing listing;
+  private final ListingRules rules;
+  private final Function<InputListing, ResourceEstimate> estimator;
+  private final long minSplitBytes;
+  private final List<List<FileRange>> rangesByMember = new ArrayList<>();
+
+  InputListing(
+      Listing listing, ListingRules rules, Function<InputListing, ResourceEstimate> estimator) {
+    this.listing = listing;
+    this.rules = rules;
+    this.estimator = estimator;
+    JobParameters tuning = new JobParameters(rules.assignment().getSpec().getTuningMap(), Map.of());
+    boolean hasPartitionCount = tuning.findString(PARTITIONS_PER_WORKER).isPresent();
+    minSplitBytes =
+        Math.max(1, tuning.getLong("split-bytes", hasPartitionCount ? 1 : DEFAULT_MIN_SPLIT_BYTES));
+    rules.assignment().getMembersList().forEach(_ -> rangesByMember.add(new ArrayList<>()));
+    Map<ByteString, List<FileRange>> filesByHostSet = new LinkedHashMap<>();
+    for (int input = 0; input < listing.getInputsCount(); input++) {
+      for (int index = 0; index < listing.getInputs(input).getFilesCount(); index++) {
+        ListedFile file = listing.getInputs(input).getFiles(index);
+        FileRange.Builder range = FileRange.newBuilder().setInputIndex(input).setFileIndex(index);
+        filesByHostSet
+            .computeIfAbsent(file.getHosts(), _ -> new ArrayList<>())
+            .add(range.setEnd(file.getSize()).build());
+      }
+    }
+    filesByHostSet.forEach((hosts, files) -> assignFiles(files, rules.hosts().listMembers(hosts)));
+    rangesByMember.forEach(ranges -> ranges.sort(RANGE_ORDER));
+  }
+
+  private void assignFiles(List<FileRange> files, int[] members) {
+    int[] threadCounts =
+        IntStream.of(members)
+            .map(member -> Math.max(1, rules.assignment().getMembers(member).getThreadCount()))
+            .toArray();
+    List<List<FileRange>> runs = divideRanges(files, threadCounts);
+    for (int index = 0; index < runs.size(); index++) {
+      rangesByMember.get(members[index]).addAll(runs.get(index));
+    }
+  }
+
+  /** Divides the ranges of {@code member} into up to {@code runCount} runs of about equal size. */
+  public List<List<FileRange>> listRuns(int member, long runCount) {
+    int[] weights = IntStream.generate(() -> 1).limit(runCount).toArray();
+    return divideRanges(rangesByMember.get(member), weights);
+  }
+
+  /** Uses only as many of {@code weights} as keep a run above the minimum size. */
+  private List<List<FileRange>> divideRanges(List<FileRange> ranges, int[] weights) {
+    long totalBytes = countBytes(ranges);
+    int runCount = Math.clamp(totalBytes / minSplitBytes, 1, weights.length);
+    long totalWeight = IntStream.of(weights).limit(runCount).sum();
+    List<List<FileRange>> runs = new ArrayList<>(List.of(new ArrayList<>()));
+    long usedWeight = weights[0];
+    long offset = 0;
+    for (FileRange range : ranges) {
+      boolean isSplittable = isSplittable(range);
+      long start = range.getStart();
+      do {
+        long anchor = isSplittable ? offset : offset + (range.getEnd() - start) / 2;
+        while (runs.size() < runCount && anchor >= totalBytes * usedWeight / totalWeight) {
+          usedWeight += weights[runs.size()];
+          runs.add(new ArrayList<>());
+        }
+        long runEnd = totalBytes * usedWeight / totalWeight;
+        long end =
+            isSplittable ? Math.min(range.getEnd(), start + runEnd - offset) : range.getEnd();
+        runs.getLast().add(range.toBuilder().setStart(start).setEnd(end).build());
+        offset += end - start;
+        start = end;
+      } while (start < range.getEnd());
+    }
+    return runs;
+  }
+
+  /** A reader of an uploaded Parquet file fetches all of it, so it has only one. */
+  private boolean isSplittable(FileRange range) {
+    String name = listing.getInputs(range.getInputIndex()).getFiles(range.getFileIndex()).getName();
+    return rules.specs().get(range.getInputIndex()).getUploadedFilesCount() > 0
+        ? !FileFormat.isEncoded(name)
+        : !FileFormat.hasCompressionSuffix(name);
+  }
+
+  /** Returns the id type of the first input of a graph import. */
+  public IdType getIdType() {
+    return listing.getInputs(0).getHasStringIds() ? IdType.STRING : IdType.INTEGER;
+  }
+
+  /** Returns the names of the files of the first input. */
+  public List<String> listFileNames() {
+    return listing.getInputs(0).getFilesList().stream().map(ListedFile::getName).toList();
+  }
+
+  public long getTotalBytes() {
+    return streamFiles().mapToLong(ListedFile::getSize).sum();
+  }
+
+  public long getAssignedBytes(int member) {
+    return countBytes(rangesByMember.get(member));
+  }
+
+  public long getMinSplitBytes() {
+    return minSplitBytes;
+  }
+
+  /** Estimates the size of all inputs as uncompressed text. */
+  public long estimateDecodedBytes() {
+    return streamFiles()
+        .mapToLong(file ->
+            file.getSize()
+                * (FileFormat.isEncoded(file.getName()) ? ESTIMATED_COMPRESSION_RATIO : 1))
+        .sum();
+  }
+
+  /** Estimates the size of a point input as float32 values. */
+  public long estimatePointBytes() {
+    double expansion = listing.getInputs(0).getPointExpansion();
+    return expansion > 0 ? (long) (expansion * getTotalBytes()) : estimateDecodedBytes() / 3;
+  }
+
+  /** Returns the estimate that the checkpoint holds. */
+  public ResourceEstimate getEstimate() {
+    return estimator.apply(this);
+  }
+
+  private Stream<ListedFile> streamFiles() {
+    return listing.getInputsList().stream().flatMap(input -> input.getFilesList().stream());
+  }
+
+  private static long countBytes(List<FileRange> ranges) {
+    return ranges.stream().mapToLong(range -> range.getEnd() - range.getStart()).sum();
+  }
+}

@@ -1,0 +1,138 @@
+package io.stagger.worker.input;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.worker.input.proto.ListedFile;
+import io.stagger.worker.input.proto.ListedInput;
+import io.stagger.worker.input.proto.Listing;
+import io.stagger.worker.input.proto.ListingCheckpoint;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Merges the listings of hosts, and rejects a listing that may be only a part of the input. */
+record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hosts) {
+  private static final int CHECKPOINT_VERSION = 1;
+
+  /** Returns the union by file name. */
+  Listing mergeListings(List<Listing> listings) {
+    Listing.Builder merged = Listing.newBuilder();
+    for (int index = 0; index < specs.size(); index++) {
+      ListedInput input = ListedInput.getDefaultInstance();
+      for (Listing listing : listings) {
+        input = mergeInputs(input, listing.getInputs(index));
+      }
+      merged.addInputs(input);
+    }
+    return merged.build();
+  }
+
+  private ListedInput mergeInputs(ListedInput first, ListedInput second) {
+    if (!first.getVisible() || !second.getVisible()) {
+      return first.getVisible() ? first : second;
+    }
+    Map<String, ListedFile> files = new TreeMap<>();
+    first.getFilesList().forEach(file -> files.put(file.getName(), file));
+    second.getFilesList().forEach(file -> files.merge(file.getName(), file, this::mergeFiles));
+    return ListedInput.newBuilder()
+        .setVisible(true)
+        .addAllFiles(files.values())
+        .setHasStringIds(first.getHasStringIds() || second.getHasStringIds())
+        .setPointExpansion(Math.max(first.getPointExpansion(), second.getPointExpansion()))
+        .build();
+  }
+
+  private ListedFile mergeFiles(ListedFile first, ListedFile second) {
+    if (first.getSize() != second.getSize() || first.getFingerprint() != second.getFingerprint()) {
+      throw StaggerException.invalidInput(
+          "%s has different content on hosts %s and %s; give each shard its own file name"
+              .formatted(
+                  first.getName(),
+                  hosts.getFirstName(first.getHosts()),
+                  hosts.getFirstName(second.getHosts())));
+    }
+    return first.toBuilder().setHosts(Hosts.mergeSets(first.getHosts(), second.getHosts())).build();
+  }
+
+  /** Returns the checkpoint of the merged listing of all hosts, or throws if it is unusable. */
+  ListingCheckpoint validateListing(Listing listing)
+      throws InvalidProtocolBufferException, NoSuchAlgorithmException {
+    ListingCheckpoint checkpoint = createCheckpoint(listing);
+    if (assignment.hasCheckpoint()) {
+      checkUnchanged(
+          ListingCheckpoint.parseFrom(assignment.getCheckpoint().getMetadata()), checkpoint);
+      return checkpoint;
+    }
+    for (int index = 0; index < specs.size(); index++) {
+      checkComplete(specs.get(index).getLocation(), listing.getInputs(index));
+    }
+    return checkpoint;
+  }
+
+  private void checkComplete(String location, ListedInput input) {
+    if (!input.getVisible()) {
+      throw new StaggerException(
+          ErrorCode.PATH_NOT_VISIBLE,
+          location + " does not exist on any worker, or is outside the workers' allowed roots");
+    }
+    ByteString allHosts = hosts.getAllHostsSet();
+    if (assignment.getAbsentFailureDomainsCount() > 0
+        && input.getFilesList().stream().anyMatch(file -> !file.getHosts().equals(allHosts))) {
+      throw new StaggerException(
+          ErrorCode.REFUSED,
+          "%s is on the machines' own disks, and shards may be missing%s"
+              .formatted(location, describeAbsentDomains()));
+    }
+    if (input.getFilesCount() == 0) {
+      throw StaggerException.invalidInput(
+          "the input %s is empty: it has no files, apart from names that start with '.' or '_'"
+              .formatted(location));
+    }
+  }
+
+  private void checkUnchanged(ListingCheckpoint previous, ListingCheckpoint current) {
+    if (!previous.equals(current)) {
+      throw new StaggerException(
+          assignment.getAbsentFailureDomainsCount() > 0
+              ? ErrorCode.REFUSED
+              : ErrorCode.INVALID_INPUT,
+          "the files of %s changed during the import, from %d files of %d bytes to %d of %d%s"
+              .formatted(
+                  specs.stream().map(InputSpec::getLocation).toList(),
+                  previous.getFileCount(),
+                  previous.getTotalBytes(),
+                  current.getFileCount(),
+                  current.getTotalBytes(),
+                  describeAbsentDomains()));
+    }
+  }
+
+  private String describeAbsentDomains() {
+    return assignment.getAbsentFailureDomainsCount() == 0
+        ? ""
+        : ": no worker answers in " + assignment.getAbsentFailureDomainsList();
+  }
+
+  private static ListingCheckpoint createCheckpoint(Listing listing)
+      throws NoSuchAlgorithmException {
+    MessageDigest digest = MessageDigest.getInstance("SHA-256");
+    ListingCheckpoint.Builder checkpoint = ListingCheckpoint.newBuilder();
+    for (ListedInput input : listing.getInputsList()) {
+      for (ListedFile file : input.getFilesList()) {
+        digest.update(file.toBuilder().clearHosts().build().toByteArray());
+        checkpoint.setFileCount(checkpoint.getFileCount() + 1);
+        checkpoint.setTotalBytes(checkpoint.getTotalBytes() + file.getSize());
+      }
+    }
+    return checkpoint
+        .setVersion(CHECKPOINT_VERSION)
+        .setDigest(ByteString.copyFrom(digest.digest()))
+        .build();
+  }
+}

@@ -1,0 +1,102 @@
+package io.stagger.worker.input;
+
+import io.stagger.worker.input.proto.FileRange;
+import io.stagger.worker.input.proto.InputMessage;
+import io.stagger.worker.stage.PartitionGroups;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * One member's unread splits. The member takes them from the head, and its peers steal from the
+ * tail. A split leaves a queue once and never enters another, so it is read exactly once.
+ */
+final class SplitQueue {
+  private final Deque<FileRange> splits;
+  private final int[] peers;
+  private final BiPredicate<Integer, FileRange> canRead;
+  private final BiConsumer<Integer, InputMessage> sender;
+
+  /** The peers that may still have a split for this member, in the order of asking. */
+  private final Deque<Integer> victims = new ArrayDeque<>();
+
+  /** One for each steal request in flight. */
+  private final Deque<Consumer<Optional<FileRange>>> waitingRequests = new ArrayDeque<>();
+
+  SplitQueue(
+      List<FileRange> splits,
+      int[] peers,
+      BiPredicate<Integer, FileRange> canRead,
+      BiConsumer<Integer, InputMessage> sender) {
+    this.splits = new ArrayDeque<>(splits);
+    this.peers = peers;
+    this.canRead = canRead;
+    this.sender = sender;
+    IntStream.of(peers).forEach(victims::add);
+    announceIfDrained();
+  }
+
+  /** Returns the other members in the row and column of {@code member} in the grid of groups. */
+  static int[] listPeers(PartitionGroups groups, int member) {
+    int[] row = groups.listMembers(groups.getGroup(member));
+    IntStream column =
+        IntStream.range(0, groups.getGroupCount())
+            .flatMap(
+                group -> IntStream.of(groups.listMembers(group)).skip(member - row[0]).limit(1));
+    return IntStream.concat(IntStream.of(row), column).filter(peer -> peer != member).toArray();
+  }
+
+  /** Calls {@code onResult} with a split, or with none once no peer has one left. */
+  void requestSplit(Consumer<Optional<FileRange>> onResult) {
+    if (!splits.isEmpty()) {
+      FileRange split = splits.removeFirst();
+      announceIfDrained();
+      onResult.accept(Optional.of(split));
+    } else if (victims.isEmpty()) {
+      onResult.accept(Optional.empty());
+    } else {
+      waitingRequests.add(onResult);
+      victims.addLast(victims.removeFirst());
+      sender.accept(victims.getLast(), InputMessage.newBuilder().setStealRequest(true).build());
+    }
+  }
+
+  void onMessage(int peer, InputMessage message) {
+    if (message.hasStealRequest()) {
+      sender.accept(peer, answerStealRequest(peer));
+    } else if (message.hasStealGrant()) {
+      waitingRequests.removeFirst().accept(Optional.of(message.getStealGrant()));
+    } else {
+      victims.removeFirstOccurrence(peer);
+      if (message.hasStealDenial()) {
+        requestSplit(waitingRequests.removeFirst());
+      }
+    }
+  }
+
+  private InputMessage answerStealRequest(int peer) {
+    for (Iterator<FileRange> iterator = splits.descendingIterator(); iterator.hasNext(); ) {
+      FileRange split = iterator.next();
+      if (canRead.test(peer, split)) {
+        iterator.remove();
+        announceIfDrained();
+        return InputMessage.newBuilder().setStealGrant(split).build();
+      }
+    }
+    return InputMessage.newBuilder().setStealDenial(true).build();
+  }
+
+  private void announceIfDrained() {
+    if (splits.isEmpty()) {
+      for (int peer : peers) {
+        sender.accept(peer, InputMessage.newBuilder().setDrained(true).build());
+      }
+    }
+  }
+}

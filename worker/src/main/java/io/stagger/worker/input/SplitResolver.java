@@ -1,0 +1,104 @@
+package io.stagger.worker.input;
+
+import io.stagger.formats.file.FileFormat;
+import io.stagger.formats.file.FileSplit;
+import io.stagger.formats.file.InputFile;
+import io.stagger.formats.text.LineBuffer;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.UploadedFile;
+import io.stagger.worker.input.proto.FileRange;
+import io.stagger.worker.input.proto.ListedFile;
+import io.stagger.worker.input.proto.Listing;
+import io.stagger.worker.stage.StageContext;
+import java.lang.foreign.MemorySegment;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+
+/** Makes a listed range readable without the event loop, by fetching the blocks of an upload. */
+final class SplitResolver {
+  private static final int MAX_CACHED_BLOCK_COUNT = 4;
+
+  private final StageContext context;
+  private final List<InputSpec> specs;
+
+  /** In order of last use. Consecutive splits share the file's first block and one other. */
+  private final SequencedMap<BlockId, MemorySegment> cachedBlocks = new LinkedHashMap<>();
+
+  SplitResolver(StageContext context, List<InputSpec> specs) {
+    this.context = context;
+    this.specs = specs;
+  }
+
+  void resolveRange(Listing listing, FileRange range, Consumer<FileSplit> onResolved) {
+    Consumer<InputFile> onFile =
+        file ->
+            context
+                .getEventLoop()
+                .execute(
+                    () -> onResolved.accept(new FileSplit(file, range.getStart(), range.getEnd())));
+    InputSpec spec = specs.get(range.getInputIndex());
+    if (spec.getUploadedFilesCount() == 0) {
+      ListedFile file = listing.getInputs(range.getInputIndex()).getFiles(range.getFileIndex());
+      onFile.accept(
+          context.getFiles().getFile(file.getName(), file.getSize(), file.getFingerprint()));
+    } else {
+      fetchUpload(spec.getUploadedFiles(range.getFileIndex()), range, onFile);
+    }
+  }
+
+  private void fetchUpload(UploadedFile file, FileRange range, Consumer<InputFile> onFile) {
+    UploadedContent content = new UploadedContent(file);
+    Runnable onFetched = () -> onFile.accept(content.toFile());
+    if (file.getBlocksCount() == 0) {
+      onFetched.run();
+      return;
+    }
+    readBlock(
+        file.getBlocks(0),
+        head -> {
+          content.addBlock(0, head);
+          // The last row of the range ends within one maximal line after it, in every format.
+          int[] indexes =
+              FileFormat.needsWholeFile(head.asByteBuffer())
+                  ? content.listBlocks(0, Long.MAX_VALUE)
+                  : content.listBlocks(
+                      range.getStart() - 1, range.getEnd() + 2L * LineBuffer.MAX_LINE_BYTES);
+          fetchBlocks(file, content, indexes, 0, onFetched);
+        });
+  }
+
+  private void fetchBlocks(
+      UploadedFile file, UploadedContent content, int[] indexes, int next, Runnable onFetched) {
+    if (next == indexes.length) {
+      onFetched.run();
+      return;
+    }
+    readBlock(
+        file.getBlocks(indexes[next]),
+        block -> {
+          content.addBlock(indexes[next], block);
+          fetchBlocks(file, content, indexes, next + 1, onFetched);
+        });
+  }
+
+  private void readBlock(BlockRef block, Consumer<MemorySegment> onContent) {
+    Consumer<MemorySegment> onRead =
+        content -> {
+          cachedBlocks.putLast(block.getId(), content);
+          if (cachedBlocks.size() > MAX_CACHED_BLOCK_COUNT) {
+            cachedBlocks.pollFirstEntry();
+          }
+          onContent.accept(content);
+        };
+    MemorySegment cached = cachedBlocks.get(block.getId());
+    if (cached == null) {
+      context.getBlocks().read(block, onRead);
+    } else {
+      onRead.accept(cached);
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package io.stagger.worker.input;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ResourceEstimate;
+import io.stagger.worker.input.proto.FileRange;
+import io.stagger.worker.input.proto.InputMessage;
+import io.stagger.worker.input.proto.Listing;
+import io.stagger.worker.stage.StageContext;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's access to the input files of a stage. Runs on the event loop.
+ *
+ * <p>One member of each host lists the inputs, and the listings merge on their way up the {@link
+ * MemberTree}. The root commits the result as the checkpoint with sequence 0, and sends it down.
+ */
+public final class StageInput {
+  private static final int SPLITS_PER_THREAD = 16;
+  private static final long MAX_SPLIT_BYTES = 32 << 20;
+
+  private record Callbacks(
+      Function<InputListing, ResourceEstimate> estimator, Consumer<InputListing> onListed) {}
+
+  private record Committed(Listing listing, InputListing plan) {}
+
+  private final StageContext context;
+  private final Function<InputMessage, MessageLite> wrapper;
+  private final int member;
+  private final MemberTree tree;
+  private final Hosts hosts;
+  private final ListingRules rules;
+  private final SplitResolver resolver;
+  private final List<Listing> partialListings = new ArrayList<>();
+  private final List<Consumer<SplitQueue>> earlyMessages = new ArrayList<>();
+  private @Nullable Callbacks callbacks;
+  private @Nullable Committed committed;
+  private @Nullable SplitQueue queue;
+
+  /** {@code wrapper} embeds a message in the stage's own message type. */
+  public StageInput(
+      StageContext context, List<InputSpec> specs, Function<InputMessage, MessageLite> wrapper) {
+    this.context = context;
+    this.wrapper = wrapper;
+    member = context.getMemberIndex();
+    tree = new MemberTree(context.getGroups());
+    hosts = new Hosts(context.getAssignment().getMembersList());
+    rules = new ListingRules(context.getAssignment(), List.copyOf(specs), hosts);
+    resolver = new SplitResolver(context, rules.specs());
+  }
+
+  /**
+   * Starts the listing. Every member must call it.
+   *
+   * @param estimator a pure function, which may run on any thread
+   */
+  public void start(
+      Function<InputListing, ResourceEstimate> estimator, Consumer<InputListing> onListed) {
+    callbacks = new Callbacks(estimator, onListed);
+    if (isLister(member)) {
+      new HostLister(context, rules.specs(), hosts, resolver).listInputs(this::addPartialListing);
+    }
+  }
+
+  public void onMessage(int sender, InputMessage message, ByteBuffer payload) {
+    if (message.hasPartialListing()) {
+      context.runBlocking(() -> Listing.parseFrom(payload), this::addPartialListing);
+    } else if (message.hasCommittedListing()) {
+      for (int child : tree.listChildren(member)) {
+        context.send(child, wrapper.apply(message), payload.duplicate());
+      }
+      context.compute("plan splits", () -> planSplits(payload), this::onCommitted);
+    } else if (queue == null) {
+      earlyMessages.add(created -> created.onMessage(sender, message));
+    } else {
+      queue.onMessage(sender, message);
+    }
+  }
+
+  /**
+   * Gets the next split for an idle thread, from this member's run or from that of a slower peer.
+   * Exactly one callback runs. If one member calls this method, all must, until it is exhausted.
+   */
+  public void requestSplit(Consumer<InputSplit> onSplit, Runnable onExhausted) {
+    if (queue == null) {
+      queue = createQueue(Objects.requireNonNull(committed));
+    }
+    queue.requestSplit(split ->
+        split.ifPresentOrElse(
+            range -> resolveRange(range, onSplit),
+            () -> context.getEventLoop().execute(onExhausted)));
+  }
+
+  /** Prepares a range of {@link InputListing#listRuns} for reading. */
+  public void resolveRange(FileRange range, Consumer<InputSplit> onSplit) {
+    resolver.resolveRange(
+        Objects.requireNonNull(committed).listing(),
+        range,
+        split -> onSplit.accept(new InputSplit(range.getInputIndex(), split)));
+  }
+
+  private boolean isLister(int candidate) {
+    return candidate == MemberTree.ROOT
+        || (hosts.isLister(candidate) && rules.specs().stream().anyMatch(HostLister::isLocalPath));
+  }
+
+  private void addPartialListing(Listing listing) {
+    partialListings.add(listing);
+    long reportingChildCount =
+        IntStream.of(tree.listChildren(member))
+            .filter(child -> IntStream.of(tree.listSubtree(child)).anyMatch(this::isLister))
+            .count();
+    if (partialListings.size() < reportingChildCount + (isLister(member) ? 1 : 0)) {
+      return;
+    }
+    context.compute(
+        "merge listings",
+        () -> ByteBuffer.wrap(rules.mergeListings(partialListings).toByteArray()),
+        merged -> {
+          if (member == MemberTree.ROOT) {
+            commitListing(merged);
+          } else {
+            InputMessage message = InputMessage.newBuilder().setPartialListing(true).build();
+            context.send(tree.getParent(member), wrapper.apply(message), merged);
+          }
+        });
+  }
+
+  private void commitListing(ByteBuffer encoded) {
+    Consumer<Boolean> onOutcome =
+        isCommitted -> {
+          if (isCommitted) {
+            onMessage(member, InputMessage.newBuilder().setCommittedListing(true).build(), encoded);
+          } else {
+            context.restartStage("the commit of the input listing was rejected");
+          }
+        };
+    context.compute(
+        "validate listing",
+        () -> {
+          Committed planned = planSplits(encoded);
+          return Manifest.newBuilder()
+              .setMetadata(rules.validateListing(planned.listing()).toByteString())
+              .setEstimate(planned.plan().getEstimate())
+              .build();
+        },
+        manifest -> context.commit(CommitKind.COMMIT_KIND_CHECKPOINT, manifest, onOutcome));
+  }
+
+  private Committed planSplits(ByteBuffer encoded) throws InvalidProtocolBufferException {
+    Listing listing = Listing.parseFrom(encoded.duplicate());
+    return new Committed(
+        listing, new InputListing(listing, rules, Objects.requireNonNull(callbacks).estimator()));
+  }
+
+  private void onCommitted(Committed result) {
+    committed = result;
+    Objects.requireNonNull(callbacks).onListed().accept(result.plan());
+  }
+
+  private SplitQueue createQueue(Committed result) {
+    long splitCount =
+        Math.max(
+            (long) SPLITS_PER_THREAD * context.getThreadCount(),
+            result.plan().getAssignedBytes(member) / MAX_SPLIT_BYTES);
+    SplitQueue created =
+        new SplitQueue(
+            result.plan().listRuns(member, splitCount).stream().flatMap(List::stream).toList(),
+            SplitQueue.listPeers(context.getGroups(), member),
+            (peer, range) -> canRead(peer, result.listing(), range),
+            (peer, message) -> context.send(peer, wrapper.apply(message)));
+    earlyMessages.forEach(message -> message.accept(created));
+    earlyMessages.clear();
+    return created;
+  }
+
+  private boolean canRead(int peer, Listing listing, FileRange range) {
+    int[] readers =
+        hosts.listMembers(
+            listing.getInputs(range.getInputIndex()).getFiles(range.getFileIndex()).getHosts());
+    return Arrays.binarySearch(readers, peer) >= 0;
+  }
+}

@@ -1,0 +1,241 @@
+package io.stagger.worker.pointimport;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.StaggerException;
+import io.stagger.api.points.ExponentRange;
+import io.stagger.api.points.PointDataset;
+import io.stagger.formats.point.PointReader;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.worker.input.InputListing;
+import io.stagger.worker.input.MemberTree;
+import io.stagger.worker.input.StageInput;
+import io.stagger.worker.pointimport.proto.ImportedPartition;
+import io.stagger.worker.pointimport.proto.PartitionReport;
+import io.stagger.worker.pointimport.proto.PointImportMessage;
+import io.stagger.worker.stage.Stage;
+import io.stagger.worker.stage.StageContext;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Imports points as partitions of consecutive rows.
+ *
+ * <p>Each member reads its run of the input and gives each partition to its owner, which is usually
+ * itself. Reports go up the {@link MemberTree} twice: when the partitions are cached, for the
+ * layout commit, and when they are durable, for the final commit. The root numbers the rows, so no
+ * format needs a pass that counts them.
+ */
+public final class PointImportStage implements Stage {
+  private static final long LAYOUT_SEQUENCE = 1;
+  private static final long FINAL_SEQUENCE = 2;
+
+  private record PendingWrite(int reader, BlockRef intended, MemorySegment block) {}
+
+  private final StageContext context;
+  private final InputSpec spec;
+  private final StageInput input;
+  private final int member;
+  private final MemberTree tree;
+  private final int[] partitionCountsByOwner;
+
+  /** The partitions that this member has read. A durable one has its final block reference. */
+  private final Map<BlockId, ImportedPartition> partitions = new LinkedHashMap<>();
+
+  private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private final List<PartitionReport> cachedReports = new ArrayList<>();
+  private final List<PartitionReport> durableReports = new ArrayList<>();
+  private List<String> fileNames = List.of();
+  private int runningWriteCount;
+  private int durableCount;
+  private boolean isInputExhausted;
+
+  public PointImportStage(StageContext context) {
+    this.context = context;
+    spec = context.getAssignment().getSpec().getInput();
+    input =
+        new StageInput(
+            context,
+            List.of(spec),
+            message -> PointImportMessage.newBuilder().setInput(message).build());
+    member = context.getMemberIndex();
+    tree = new MemberTree(context.getGroups());
+    partitionCountsByOwner = new int[context.getAssignment().getMembersCount()];
+  }
+
+  @Override
+  public void start() {
+    input.start(
+        listing -> PointLayout.estimateResources(listing.estimatePointBytes()),
+        listing -> {
+          fileNames = listing.listFileNames();
+          new PartitionProducer(context, input, listing, new ProducerListener()).start();
+        });
+  }
+
+  @Override
+  public void onMessage(int sender, byte[] header, ByteBuffer payload)
+      throws InvalidProtocolBufferException {
+    PointImportMessage message = PointImportMessage.parseFrom(header);
+    switch (message.getKindCase()) {
+      case INPUT -> input.onMessage(sender, message.getInput(), payload);
+      case STORE_PARTITION ->
+          storePartition(sender, message.getStorePartition(), MemorySegment.ofBuffer(payload));
+      case PARTITION_STORED -> onPartitionStored(message.getPartitionStored());
+      case CACHED -> addReport(CommitKind.COMMIT_KIND_LAYOUT, message.getCached());
+      case DURABLE -> addReport(CommitKind.COMMIT_KIND_FINAL, message.getDurable());
+      case KIND_NOT_SET -> throw new InvalidProtocolBufferException("the message has no kind");
+    }
+  }
+
+  private final class ProducerListener implements PartitionProducer.Listener {
+    @Override
+    public void onPartition(SliceReader.Partition partition, int owner, Runnable onCached) {
+      // Readers that serve one owner start at different ordinals, which scatters its replicas.
+      int ordinal =
+          Math.floorMod(member - owner, partitionCountsByOwner.length)
+              + partitionCountsByOwner[owner]++;
+      int replica = context.getBlocks().chooseReplicaMember(owner, ordinal);
+      BlockRef intended =
+          BlockRef.newBuilder()
+              .setId(context.getBlocks().createBlockId(LAYOUT_SEQUENCE))
+              .setLength(partition.block().byteSize())
+              .addHolders(context.getAssignment().getMembers(owner).getIncarnation())
+              .addHolders(context.getAssignment().getMembers(replica).getIncarnation())
+              .build();
+      partitions.put(
+          intended.getId(), partition.description().toBuilder().setBlock(intended).build());
+      if (owner == member) {
+        storePartition(member, intended, partition.block());
+        onCached.run();
+      } else {
+        PointImportMessage message =
+            PointImportMessage.newBuilder().setStorePartition(intended).build();
+        context.send(owner, message, partition.block().asByteBuffer(), onCached);
+      }
+    }
+
+    @Override
+    public void onInputExhausted() {
+      isInputExhausted = true;
+      addOwnReport(CommitKind.COMMIT_KIND_LAYOUT);
+      reportIfDurable();
+    }
+  }
+
+  private void storePartition(int reader, BlockRef intended, MemorySegment block) {
+    context.getJobCache().put(intended.getId(), block);
+    pendingWrites.add(new PendingWrite(reader, intended, block));
+    startWrites();
+  }
+
+  private void startWrites() {
+    while (!pendingWrites.isEmpty() && runningWriteCount < 2 + context.getThreadCount()) {
+      PendingWrite write = pendingWrites.removeFirst();
+      runningWriteCount++;
+      context
+          .getBlocks()
+          .write(
+              write.intended().getId(),
+              write.block(),
+              context.getBlocks().listHolderMembers(write.intended()),
+              durable -> {
+                runningWriteCount--;
+                context.send(
+                    write.reader(),
+                    PointImportMessage.newBuilder().setPartitionStored(durable).build());
+                startWrites();
+              });
+    }
+  }
+
+  private void onPartitionStored(BlockRef durable) {
+    partitions.computeIfPresent(
+        durable.getId(), (_, partition) -> partition.toBuilder().setBlock(durable).build());
+    durableCount++;
+    reportIfDurable();
+  }
+
+  private void reportIfDurable() {
+    if (isInputExhausted && durableCount == partitions.size()) {
+      addOwnReport(CommitKind.COMMIT_KIND_FINAL);
+    }
+  }
+
+  private void addOwnReport(CommitKind kind) {
+    addReport(kind, PartitionReport.newBuilder().addAllPartitions(partitions.values()).build());
+  }
+
+  private void addReport(CommitKind kind, PartitionReport report) {
+    boolean isFinal = kind == CommitKind.COMMIT_KIND_FINAL;
+    List<PartitionReport> reports = isFinal ? durableReports : cachedReports;
+    reports.add(report);
+    if (reports.size() <= tree.listChildren(member).length) {
+      return;
+    }
+    PartitionReport.Builder merged = PartitionReport.newBuilder();
+    reports.forEach(merged::mergeFrom);
+    if (member != MemberTree.ROOT) {
+      PointImportMessage.Builder message = PointImportMessage.newBuilder();
+      context.send(
+          tree.getParent(member),
+          (isFinal ? message.setDurable(merged) : message.setCached(merged)).build());
+      return;
+    }
+    // Iteration occupies the compute threads by the time of the final commit.
+    context.runBlocking(
+        () -> createManifest(merged.build(), isFinal ? FINAL_SEQUENCE : LAYOUT_SEQUENCE),
+        manifest ->
+            context.commit(
+                kind,
+                manifest,
+                isCommitted -> {
+                  if (isFinal && !isCommitted) {
+                    context.restartStage("a block of the point dataset has lost a holder");
+                  }
+                }));
+  }
+
+  private Manifest createManifest(PartitionReport report, long sequence) {
+    List<ImportedPartition> ordered = new ArrayList<>(report.getPartitionsList());
+    if (ordered.isEmpty()) {
+      throw StaggerException.invalidInput(
+          "the input %s is empty: it has no points".formatted(spec.getLocation()));
+    }
+    ordered.sort(
+        Comparator.comparing(ImportedPartition::getSliceStart, InputListing.RANGE_ORDER)
+            .thenComparingInt(ImportedPartition::getOrdinal));
+    ImportedPartition first = ordered.getFirst();
+    ExponentRange range = ExponentRange.EMPTY;
+    long pointCount = 0;
+    for (ImportedPartition partition : ordered) {
+      if (partition.getDimensionCount() != first.getDimensionCount()) {
+        throw PointReader.createDimensionError(
+            fileNames.get(partition.getFileIndex()),
+            partition.getDimensionCount(),
+            fileNames.get(first.getFileIndex()),
+            first.getDimensionCount());
+      }
+      range =
+          range.union(new ExponentRange(partition.getMinExponent(), partition.getMaxExponent()));
+      pointCount += partition.getRowCount();
+    }
+    return PointLayout.createManifest(
+            new PointDataset(pointCount, first.getDimensionCount(), range),
+            ordered.stream().map(ImportedPartition::getRowCount).toList(),
+            ordered.stream().map(ImportedPartition::getBlock).toList())
+        .toBuilder()
+        .setSequence(sequence)
+        .build();
+  }
+}

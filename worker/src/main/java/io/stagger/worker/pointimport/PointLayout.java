@@ -1,0 +1,126 @@
+package io.stagger.worker.pointimport;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.StaggerException;
+import io.stagger.api.points.ExponentRange;
+import io.stagger.api.points.PointDataset;
+import io.stagger.api.points.PointPartition;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.JobSummary;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.transport.proto.ResourceEstimate;
+import io.stagger.worker.pointimport.proto.PointMetadata;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/**
+ * The manifest of a point dataset. Entry p holds partition p, and partitions are in row order. The
+ * job cache holds a partition as the {@link MemorySegment} of its block.
+ */
+public final class PointLayout {
+  private static final int VERSION = 1;
+
+  private final Manifest manifest;
+  private final PointDataset dataset;
+
+  /** The first row of each partition, followed by the point count. */
+  private final long[] firstRows;
+
+  private PointLayout(Manifest manifest, PointMetadata metadata) {
+    if (metadata.getVersion() != VERSION) {
+      throw StaggerException.invalidInput(
+          "the point dataset has format version %d, but this release reads version %d"
+              .formatted(metadata.getVersion(), VERSION));
+    }
+    this.manifest = manifest;
+    firstRows = new long[metadata.getRowCountsCount() + 1];
+    for (int partition = 0; partition < metadata.getRowCountsCount(); partition++) {
+      firstRows[partition + 1] = firstRows[partition] + metadata.getRowCounts(partition);
+    }
+    dataset =
+        new PointDataset(
+            firstRows[firstRows.length - 1],
+            metadata.getDimensionCount(),
+            new ExponentRange(metadata.getMinExponent(), metadata.getMaxExponent()));
+  }
+
+  public static PointLayout of(Manifest manifest) {
+    try {
+      return new PointLayout(manifest, PointMetadata.parseFrom(manifest.getMetadata()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("the manifest has no point dataset metadata", e);
+    }
+  }
+
+  /** Returns the manifest, without a sequence, of partitions with {@code rowCounts} rows. */
+  public static Manifest createManifest(
+      PointDataset dataset, List<Integer> rowCounts, List<BlockRef> blocks) {
+    PointMetadata metadata =
+        PointMetadata.newBuilder()
+            .setVersion(VERSION)
+            .setDimensionCount(dataset.dimensionCount())
+            .setMinExponent(dataset.exponentRange().minExponent())
+            .setMaxExponent(dataset.exponentRange().maxExponent())
+            .addAllRowCounts(rowCounts)
+            .build();
+    Manifest.Builder manifest = Manifest.newBuilder();
+    for (int index = 0; index < blocks.size(); index++) {
+      manifest.addEntries(
+          ManifestEntry.newBuilder()
+              .setBlock(blocks.get(index))
+              .addPartitions(index)
+              .setRole("points"));
+    }
+    return manifest
+        .setMetadata(metadata.toByteString())
+        .setPartitionCount(blocks.size())
+        .setSummary(
+            JobSummary.newBuilder()
+                .putMetrics("pointCount", (double) dataset.pointCount())
+                .putMetrics("dimensionCount", dataset.dimensionCount()))
+        .setEstimate(
+            estimateResources(dataset.pointCount() * dataset.dimensionCount() * Float.BYTES))
+        .build();
+  }
+
+  /**
+   * An algorithm may use half as much memory again for its state, and each block has two copies.
+   */
+  static ResourceEstimate estimateResources(long pointBytes) {
+    return ResourceEstimate.newBuilder()
+        .setMemoryBytes(pointBytes * 3 / 2)
+        .setDiskBytes(pointBytes * 2)
+        .build();
+  }
+
+  public PointDataset getDataset() {
+    return dataset;
+  }
+
+  public int getPartitionCount() {
+    return firstRows.length - 1;
+  }
+
+  public long getFirstRow(int partition) {
+    return firstRows[partition];
+  }
+
+  public int getRowCount(int partition) {
+    return (int) (firstRows[partition + 1] - firstRows[partition]);
+  }
+
+  public BlockRef getBlock(int partition) {
+    return manifest.getEntries(partition).getBlock();
+  }
+
+  /** Returns a view of {@code block}, without copying its values. */
+  public PointPartition decodePartition(int partition, MemorySegment block) {
+    return new PointPartition(
+        getFirstRow(partition),
+        getRowCount(partition),
+        dataset.dimensionCount(),
+        PointBlock.getValues(block));
+  }
+}

@@ -1,0 +1,103 @@
+package io.stagger.worker.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.api.graph.VertexIds;
+import io.stagger.api.result.ResultCodec;
+import io.stagger.api.result.ResultPart;
+import io.stagger.api.result.ResultValues;
+import io.stagger.formats.npy.NpyArray;
+import io.stagger.formats.output.StagedOutput;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.ExportSpec;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.worker.node.StageHarness;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExportStageTest {
+  private static final int MEMBER_COUNT = 6;
+  private static final int BLOCK_COUNT = 12;
+  private static final int ROWS_PER_BLOCK = 50;
+  private static final int ROW_COUNT = BLOCK_COUNT * ROWS_PER_BLOCK;
+
+  @TempDir Path directory;
+  private final StageHarness harness = new StageHarness(3, MEMBER_COUNT);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 3, 5})
+  void finishesWhileAnyOneMemberIsSilent(int silentMember) throws IOException {
+    Path target = directory.resolve("out");
+    try (StagedOutput output = StagedOutput.create(target.toString(), false)) {
+      startExport(output.getStagingLocation());
+      harness.getProcess(silentMember).kill();
+      harness.awaitFinalCommit();
+      output.publish(new byte[0]);
+    }
+
+    List<String> lines = new ArrayList<>();
+    try (Stream<Path> parts = Files.list(target.resolve("ranks"))) {
+      for (Path part : parts.sorted().toList()) {
+        lines.addAll(Files.readAllLines(part));
+      }
+    }
+    assertThat(lines)
+        .isEqualTo(IntStream.range(0, ROW_COUNT).mapToObj(id -> id + "\t" + id * 0.5).toList());
+    assertThat(NpyArray.read(target.resolve("assignments.npy")).values().toIntArray())
+        .isEqualTo(IntStream.range(0, ROW_COUNT).toArray());
+    assertThat(directory.toFile().list()).containsExactly("out");
+  }
+
+  @Test
+  void reportsAnInvisibleLocationSoThatTheClientDownloads() {
+    startExport(directory + "/missing");
+
+    assertThat(harness.awaitFailure().getKind())
+        .isEqualTo(FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private void startExport(String location) {
+    harness.startAttempt(
+        createAssignment(harness, ExportSpec.newBuilder().setLocation(location)), ExportStage::new);
+  }
+
+  private static StageAssignment.Builder createAssignment(
+      StageHarness harness, ExportSpec.Builder spec) {
+    Manifest.Builder source = Manifest.newBuilder().setResultScale(0.5);
+    for (int block = 0; block < BLOCK_COUNT; block++) {
+      int[] rows = IntStream.range(block * ROWS_PER_BLOCK, (block + 1) * ROWS_PER_BLOCK).toArray();
+      List<ResultPart> parts =
+          List.of(
+              new ResultPart.Table(
+                  "ranks",
+                  new VertexIds.Numeric(IntStream.of(rows).asLongStream().toArray()),
+                  ResultValues.of(IntStream.of(rows).asDoubleStream().toArray())),
+              new ResultPart.ArraySlice("assignments", rows[0], 0, ResultValues.of(rows)));
+      BlockRef stored =
+          harness.storeBlock(
+              ResultCodec.encode(parts),
+              block % MEMBER_COUNT,
+              (block + 1 + block / MEMBER_COUNT) % MEMBER_COUNT);
+      source.addEntries(ManifestEntry.newBuilder().setRole(ResultCodec.ROLE).setBlock(stored));
+    }
+    return StageAssignment.newBuilder()
+        .setKind(StageKind.STAGE_KIND_EXPORT)
+        .setSource(source)
+        .setSpec(JobSpec.newBuilder().setExport(spec));
+  }
+}

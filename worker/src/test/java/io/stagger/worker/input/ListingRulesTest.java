@@ -1,0 +1,88 @@
+package io.stagger.worker.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.ResourceEstimate;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.worker.input.proto.FileRange;
+import io.stagger.worker.input.proto.ListedFile;
+import io.stagger.worker.input.proto.ListedInput;
+import io.stagger.worker.input.proto.Listing;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ListingRulesTest {
+  private static final long FILE_BYTES = 1 << 20;
+
+  @Test
+  void membersReadOnlyTheShardsOfTheirOwnHost() {
+    ListingRules rules = createRules();
+    Listing merged =
+        rules.mergeListings(
+            List.of(createListing(rules, 2, "a", 1), createListing(rules, 0, "b", 2)));
+
+    InputListing listing =
+        new InputListing(merged, rules, _ -> ResourceEstimate.getDefaultInstance());
+
+    assertThat(listing.listFileNames()).containsExactly("a", "b");
+    for (int member = 0; member < 4; member++) {
+      assertThat(listing.getAssignedBytes(member)).isEqualTo(FILE_BYTES / 2);
+      assertThat(listing.listRuns(member, 1).getFirst())
+          .extracting(FileRange::getFileIndex)
+          .containsOnly(member < 2 ? 1 : 0);
+    }
+  }
+
+  @Test
+  void rejectsDifferentShardsOfOneNameAndSize() {
+    ListingRules rules = createRules();
+    List<Listing> listings =
+        List.of(createListing(rules, 0, "a", 1), createListing(rules, 2, "a", 2));
+
+    assertThatThrownBy(() -> rules.mergeListings(listings))
+        .hasMessageContaining("different content on hosts host-0 and host-1");
+  }
+
+  @Test
+  void refusesOnlyMachineLocalShardsWhileAFailureDomainIsAbsent() throws Exception {
+    ListingRules rules = createRules("host-2");
+    Listing local =
+        rules.mergeListings(
+            List.of(createListing(rules, 0, "a", 1), createListing(rules, 2, "b", 2)));
+    Listing shared =
+        rules.mergeListings(
+            List.of(createListing(rules, 0, "a", 1), createListing(rules, 2, "a", 1)));
+
+    assertThatThrownBy(() -> rules.validateListing(local))
+        .hasMessageContaining("shards may be missing: no worker answers in [host-2]");
+    assertThat(rules.validateListing(shared).getTotalBytes()).isEqualTo(FILE_BYTES);
+  }
+
+  private static ListingRules createRules(String... absentDomains) {
+    StageAssignment.Builder assignment =
+        StageAssignment.newBuilder().addAllAbsentFailureDomains(List.of(absentDomains));
+    for (int member = 0; member < 4; member++) {
+      assignment.addMembers(WorkerInfo.newBuilder().setHost("host-" + member / 2));
+    }
+    return new ListingRules(
+        assignment.build(),
+        List.of(InputSpec.newBuilder().setLocation("/data").build()),
+        new Hosts(assignment.getMembersList()));
+  }
+
+  private static Listing createListing(
+      ListingRules rules, int lister, String name, int fingerprint) {
+    ListedFile.Builder file =
+        ListedFile.newBuilder()
+            .setName(name)
+            .setSize(FILE_BYTES)
+            .setFingerprint(fingerprint)
+            .setHosts(rules.hosts().getHostSet(lister));
+    return Listing.newBuilder()
+        .addInputs(ListedInput.newBuilder().setVisible(true).addFiles(file))
+        .build();
+  }
+}

@@ -1,0 +1,101 @@
+package io.stagger.worker.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.formats.IdType;
+import io.stagger.formats.file.FileSplit;
+import io.stagger.transport.proto.DatasetKind;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.ResourceEstimate;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.worker.input.proto.InputMessage;
+import io.stagger.worker.node.StageHarness;
+import io.stagger.worker.stage.Stage;
+import io.stagger.worker.stage.StageContext;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StageInputTest {
+  private static final int FILE_BYTES = 100_000;
+  private static final int SLOW_MEMBER = 1;
+
+  @TempDir Path directory;
+  private final int[] readCountsByByte = new int[FILE_BYTES];
+  private long slowMemberBytes;
+  private int exhaustedThreadCount;
+
+  @ParameterizedTest
+  @CsvSource({"4, 1", "7, 3", "30, 1"})
+  void peersStealFromASlowMemberAndReadEachByteOnce(int memberCount, int threadCount)
+      throws IOException {
+    Files.writeString(directory.resolve("edges.tsv"), "a.io\tb.io\n".repeat(FILE_BYTES / 10));
+    StageHarness harness = new StageHarness(memberCount, memberCount, threadCount, 2);
+    harness.setTaskDuration(name -> Duration.ofMillis(name.equals("slow") ? 200 : 20));
+    JobSpec.Builder spec =
+        JobSpec.newBuilder()
+            .setDatasetKind(DatasetKind.DATASET_KIND_GRAPH)
+            .setInput(InputSpec.newBuilder().setLocation(directory + "/*.tsv"))
+            .putTuning("split-bytes", "10");
+
+    harness.startAttempt(
+        StageAssignment.newBuilder().setKind(StageKind.STAGE_KIND_IMPORT).setSpec(spec),
+        ReadingStage::new);
+    harness.runUntil(() -> exhaustedThreadCount == memberCount * threadCount);
+
+    assertThat(readCountsByByte).containsOnly(1);
+    assertThat(slowMemberBytes).isLessThan(FILE_BYTES / memberCount / 3);
+  }
+
+  private final class ReadingStage implements Stage {
+    private final StageContext context;
+    private final StageInput input;
+
+    ReadingStage(StageContext context) {
+      this.context = context;
+      input =
+          new StageInput(
+              context, List.of(context.getAssignment().getSpec().getInput()), message -> message);
+    }
+
+    @Override
+    public void start() {
+      input.start(
+          _ -> ResourceEstimate.getDefaultInstance(),
+          listing -> {
+            assertThat(listing.getIdType()).isEqualTo(IdType.STRING);
+            for (int thread = 0; thread < context.getThreadCount(); thread++) {
+              requestSplit();
+            }
+          });
+    }
+
+    private void requestSplit() {
+      input.requestSplit(split -> readSplit(split.fileSplit()), () -> exhaustedThreadCount++);
+    }
+
+    private void readSplit(FileSplit split) {
+      for (long position = split.start(); position < split.end(); position++) {
+        readCountsByByte[(int) position]++;
+      }
+      boolean isSlow = context.getMemberIndex() == SLOW_MEMBER;
+      slowMemberBytes += isSlow ? split.end() - split.start() : 0;
+      context.compute(isSlow ? "slow" : "fast", () -> split, _ -> requestSplit());
+    }
+
+    @Override
+    public void onMessage(int sender, byte[] header, ByteBuffer payload)
+        throws InvalidProtocolBufferException {
+      input.onMessage(sender, InputMessage.parseFrom(header), payload);
+    }
+  }
+}

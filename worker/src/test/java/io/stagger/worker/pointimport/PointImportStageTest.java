@@ -1,0 +1,204 @@
+package io.stagger.worker.pointimport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.api.points.PointPartition;
+import io.stagger.api.result.ResultValues;
+import io.stagger.formats.npy.NpyArray;
+import io.stagger.transport.proto.DatasetKind;
+import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.UploadedFile;
+import io.stagger.worker.node.StageHarness;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PointImportStageTest {
+  private static final int ROW_COUNT = 6000;
+  private static final int DIMENSION_COUNT = 5;
+
+  @TempDir Path directory;
+  private final float[] points = new float[ROW_COUNT * DIMENSION_COUNT];
+  private StageHarness harness = new StageHarness(1, 6);
+
+  PointImportStageTest() {
+    Random random = new Random(7);
+    for (int index = 0; index < points.length; index++) {
+      points[index] = (float) random.nextGaussian();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 4, 1", "6, 1, 1", "12, 2, 3"})
+  void keepsRowOrderAndBalanceAcrossShards(int memberCount, int threadCount, int membersPerHost)
+      throws IOException {
+    harness = new StageHarness(memberCount, memberCount, threadCount, membersPerHost);
+    writeNpy("part-0.npy", 0, 17);
+    writeNpy("part-1.npy", 17, 17);
+    writeNpy("part-2.npy", 17, 4000);
+    writeNpy("part-3.npy", 4000, ROW_COUNT);
+
+    startImport(createAssignment(createInput()));
+
+    assertBalancedAndComplete(harness.awaitFinalCommit(), memberCount, 0.02);
+    assertThat(harness.listCommits().getFirst().manifest().getEstimate().getDiskBytes())
+        .isPositive();
+  }
+
+  @Test
+  void spreadsOneCompressedFileOverAllMembers() throws IOException {
+    Path plain = writeNpy("_plain.npy", 0, ROW_COUNT);
+    try (OutputStream output =
+        new GZIPOutputStream(Files.newOutputStream(directory.resolve("points.npy.gz")))) {
+      Files.copy(plain, output);
+    }
+
+    startImport(createAssignment(createInput()));
+
+    assertBalancedAndComplete(harness.awaitFinalCommit(), 6, 0.15);
+  }
+
+  @Test
+  void readsUploadedTextAcrossBlockBoundaries() {
+    StringBuilder text = new StringBuilder("a,b,c,d,e\r\n");
+    for (int index = 0; index < points.length; index++) {
+      text.append(points[index]).append((index + 1) % DIMENSION_COUNT == 0 ? "\r\n" : ",");
+    }
+    byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
+    UploadedFile.Builder file = UploadedFile.newBuilder().setName("points.csv");
+    for (int start = 0; start < bytes.length; start += 100_001) {
+      byte[] block = Arrays.copyOfRange(bytes, start, Math.min(bytes.length, start + 100_001));
+      file.addBlocks(harness.storeBlock(MemorySegment.ofArray(block), 1, 2));
+    }
+
+    startImport(
+        createAssignment(InputSpec.newBuilder().setLocation("label").addUploadedFiles(file)));
+
+    assertBalancedAndComplete(harness.awaitFinalCommit(), 6, 0.05);
+  }
+
+  @Test
+  void namesTheRowOfANonFiniteValue() throws IOException {
+    points[4321 * DIMENSION_COUNT + 2] = Float.NaN;
+    writeNpy("points.npy", 0, ROW_COUNT);
+
+    assertImportFails(
+        FailureKind.FAILURE_KIND_INVALID_INPUT,
+        "points.npy: row index 4321, column index 2 is NaN");
+  }
+
+  @Test
+  void rejectsShardsOfDifferentDimensions() throws IOException {
+    writeNpy("a.npy", 0, ROW_COUNT);
+    new NpyArray(new long[] {points.length / 3, 3}, ResultValues.of(points))
+        .write(directory.resolve("b.npy"));
+
+    assertImportFails(FailureKind.FAILURE_KIND_INVALID_INPUT, "b.npy has points of 3 dimensions");
+  }
+
+  @Test
+  void rejectsInputWithoutFilesOrRows() throws IOException {
+    Files.createFile(directory.resolve("_SUCCESS"));
+    assertImportFails(FailureKind.FAILURE_KIND_INVALID_INPUT, "it has no files");
+
+    Files.createFile(directory.resolve("a.npy"));
+    writeNpy("b.npy", 0, 0);
+    assertImportFails(FailureKind.FAILURE_KIND_INVALID_INPUT, "it has no points");
+  }
+
+  @Test
+  void reportsAnInvisibleInputSoThatTheClientUploadsIt() {
+    startImport(createAssignment(InputSpec.newBuilder().setLocation(directory + "/missing")));
+
+    assertThat(harness.awaitFailure().getKind())
+        .isEqualTo(FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE);
+  }
+
+  @Test
+  void restartedAttemptRequiresTheSameFiles() throws IOException {
+    writeNpy("a.npy", 0, 3000);
+    Path second = writeNpy("b.npy", 3000, ROW_COUNT);
+    startImport(createAssignment(createInput()));
+    harness.runUntil(() -> !harness.listCommits().isEmpty());
+    StageAssignment.Builder restarted =
+        createAssignment(createInput()).setCheckpoint(harness.listCommits().getFirst().manifest());
+    harness.getProcess(3).kill();
+
+    startImport(restarted);
+    assertBalancedAndComplete(harness.awaitFinalCommit(), 5, 0.02);
+
+    Files.delete(second);
+    startImport(restarted);
+    assertThat(harness.awaitFailure().getMessage()).contains("changed during the import");
+  }
+
+  private void assertImportFails(FailureKind expectedKind, String expectedMessage) {
+    startImport(createAssignment(createInput()));
+    Failure failure = harness.awaitFailure();
+    assertThat(failure.getMessage()).contains(expectedMessage);
+    assertThat(failure.getKind()).isEqualTo(expectedKind);
+  }
+
+  private void assertBalancedAndComplete(Manifest manifest, int memberCount, double tolerance) {
+    PointLayout layout = PointLayout.of(manifest);
+    float[] actual = new float[(int) layout.getDataset().pointCount() * DIMENSION_COUNT];
+    Map<Long, Integer> rowCountsByOwner = new HashMap<>();
+    for (int index = 0; index < layout.getPartitionCount(); index++) {
+      PointPartition partition =
+          layout.decodePartition(index, harness.readBlock(layout.getBlock(index)));
+      for (int row = 0; row < partition.rowCount(); row++) {
+        partition.copyRow(row, actual, (int) (partition.firstRow() + row) * DIMENSION_COUNT);
+      }
+      rowCountsByOwner.merge(
+          layout.getBlock(index).getHolders(0), partition.rowCount(), Integer::sum);
+    }
+    assertThat(actual).isEqualTo(points);
+    assertThat(rowCountsByOwner.values())
+        .hasSize(memberCount)
+        .allMatch(rowCount -> rowCount <= (1 + tolerance) * ROW_COUNT / memberCount);
+  }
+
+  private Path writeNpy(String name, int fromRow, int toRow) throws IOException {
+    float[] values = Arrays.copyOfRange(points, fromRow * DIMENSION_COUNT, toRow * DIMENSION_COUNT);
+    Path path = directory.resolve(name);
+    new NpyArray(new long[] {toRow - fromRow, DIMENSION_COUNT}, ResultValues.of(values))
+        .write(path);
+    return path;
+  }
+
+  private InputSpec.Builder createInput() {
+    return InputSpec.newBuilder().setLocation(directory.toString());
+  }
+
+  private static StageAssignment.Builder createAssignment(InputSpec.Builder input) {
+    return StageAssignment.newBuilder()
+        .setKind(StageKind.STAGE_KIND_IMPORT)
+        .setSpec(
+            JobSpec.newBuilder()
+                .setDatasetKind(DatasetKind.DATASET_KIND_POINTS)
+                .setInput(input)
+                .putTuning("split-bytes", "500"));
+  }
+
+  private void startImport(StageAssignment.Builder assignment) {
+    harness.startAttempt(assignment, PointImportStage::new);
+  }
+}
