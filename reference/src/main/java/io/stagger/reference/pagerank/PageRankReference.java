@@ -1,0 +1,85 @@
+package io.stagger.reference.pagerank;
+
+import io.stagger.api.StaggerException;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.InputFile;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Synchronous power iteration in one process.
+ *
+ * @param vertexFiles additional vertices; may be empty
+ * @param teleportFiles {@code id weight} rows; empty for a uniform teleport vector
+ */
+public record PageRankReference(
+    List<InputFile> edgeFiles,
+    ReadOptions options,
+    List<InputFile> vertexFiles,
+    List<InputFile> teleportFiles,
+    double damping) {
+  private static final double TARGET_ERROR_BOUND = 1e-12;
+
+  public PageRankReference {
+    if (!(damping >= 0 && damping < 1)) {
+      throw StaggerException.invalidInput("damping must be in [0, 1), but is " + damping);
+    }
+  }
+
+  /** Creates the reference of a job with default parameters. */
+  public static PageRankReference of(List<InputFile> edgeFiles) {
+    return new PageRankReference(edgeFiles, ReadOptions.DEFAULT, List.of(), List.of(), 0.85);
+  }
+
+  /** Iterates until the L1 error is below 1e-12, or until rounding stops the progress. */
+  public ExpectedRanks computeRanks() {
+    RowShape shape = options.weighted() ? RowShape.WEIGHTED_EDGE : RowShape.EDGE;
+    VertexIndex index = new VertexIndex(edgeFiles, shape, options);
+    TransitionMatrix matrix = new TransitionMatrix(index, edgeFiles, shape, options);
+    index.readRows(vertexFiles, RowShape.VERTEX, ReadOptions.DEFAULT, (_, _, _) -> {});
+    double[] teleport = readTeleport(index);
+    double[] ranks = teleport;
+    double previousBound = Double.POSITIVE_INFINITY;
+    while (true) {
+      double[] previous = ranks;
+      double[] linked = matrix.multiplyVector(previous);
+      double teleportedRank = 1 - damping * Arrays.stream(linked).parallel().sum();
+      double[] next = new double[previous.length];
+      Arrays.parallelSetAll(
+          next, vertex -> damping * linked[vertex] + teleportedRank * teleport[vertex]);
+      double change =
+          IntStream.range(0, next.length)
+              .parallel()
+              .mapToDouble(vertex -> Math.abs(next[vertex] - previous[vertex]))
+              .sum();
+      double errorBound = change * damping / (1 - damping);
+      if (errorBound <= TARGET_ERROR_BOUND || !(errorBound < previousBound)) {
+        return new ExpectedRanks(index, next, Math.max(errorBound, TARGET_ERROR_BOUND));
+      }
+      ranks = next;
+      previousBound = errorBound;
+    }
+  }
+
+  private double[] readTeleport(VertexIndex index) {
+    double[] weights = new double[index.getVertexCount()];
+    Arrays.fill(weights, teleportFiles.isEmpty() ? 1 : 0);
+    index.readRows(
+        teleportFiles,
+        RowShape.VERTEX_VALUE,
+        ReadOptions.DEFAULT,
+        (vertex, _, weight) -> {
+          if (vertex < weights.length) {
+            weights[vertex] = weight;
+          }
+        });
+    double sum = Arrays.stream(weights).sum();
+    if (!(sum > 0)) {
+      throw StaggerException.invalidInput(
+          "the graph has no vertex with a positive teleport weight");
+    }
+    return Arrays.stream(weights).map(weight -> weight / sum).toArray();
+  }
+}

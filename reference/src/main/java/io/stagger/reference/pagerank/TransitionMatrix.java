@@ -1,0 +1,81 @@
+package io.stagger.reference.pagerank;
+
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.InputFile;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The link probabilities of a graph of fewer than 2^31 edges, stored by target. */
+final class TransitionMatrix {
+  private final int[] offsets;
+  private final int[] sources;
+  // Empty if the graph is not weighted.
+  private final double[] weights;
+  private final double[] outWeights;
+
+  TransitionMatrix(VertexIndex index, List<InputFile> files, RowShape shape, ReadOptions options) {
+    IntArrayList edgeSources = new IntArrayList();
+    IntArrayList edgeTargets = new IntArrayList();
+    DoubleArrayList edgeWeights = new DoubleArrayList();
+    index.readRows(
+        files,
+        shape,
+        options,
+        (source, target, weight) -> {
+          edgeSources.add(source);
+          edgeTargets.add(target);
+          if (shape.hasValue()) {
+            edgeWeights.add(weight);
+          }
+        });
+    offsets = new int[index.getVertexCount() + 1];
+    sources = new int[edgeSources.size()];
+    weights = new double[edgeWeights.size()];
+    outWeights = new double[index.getVertexCount()];
+    for (int edge = 0; edge < sources.length; edge++) {
+      offsets[edgeTargets.getInt(edge)]++;
+    }
+    Arrays.parallelPrefix(offsets, Integer::sum);
+    for (int edge = 0; edge < sources.length; edge++) {
+      int position = --offsets[edgeTargets.getInt(edge)];
+      sources[position] = edgeSources.getInt(edge);
+      if (shape.hasValue()) {
+        weights[position] = edgeWeights.getDouble(edge);
+      }
+      outWeights[sources[position]] += getWeight(position);
+    }
+  }
+
+  /** Returns the rank that arrives over links. {@code ranks} may include vertices with no edge. */
+  double[] multiplyVector(double[] ranks) {
+    double[] shares = new double[outWeights.length];
+    Arrays.parallelSetAll(
+        shares, vertex -> outWeights[vertex] == 0 ? 0 : ranks[vertex] / outWeights[vertex]);
+    double[] product = new double[ranks.length];
+    Arrays.parallelSetAll(
+        product,
+        vertex ->
+            vertex < shares.length ? sumEdges(shares, offsets[vertex], offsets[vertex + 1]) : 0);
+    return product;
+  }
+
+  // Pairwise summation keeps the rounding error small at vertices with millions of in-links.
+  private double sumEdges(double[] shares, int start, int end) {
+    if (end - start > 1024) {
+      int middle = (start + end) >>> 1;
+      return sumEdges(shares, start, middle) + sumEdges(shares, middle, end);
+    }
+    double sum = 0;
+    for (int position = start; position < end; position++) {
+      sum += shares[sources[position]] * getWeight(position);
+    }
+    return sum;
+  }
+
+  private double getWeight(int position) {
+    return weights.length == 0 ? 1 : weights[position];
+  }
+}

@@ -1,0 +1,58 @@
+package io.stagger.reference.pagerank;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.InputFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PageRankReferenceTest {
+  @TempDir Path directory;
+
+  // With damping 0.5, y = v + dPy gives y7 = 1 and y9 = 1.5.
+  @ParameterizedTest
+  @CsvSource({
+    "7 0.4;9 0.6, 0, true",
+    "7 0.4000001;9 0.6, 2e-7, true",
+    "7 0.4000001;9 0.6, 1e-8, false",
+    "7 0.40001;9 0.6, 1, false",
+    "7 0.4, 1, false",
+    "7 0.4;9 0.6;9 0.6, 1, false",
+    "7 0.4;9 0.6;8 0, 1, false"
+  })
+  void acceptsOnlyCompleteResultsWithinTheToleranceAndTheReportedBound(
+      String rows, double reportedBound, boolean expectedMatch) throws IOException {
+    var reference =
+        new PageRankReference(writeRows("7 9"), ReadOptions.DEFAULT, List.of(), List.of(), 0.5);
+    assertThat(reference.computeRanks().verifyResult(writeRows(rows), 1e-6, reportedBound).match())
+        .isEqualTo(expectedMatch);
+  }
+
+  @Test
+  void followsWeightsTheVertexListAndTheTeleportVector() throws IOException {
+    var reference =
+        new PageRankReference(
+            writeRows("1 2 3;1 3 1"),
+            ReadOptions.parse(Map.of("weighted", "true")),
+            writeRows("4"),
+            writeRows("1 8;4 4"),
+            0.5);
+    var result = writeRows("1 0.5;2 0.1875;3 0.0625;4 0.25");
+    assertThat(reference.computeRanks().verifyResult(result, 1e-12, 0).match()).isTrue();
+  }
+
+  private List<InputFile> writeRows(String rows) throws IOException {
+    Path file = Files.createTempFile(directory, "rows", ".tsv");
+    Files.writeString(file, rows.replace(';', '\n').replace(' ', '\t'));
+    return FileAccess.createUnrestricted().listFiles(file.toString());
+  }
+}
