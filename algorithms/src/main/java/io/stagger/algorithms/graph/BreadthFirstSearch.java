@@ -1,0 +1,38 @@
+package io.stagger.algorithms.graph;
+
+import io.stagger.api.JobParameters;
+import io.stagger.api.fixedpoint.FixedPointAlgorithm;
+import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.api.fixedpoint.GraphSummary;
+import io.stagger.api.result.ResultValues;
+import java.util.Arrays;
+
+/** Hop counts from the parameter {@code source}. An unreachable vertex gets 2^63 - 1. */
+public final class BreadthFirstSearch implements FixedPointAlgorithm {
+  @Override
+  public String getName() {
+    return "bfs";
+  }
+
+  @Override
+  public FixedPointJob createJob(JobParameters parameters, GraphSummary graph) {
+    return new DistanceJob(parameters, /* weighted= */ false) {
+      @Override
+      public String getResultName() {
+        return "depths";
+      }
+
+      @Override
+      public ResultValues encodeResult(double[] values) {
+        return ResultValues.of(Arrays.stream(values).mapToLong(depth -> (long) depth).toArray());
+      }
+
+      @Override
+      public double[] decodeResult(ResultValues result) {
+        return Arrays.stream(result.toLongArray())
+            .mapToDouble(depth -> depth == Long.MAX_VALUE ? getIdentity() : (double) depth)
+            .toArray();
+      }
+    };
+  }
+}

@@ -1,0 +1,105 @@
+package io.stagger.algorithms.graph;
+
+import io.stagger.api.JobParameters;
+import io.stagger.api.StaggerException;
+import io.stagger.api.fixedpoint.FixedPointAlgorithm;
+import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.api.fixedpoint.GraphSummary;
+import io.stagger.api.fixedpoint.VertexProgram;
+import io.stagger.api.graph.GraphPartition;
+import io.stagger.api.graph.VertexIds;
+import io.stagger.api.result.ResultValues;
+import java.util.Arrays;
+import java.util.Map;
+
+/**
+ * Weakly connected components. The label of a component is its least vertex id, or its least global
+ * index if the ids are strings.
+ */
+public final class ConnectedComponents implements FixedPointAlgorithm {
+  @Override
+  public String getName() {
+    return "wcc";
+  }
+
+  @Override
+  public FixedPointJob createJob(JobParameters parameters, GraphSummary graph) {
+    if (!graph.metadata().undirected()) {
+      throw StaggerException.invalidInput(
+          "wcc follows edges in both directions: import the graph with the option undirected");
+    }
+    return new Job();
+  }
+
+  /**
+   * Stores a 63-bit label in the bits of a double. The rotation moves the label's zero sign bit
+   * into the exponent, so the result is never NaN.
+   */
+  private static double encodeLabel(long label) {
+    return Double.longBitsToDouble(Long.rotateRight(label, 1));
+  }
+
+  private static long decodeLabel(double value) {
+    return Long.rotateLeft(Double.doubleToRawLongBits(value), 1);
+  }
+
+  private static double selectLeastLabel(double left, double right) {
+    return decodeLabel(left) <= decodeLabel(right) ? left : right;
+  }
+
+  private static final class Job implements FixedPointJob {
+    @Override
+    public String getResultName() {
+      return "components";
+    }
+
+    @Override
+    public VertexProgram createProgram(
+        GraphPartition partition, Map<String, double[]> vertexValues) {
+      return new Program(partition.ids(), partition.firstVertex());
+    }
+
+    @Override
+    public double getIdentity() {
+      return encodeLabel(Long.MAX_VALUE);
+    }
+
+    @Override
+    public double combine(double left, double right) {
+      return selectLeastLabel(left, right);
+    }
+
+    @Override
+    public ResultValues encodeResult(double[] values) {
+      return ResultValues.of(
+          Arrays.stream(values).mapToLong(ConnectedComponents::decodeLabel).toArray());
+    }
+
+    @Override
+    public double[] decodeResult(ResultValues result) {
+      return Arrays.stream(result.toLongArray())
+          .mapToDouble(ConnectedComponents::encodeLabel)
+          .toArray();
+    }
+  }
+
+  private record Program(VertexIds ids, long firstVertex) implements VertexProgram {
+    @Override
+    public double getInitialValue(int vertex) {
+      return encodeLabel(
+          ids instanceof VertexIds.Numeric numeric
+              ? numeric.values()[vertex]
+              : firstVertex + vertex);
+    }
+
+    @Override
+    public double map(int vertex, double value) {
+      return value;
+    }
+
+    @Override
+    public double update(int vertex, double value, double combined) {
+      return selectLeastLabel(value, combined);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.stagger.algorithms.graph;
+
+import io.stagger.api.JobParameters;
+import io.stagger.api.StaggerException;
+import io.stagger.api.fixedpoint.FixedPointAlgorithm;
+import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.api.fixedpoint.GraphSummary;
+import java.util.TreeMap;
+
+/**
+ * PageRank with the parameters {@code damping}, {@code tolerance} and {@code rounds}, and the
+ * optional vertex values {@code teleport} and {@code warm-start}.
+ */
+public final class PageRank implements FixedPointAlgorithm {
+  static final String TELEPORT = "teleport";
+  static final String WARM_START = "warm-start";
+
+  @Override
+  public String getName() {
+    return "pagerank";
+  }
+
+  @Override
+  public FixedPointJob createJob(JobParameters parameters, GraphSummary graph) {
+    double damping = parameters.getDouble("damping", 0.85);
+    if (!(damping >= 0 && damping < 1)) {
+      throw StaggerException.invalidInput(
+          "parameter damping must be at least 0 and less than 1, but is " + damping);
+    }
+    double tolerance = parameters.getDouble("tolerance", 1e-6);
+    if (!(tolerance > 0 && Double.isFinite(tolerance))) {
+      throw StaggerException.invalidInput(
+          "parameter tolerance must be positive and finite, but is " + tolerance);
+    }
+    int roundCount = parameters.getInt("rounds", 0);
+    if (roundCount < 1 && parameters.findString("rounds").isPresent()) {
+      throw StaggerException.invalidInput(
+          "parameter rounds must be at least 1, but is " + roundCount);
+    }
+    new TreeMap<>(graph.vertexValues()).forEach(PageRank::checkVertexValues);
+    return new PageRankJob(graph, damping, tolerance, roundCount);
+  }
+
+  private static void checkVertexValues(String name, GraphSummary.ValueStatistics statistics) {
+    if (!name.equals(TELEPORT) && !name.equals(WARM_START)) {
+      throw StaggerException.invalidInput(
+          "pagerank takes the vertex values teleport and warm-start, but got '%s'".formatted(name));
+    }
+    double sum = statistics.sum();
+    if (statistics.minimum() < 0 || !(sum >= Double.MIN_NORMAL && Double.isFinite(sum))) {
+      throw StaggerException.invalidInput(
+          ("%s values of the graph's vertices must be non-negative with a positive, finite sum,"
+                  + " but have minimum %s and sum %s")
+              .formatted(name, statistics.minimum(), sum));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** PageRank, connected components and shortest paths. Uses only the public API. */
+package io.stagger.algorithms.graph;

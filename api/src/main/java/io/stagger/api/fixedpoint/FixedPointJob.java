@@ -1,0 +1,95 @@
+package io.stagger.api.fixedpoint;
+
+import io.stagger.api.graph.GraphPartition;
+import io.stagger.api.result.ResultValues;
+import java.util.Arrays;
+import java.util.Map;
+
+/**
+ * One run of a {@link FixedPointAlgorithm}. Each vertex sends {@link VertexProgram#map} of its
+ * value along its out-edges, and {@link VertexProgram#update} gets the combination of what arrives.
+ * The runtime updates vertices in any order from stale contributions, and may reset any partition
+ * to earlier values, so the result must depend on neither. Many threads call a job at once.
+ */
+public interface FixedPointJob {
+  /** Returns the name of the output directory, such as {@code ranks}. */
+  String getResultName();
+
+  /**
+   * Returns the program of one partition. It should not retain {@code partition}, whose edges the
+   * runtime stores in a smaller form.
+   *
+   * @param vertexValues each file of {@code id value} rows by local index; NaN marks an absent row
+   */
+  VertexProgram createProgram(GraphPartition partition, Map<String, double[]> vertexValues);
+
+  /** Returns the combination of no contributions. */
+  double getIdentity();
+
+  /** Combines two contributions to one vertex. Must be associative and commutative. */
+  double combine(double left, double right);
+
+  /** Returns whether contributions pass through {@link #applyWeight} if the graph has weights. */
+  default boolean usesWeights() {
+    return false;
+  }
+
+  /** Returns what arrives when {@code contribution} crosses an edge of the given weight. */
+  default double applyWeight(double contribution, double weight) {
+    return contribution * weight;
+  }
+
+  /** Returns one vertex's non-negative term of {@link RoundTotals#residual}. */
+  default double measureChange(double value, double nextValue) {
+    return Double.compare(value, nextValue) == 0 ? 0 : 1;
+  }
+
+  /**
+   * Merges two results of {@link VertexProgram#aggregate} or of this method, on the worker and then
+   * in the partition group. Must be associative and commutative, and must not modify its arguments.
+   */
+  default double[] reduceLocal(double[] left, double[] right) {
+    double[] sums = new double[left.length];
+    Arrays.setAll(sums, index -> left[index] + right[index]);
+    return sums;
+  }
+
+  /**
+   * Bounds the error of a snapshot from its totals over all groups. The runtime also calls this
+   * with estimated totals, to decide when to take a snapshot.
+   */
+  default Certificate reduceGlobal(RoundTotals totals) {
+    return new Certificate(totals.residual(), 1);
+  }
+
+  /** Returns the greatest error bound with which the job completes. */
+  default double getTolerance() {
+    return 0;
+  }
+
+  /**
+   * Returns whether later updates repair a slightly wrong contribution, as they do in a
+   * contraction. Exchanges then take one byte a value. Snapshots always use exact contributions.
+   */
+  default boolean toleratesQuantization() {
+    return false;
+  }
+
+  /**
+   * Returns a positive count to run exactly that many synchronous rounds, each of which updates
+   * every vertex once from the previous round's values, or 0 to run to the tolerance.
+   */
+  default int getFixedRoundCount() {
+    return 0;
+  }
+
+  /** Converts a partition's values to the INT64 or FLOAT64 values that are stored and exported. */
+  default ResultValues encodeResult(double[] values) {
+    return ResultValues.of(values);
+  }
+
+  /** Inverts {@link #encodeResult}, for a restart from a committed global round. */
+  default double[] decodeResult(ResultValues result) {
+    return result.toDoubleArray();
+  }
+}

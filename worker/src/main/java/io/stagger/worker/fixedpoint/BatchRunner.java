@@ -1,0 +1,110 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.worker.fixedpoint.exchange.Phase;
+import io.stagger.worker.fixedpoint.view.SpeedMeter;
+import io.stagger.worker.stage.StageContext;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs batches of phases on the compute threads, one batch at a time and in submission order. A
+ * batch therefore has exclusive access to the member's partitions and streams.
+ */
+final class BatchRunner {
+  private final StageContext context;
+  private final SpeedMeter meter;
+  private final Queue<Batch> queuedBatches = new ArrayDeque<>();
+  private @Nullable Batch runningBatch;
+
+  BatchRunner(StageContext context, SpeedMeter meter) {
+    this.context = context;
+    this.meter = meter;
+  }
+
+  void submit(String name, List<Phase> phases, Runnable onComplete) {
+    queuedBatches.add(new Batch(name, phases, false, onComplete));
+    startNextBatch();
+  }
+
+  /** Submits a batch whose work and duration count toward this member's speed. */
+  void submitMeasured(String name, List<Phase> phases, Runnable onComplete) {
+    queuedBatches.add(new Batch(name, phases, true, onComplete));
+    startNextBatch();
+  }
+
+  /** Drops the queued batches. A running batch finishes, but its callback does not run. */
+  void cancelAll() {
+    queuedBatches.clear();
+    if (runningBatch != null) {
+      runningBatch.onComplete = () -> {};
+    }
+  }
+
+  private void startNextBatch() {
+    if (runningBatch == null && !queuedBatches.isEmpty()) {
+      runningBatch = queuedBatches.remove();
+      runningBatch.startNanos = context.getEventLoop().nanoTime();
+      runningBatch.startTasks();
+    }
+  }
+
+  private static long processItems(List<Phase> phases, AtomicIntegerArray nextItems) {
+    long work = 0;
+    for (int index = 0; index < phases.size(); index++) {
+      Phase phase = phases.get(index);
+      for (int item; (item = nextItems.getAndIncrement(index)) < phase.itemCount(); ) {
+        work += phase.action().applyAsLong(item);
+      }
+    }
+    return work;
+  }
+
+  private final class Batch {
+    private final String name;
+    private final boolean measured;
+    private List<Phase> remainingPhases;
+    private Runnable onComplete;
+    private long startNanos;
+    private long work;
+    private int runningTaskCount;
+
+    Batch(String name, List<Phase> phases, boolean measured, Runnable onComplete) {
+      this.name = name;
+      this.remainingPhases = phases;
+      this.measured = measured;
+      this.onComplete = onComplete;
+    }
+
+    void startTasks() {
+      // A single thread needs no synchronization between phases, so one task runs them all.
+      int phaseCount = context.getThreadCount() == 1 ? remainingPhases.size() : 1;
+      List<Phase> phases = remainingPhases.subList(0, phaseCount);
+      remainingPhases = remainingPhases.subList(phaseCount, remainingPhases.size());
+      AtomicIntegerArray nextItems = new AtomicIntegerArray(phaseCount);
+      runningTaskCount = Math.clamp(phases.getFirst().itemCount(), 1, context.getThreadCount());
+      for (int task = 0; task < runningTaskCount; task++) {
+        context.compute(name, () -> processItems(phases, nextItems), this::onTaskComplete);
+      }
+    }
+
+    private void onTaskComplete(long taskWork) {
+      work += taskWork;
+      if (--runningTaskCount > 0) {
+        return;
+      }
+      if (!remainingPhases.isEmpty()) {
+        startTasks();
+        return;
+      }
+      if (measured) {
+        meter.recordWork(work, context.getEventLoop().nanoTime() - startNanos);
+      }
+      runningBatch = null;
+      onComplete.run();
+      startNextBatch();
+    }
+  }
+}

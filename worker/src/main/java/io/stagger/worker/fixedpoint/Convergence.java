@@ -1,0 +1,114 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.transport.proto.JobSummary;
+import io.stagger.transport.proto.StageProgress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** One member's record of how far the job has converged, and its forecast. */
+final class Convergence {
+  static final String ERROR_BOUND = "errorBound";
+  private static final String ERROR_ESTIMATE = "errorEstimate";
+  private static final int RATE_SAMPLE_COUNT = 4;
+
+  private final double tolerance;
+  private final int fixedRoundCount;
+  private final Deque<Double> recentEstimates = new ArrayDeque<>();
+  private long roundCount;
+  private long globalRoundCount;
+  private long freezeNanos;
+ private double firstEstimate = Double.NaN;
+  private double errorBound;
+
+  /** {@code checkpoint} is the summary of the global round from which the attempt starts. */
+  Convergence(FixedPointJob job, JobSummary checkpoint, long startNanos) {
+    tolerance = job.getTolerance();
+    fixedRoundCount = job.getFixedRoundCount();
+    freezeNanos = startNanos;
+    advanceCounts(checkpoint.getRounds(), checkpoint.getGlobalRounds());
+    errorBound = checkpoint.getMetricsOrDefault(ERROR_BOUND, Double.NaN);
+  }
+
+  /** Raises the counts to at least the given values. */
+  void advanceCounts(long rounds, long globalRounds) {
+    roundCount = Math.max(roundCount, rounds);
+    globalRoundCount = Math.max(globalRoundCount, globalRounds);
+  }
+
+  long getRoundCount() {
+    return roundCount;
+  }
+
+  long getGlobalRoundCount() {
+    return globalRoundCount;
+  }
+
+  void recordFreeze(long nowNanos) {
+    globalRoundCount++;
+    freezeNanos = nowNanos;
+  }
+
+  /** Returns the time of the last global round's snapshot, or else of the attempt's start. */
+  long getFreezeNanos() {
+    return freezeNanos;
+  }
+
+  void recordErrorBound(double bound) {
+    errorBound = bound;
+  }
+
+  void recordEstimate(double estimate) {
+    if (recentEstimates.isEmpty()) {
+      firstEstimate = estimate;
+    } else if (recentEstimates.size() == RATE_SAMPLE_COUNT) {
+      recentEstimates.removeFirst();
+    }
+    recentEstimates.add(estimate);
+  }
+
+  /** Returns the recent factor by which a round multiplies the error, or 1 if it is unknown. */
+  double getRate() {
+    if (recentEstimates.size() < 2 || recentEstimates.getFirst() == 0) {
+      return 1;
+    }
+    double ratio = recentEstimates.getLast() / recentEstimates.getFirst();
+    return Math.min(1, Math.pow(ratio, 1.0 / (recentEstimates.size() - 1)));
+  }
+
+  double estimateRemainingRounds() {
+    double rate = getRate();
+    return rate == 1
+        ? Double.POSITIVE_INFINITY
+        : Math.log(tolerance / recentEstimates.getLast()) / Math.log(rate);
+  }
+
+  JobSummary.Builder toSummary() {
+    return JobSummary.newBuilder().setRounds(roundCount).setGlobalRounds(globalRoundCount);
+  }
+
+  StageProgress toProgress() {
+    JobSummary.Builder summary = toSummary();
+    double fraction = 0;
+    if (!recentEstimates.isEmpty()) {
+      double estimate = recentEstimates.getLast();
+      summary.putMetrics(ERROR_ESTIMATE, estimate);
+      // A job with tolerance 0 counts changed vertices, so it ends soon after that count is 1.
+      double goal = tolerance > 0 ? tolerance : 1;
+      fraction =
+          estimate <= goal || firstEstimate <= goal
+              ? 1
+              : Math.log(firstEstimate / estimate) / Math.log(firstEstimate / goal);
+    }
+    if (fixedRoundCount > 0) {
+      fraction = (double) roundCount / fixedRoundCount;
+    }
+    if (Double.isFinite(errorBound)) {
+      summary.putMetrics(ERROR_BOUND, errorBound);
+    }
+    return StageProgress.newBuilder()
+        .setFraction(Math.clamp(fraction, 0, 1))
+        .setSummary(summary)
+        .build();
+  }
+}

@@ -1,0 +1,221 @@
+package io.stagger.worker.fixedpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.fixedpoint.FixedPointAlgorithm;
+import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.api.fixedpoint.GraphSummary;
+import io.stagger.api.fixedpoint.GraphSummary.ValueStatistics;
+import io.stagger.api.graph.GraphMetadata;
+import io.stagger.transport.proto.JobSummary;
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.worker.fixedpoint.kernel.Kernel;
+import io.stagger.worker.fixedpoint.proto.Envelope;
+import io.stagger.worker.fixedpoint.proto.LoadPolicy;
+import io.stagger.worker.fixedpoint.proto.MemberProgress;
+import io.stagger.worker.fixedpoint.view.LagMonitor;
+import io.stagger.worker.fixedpoint.view.SpeedMeter;
+import io.stagger.worker.fixedpoint.view.View;
+import io.stagger.worker.stage.Placement;
+import io.stagger.worker.stage.Stage;
+import io.stagger.worker.stage.StageContext;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a fixed-point job. It follows the current {@link View}, and fences messages by
+ * view. Reassignment, a pause and a crash are all handled as a change of view.
+ */
+public final class FixedPointStage implements Stage {
+  /** A view change costs about this many rounds. */
+  private static final int VIEW_CHANGE_ROUNDS = 3;
+
+  private record Message(int sender, Envelope envelope, ByteBuffer payload) {}
+
+  private final StageContext context;
+  private final JobRuntime runtime;
+  private final SpeedMeter meter = new SpeedMeter();
+  private final PartitionLoader loader;
+  private final OwnedPartitions partitions;
+  private final LagMonitor monitor;
+  private final long startNanos;
+
+  /** Messages of views that this member has not yet entered. */
+  private final List<Message> deferredMessages = new ArrayList<>();
+
+  private View view;
+  private @Nullable ViewSession session;
+  private long loadNanos;
+
+  public FixedPointStage(StageContext context) {
+    this.context = context;
+    startNanos = context.getEventLoop().nanoTime();
+    StageAssignment assignment = context.getAssignment();
+    GraphSummary graph = summarizeGraph(assignment);
+    FixedPointJob job =
+        ((FixedPointAlgorithm) context.getAlgorithm()).createJob(context.getParameters(), graph);
+    runtime =
+        new JobRuntime(
+            context,
+            graph.metadata(),
+            Kernel.create(job),
+            Tuning.of(assignment, job),
+            new BatchRunner(context, meter),
+            new Messenger(context),
+            new Convergence(job, assignment.getCheckpoint().getSummary(), startNanos));
+    loader = new PartitionLoader(context, runtime.kernel());
+    partitions = new OwnedPartitions(runtime, loader);
+    view = createView(LoadPolicy.getDefaultInstance());
+    monitor = new LagMonitor(context, new MonitoredStage(), view);
+  }
+
+  private static GraphSummary summarizeGraph(StageAssignment assignment) {
+    JobSummary joinSummary = assignment.getVertexValues().getSummary();
+    Map<String, ValueStatistics> statistics = new HashMap<>();
+    for (ManifestEntry entry : assignment.getVertexValues().getEntriesList()) {
+      statistics.computeIfAbsent(
+          entry.getRole(),
+          name ->
+              new ValueStatistics(
+                  joinSummary.getMetricsOrDefault(name + ".sum", 0),
+                  joinSummary.getMetricsOrDefault(name + ".min", 0)));
+    }
+    return new GraphSummary(
+        GraphMetadata.decode(assignment.getSource().getMetadata().asReadOnlyByteBuffer()),
+        statistics);
+  }
+
+  private View createView(LoadPolicy policy) {
+    int memberCount = context.getAssignment().getMembersCount();
+    return new View(
+        context.getPlacement(), policy, context.getGroups(), memberCount, loader::listHolders);
+  }
+
+  @Override
+  public void start() {
+    enterView(view.getPolicy());
+    if (runtime.tuning().reassignment()) {
+      monitor.start();
+    }
+  }
+
+  @Override
+  public void onPlacementChanged(Placement previous, Placement current) {
+    enterView(view.getPolicy());
+  }
+
+  private void enterView(LoadPolicy policy) {
+    View previous = view;
+    View next = createView(policy);
+    view = next;
+    // Flooding reaches every active member along the tree, and avoids paused ones along the grid.
+    if (policy.getNumber() > 0) {
+      for (int neighbor : next.listNeighbors(runtime.getMember())) {
+        runtime.messenger().send(neighbor, Envelope.newBuilder().setPolicy(policy));
+      }
+    }
+    runtime.convergence().advanceCounts(policy.getRounds(), policy.getGlobalRounds());
+    runtime.batches().cancelAll();
+    monitor.enterView(next);
+    if (session != null) {
+      session.close();
+    }
+    session =
+        next.isActive(runtime.getMember())
+            ? new ViewSession(runtime, next, () -> partitions.sendStandbyCopies(next))
+            : null;
+    partitions.enterView(
+        previous,
+        next,
+        owned -> {
+          loadNanos = getLoadNanos();
+          requireNonNull(session).startRounds(owned);
+        });
+    List<Message> messages = List.copyOf(deferredMessages);
+    deferredMessages.clear();
+    messages.forEach(this::fenceMessage);
+  }
+
+  /** Returns how long the first load of partitions took, or has taken so far. */
+  private long getLoadNanos() {
+    return loadNanos > 0 ? loadNanos : context.getEventLoop().nanoTime() - startNanos;
+  }
+
+  @Override
+  public void onMessage(int sender, byte[] header, ByteBuffer fragment)
+      throws InvalidProtocolBufferException {
+    Envelope envelope = Envelope.parseFrom(header);
+    monitor.recordContact(sender);
+    if (envelope.getFragment()) {
+      runtime.messenger().addFragment(sender, fragment);
+      return;
+    }
+    ByteBuffer payload = runtime.messenger().assemblePayload(sender, fragment);
+    switch (envelope.getBodyCase()) {
+      case POLICY -> {
+        if (envelope.getPolicy().getNumber() > view.getPolicy().getNumber()) {
+          enterView(envelope.getPolicy());
+        }
+      }
+      case HANDOVER_REQUEST -> partitions.onHandoverRequest(sender, envelope.getHandoverRequest());
+      case HANDOVER -> partitions.onHandover(sender, envelope.getHandover(), payload);
+      case STANDBY_COPY -> partitions.onStandbyCopy(envelope.getStandbyCopy(), payload);
+      default -> fenceMessage(new Message(sender, envelope, payload));
+    }
+  }
+
+  /** Handles a message of the current view, defers one of a later view, and drops any other. */
+  private void fenceMessage(Message message) {
+    Envelope envelope = message.envelope();
+    int epochLead = envelope.getPlacementEpoch() - view.getPlacementEpoch();
+    long policyLead = envelope.getPolicyNumber() - view.getPolicy().getNumber();
+    if (epochLead < 0 || policyLead < 0) {
+      return;
+    }
+    if (epochLead > 0 || policyLead > 0) {
+      deferredMessages.add(message);
+      return;
+    }
+    ViewSession current = requireNonNull(session);
+    switch (envelope.getBodyCase()) {
+      case VERSION -> current.onVersion(message.sender(), envelope.getVersion(), message.payload());
+      case DIRECTIVE -> current.onDirective(envelope.getDirective());
+      case REPORT -> current.onReport(envelope.getReport());
+      case HEARTBEAT -> monitor.onHeartbeat(envelope.getHeartbeat());
+      default -> throw new IllegalStateException("unexpected message " + envelope.getBodyCase());
+    }
+  }
+
+  private final class MonitoredStage implements LagMonitor.Subject {
+    @Override
+    public MemberProgress getProgress() {
+      return meter
+          .toProgress()
+          .setMember(runtime.getMember())
+          .setLoadedFraction(loadNanos > 0 ? 1 : partitions.getLoadedFraction())
+          .setElapsedNanos(getLoadNanos())
+          .build();
+    }
+
+    @Override
+    public boolean isWorthRebalancing() {
+      return (view.getOrdinal() == 0 || requireNonNull(session).getRound() >= VIEW_CHANGE_ROUNDS)
+          && runtime.convergence().estimateRemainingRounds() > VIEW_CHANGE_ROUNDS;
+    }
+
+    @Override
+    public void issuePolicy(LoadPolicy.Builder policy) {
+      enterView(
+          policy
+              .setRounds(runtime.convergence().getRoundCount())
+              .setGlobalRounds(runtime.convergence().getGlobalRoundCount())
+              .build());
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.api.result.ResultCodec;
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.worker.fixedpoint.exchange.InboundStreams.Inputs;
+import io.stagger.worker.fixedpoint.exchange.Phase;
+import io.stagger.worker.fixedpoint.exchange.Publisher;
+import io.stagger.worker.fixedpoint.exchange.Publisher.Publication;
+import io.stagger.worker.fixedpoint.exchange.Totals;
+import io.stagger.worker.fixedpoint.kernel.ActivePartition;
+import io.stagger.worker.fixedpoint.kernel.ActivePartition.Snapshot;
+import io.stagger.worker.fixedpoint.kernel.Contributions;
+import io.stagger.worker.fixedpoint.proto.Report;
+import io.stagger.worker.fixedpoint.view.View;
+import io.stagger.worker.stage.StageBlocks;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One member's part of a global round: it freezes its partitions between two rounds, publishes
+ * their exact contributions, stores them as result blocks and computes their exact residual.
+ */
+final class FrozenRound {
+  private static final int MAX_BLOCK_VERTICES = 2 << 20;
+  private static final int MAX_RELAY_SENDERS = 32;
+
+  /** The partitions from index {@code from} inclusive to {@code to} exclusive, as one block. */
+  private static final class Block {
+    final int from;
+    int to;
+    MemorySegment content = MemorySegment.NULL;
+
+    Block(int from) {
+      this.from = from;
+    }
+  }
+
+  private final JobRuntime runtime;
+  private final View view;
+  private final List<ActivePartition> partitions;
+  private final long sequence;
+  private final Consumer<Report> reporter;
+  private final Snapshot[] snapshots;
+
+  FrozenRound(
+      JobRuntime runtime,
+      View view,
+      List<ActivePartition> partitions,
+      long sequence,
+      Consumer<Report> reporter) {
+    this.runtime = runtime;
+    this.view = view;
+    this.partitions = partitions;
+    this.sequence = sequence;
+    this.reporter = reporter;
+    snapshots = new Snapshot[partitions.size()];
+  }
+
+  void freezePartitions(Publisher publisher) {
+    List<Contributions> outputs = partitions.stream().map(ActivePartition::getOutputs).toList();
+    Publication publication = publisher.prepareFrozen(outputs);
+    BatchRunner batches = runtime.batches();
+    // The batches are consecutive, so no sweep separates the outputs from the values.
+    batches.submit(
+        "freeze",
+        List.of(
+            Phase.of(partitions, ActivePartition::refreshOutputs),
+            publication.createEncodingPhase()),
+        () -> publication.send(Totals.ofPartitions(runtime.getJob(), partitions)));
+    Phase copying =
+        new Phase(
+            snapshots.length,
+            index -> {
+              snapshots[index] = partitions.get(index).takeSnapshot(outputs);
+              return 0;
+            });
+    List<Block> blocks = planBlocks();
+    batches.submit(
+        "freeze",
+        List.of(copying, Phase.ofUnmeasured(blocks, this::encodeBlock)),
+        () -> writeBlocks(blocks));
+  }
+
+  private List<Block> planBlocks() {
+    long vertexCount = partitions.stream().mapToLong(p -> p.getValues().length).sum();
+    long blockLimit = Math.min(MAX_BLOCK_VERTICES, vertexCount / runtime.context().getThreadCount());
+    List<Block> blocks = new ArrayList<>();
+    long blockVertices = 0;
+    for (int index = 0; index < partitions.size(); index++) {
+      if (blocks.isEmpty() || blockVertices > Math.max(blockLimit, MAX_BLOCK_VERTICES / 16)) {
+        blocks.add(new Block(index));
+        blockVertices = 0;
+      }
+      blocks.getLast().to = index + 1;
+      blockVertices += partitions.get(index).getValues().length;
+    }
+    return blocks;
+  }
+
+  private void encodeBlock(Block block) {
+    block.content =
+        ResultCodec.encode(
+            Arrays.stream(snapshots, block.from, block.to).map(Snapshot::toResultPart).toList());
+  }
+
+  private void writeBlocks(List<Block> blocks) {
+    StageBlocks store = runtime.context().getBlocks();
+    Report.Builder report = createReport();
+    int blockCount = blocks.size();
+    for (Block block : blocks) {
+      ManifestEntry.Builder entry = ManifestEntry.newBuilder().setRole(ResultCodec.ROLE);
+      partitions.subList(block.from, block.to).forEach(p -> entry.addPartitions(p.getIndex()));
+      store.write(
+          store.createBlockId(sequence),
+          block.content,
+          new int[] {runtime.getMember(), chooseReplicaMember(block.from)},
+          reference -> {
+            if (report.addEntries(entry.setBlock(reference)).getEntriesCount() == blockCount) {
+              reporter.accept(report.build());
+            }
+          });
+    }
+  }
+
+  /** Skips slow and suspended members if there are others. */
+  private int chooseReplicaMember(int ordinal) {
+    StageBlocks store = runtime.context().getBlocks();
+    for (int offset = 0; offset <= view.getPolicy().getCapacitiesCount(); offset++) {
+      int member = store.chooseReplicaMember(runtime.getMember(), ordinal + offset);
+      if (!view.getPolicy().containsCapacities(member)) {
+        return member;
+      }
+    }
+    return store.chooseReplicaMember(runtime.getMember(), ordinal);
+  }
+
+  /** Reports the exact residual, given the frozen contributions of all members. */
+  void computeResidual(Inputs inputs) {
+    double[] residuals = new double[snapshots.length];
+    double[] aggregates = inputs.totals().aggregates();
+    Phase evaluation =
+        new Phase(
+            snapshots.length,
+            index -> {
+              residuals[index] = snapshots[index].computeResidual(inputs.vectors(), aggregates);
+              return 0;
+            });
+    // A term is combined in its partition, on its member, in a relay and on the receiver.
+    int reductionDepth =
+        partitions.stream().mapToInt(ActivePartition::getReductionDepth).max().orElseThrow()
+            + partitions.size()
+            + MAX_RELAY_SENDERS
+            + inputs.vectors().size();
+    runtime
+        .batches()
+        .submit(
+            "certify",
+            List.of(inputs.decoding(), evaluation),
+            () ->
+                reporter.accept(
+                    createReport()
+                        .setResidual(Arrays.stream(residuals).sum())
+                        .setReductionDepth(reductionDepth)
+                        .build()));
+  }
+
+  private Report.Builder createReport() {
+    return Report.newBuilder().setSequence(sequence).setPartitionCount(partitions.size());
+  }
+}

@@ -1,0 +1,227 @@
+package io.stagger.worker.fixedpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.transport.runtime.Cancellable;
+import io.stagger.worker.fixedpoint.exchange.Phase;
+import io.stagger.worker.fixedpoint.exchange.RawValues;
+import io.stagger.worker.fixedpoint.kernel.ActivePartition;
+import io.stagger.worker.fixedpoint.proto.Envelope;
+import io.stagger.worker.fixedpoint.view.View;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Acquires and releases this member's partitions as views change. An acquired partition starts from
+ * the best values available: its previous owner's, a standby copy, the attempt's checkpoint, or the
+ * job's initial values. Each is a valid state, so a lost handover costs only rounds.
+ */
+final class OwnedPartitions {
+  /** A later commit deletes the attempt's checkpoint, and a read of it would then never end. */
+  private static final Duration CHECKPOINT_READ_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int NO_MEMBER = -1;
+
+  private static final class Slot {
+    Cancellable load = () -> {};
+    @Nullable ActivePartition partition;
+    int awaitedMember = NO_MEMBER;
+    boolean awaitsCheckpoint;
+    boolean restored;
+
+    boolean isReady() {
+      return partition != null && awaitedMember == NO_MEMBER && !awaitsCheckpoint;
+    }
+  }
+
+  private final JobRuntime runtime;
+  private final PartitionLoader loader;
+  private final Map<Integer, Slot> slots = new TreeMap<>();
+
+  /** The latest known values of partitions that are not running here. */
+  private final Map<Integer, double[]> standbyValues = new HashMap<>();
+
+  private @Nullable Consumer<List<ActivePartition>> onReady;
+
+  OwnedPartitions(JobRuntime runtime, PartitionLoader loader) {
+    this.runtime = runtime;
+    this.loader = loader;
+  }
+
+  /** Calls {@code onAcquired} once this member has all of its partitions in {@code view}. */
+  void enterView(View previous, View view, Consumer<List<ActivePartition>> onAcquired) {
+    for (int index : List.copyOf(slots.keySet())) {
+      if (view.getOwner(index) != runtime.getMember()) {
+        releasePartition(index);
+      }
+    }
+    Map<Integer, Slot> withoutValues = new TreeMap<>();
+    for (int index : view.listPartitions(runtime.getMember())) {
+      Slot slot = slots.get(index);
+      if (slot == null) {
+        slot = acquirePartition(index, previous.getOwner(index));
+        if (!standbyValues.containsKey(index)) {
+          withoutValues.put(index, slot);
+        }
+      }
+      // Only active members are watched, so only their silence would end the wait.
+      int awaited = slot.awaitedMember;
+      if (awaited != NO_MEMBER && !(view.isResponsive(awaited) && view.isActive(awaited))) {
+        slot.awaitedMember = NO_MEMBER;
+      }
+    }
+    for (ManifestEntry entry : runtime.context().getAssignment().getCheckpoint().getEntriesList()) {
+      Map<Integer, Slot> readers = new TreeMap<>(withoutValues);
+      readers.keySet().retainAll(entry.getPartitionsList());
+      if (!readers.isEmpty()) {
+        readCheckpoint(entry, readers);
+      }
+    }
+    onReady = slots.isEmpty() ? null : onAcquired;
+    finishIfReady();
+  }
+
+  private void releasePartition(int index) {
+    Slot slot = requireNonNull(slots.remove(index));
+    slot.load.cancel();
+    if (slot.restored) {
+      standbyValues.put(index, requireNonNull(slot.partition).getValues());
+    }
+  }
+
+  private Slot acquirePartition(int index, int previousOwner) {
+    Slot slot = new Slot();
+    slots.put(index, slot);
+    if (previousOwner != runtime.getMember()) {
+      runtime.context().recordReassignment(index, previousOwner);
+slot.awaitedMember = previousOwner;
+      runtime.messenger().send(previousOwner, Envelope.newBuilder().setHandoverRequest(index));
+    }
+    slot.load =
+        loader.loadPartition(
+            index,
+            partition -> {
+              slot.partition = partition;
+              finishIfReady();
+            });
+    return slot;
+  }
+
+  private void readCheckpoint(ManifestEntry entry, Map<Integer, Slot> readers) {
+    readers.values().forEach(slot -> slot.awaitsCheckpoint = true);
+    Runnable endWait =
+        () -> {
+          readers.values().forEach(slot -> slot.awaitsCheckpoint = false);
+          finishIfReady();
+        };
+    Cancellable read =
+        loader.readCheckpoint(
+            entry,
+            values -> {
+              values.keySet().retainAll(readers.keySet());
+              values.forEach(standbyValues::putIfAbsent);
+              endWait.run();
+            });
+    runtime
+        .context()
+        .getEventLoop()
+        .schedule(
+            CHECKPOINT_READ_TIMEOUT,
+            () -> {
+              read.cancel();
+              endWait.run();
+            });
+  }
+
+  void onHandoverRequest(int sender, int index) {
+    Slot slot = slots.get(index);
+    double[] values =
+        slot != null && slot.restored
+            ? requireNonNull(slot.partition).getValues()
+            : standbyValues.getOrDefault(index, new double[0]);
+    runtime
+        .messenger()
+        .send(sender, Envelope.newBuilder().setHandover(index), RawValues.encode(values));
+  }
+
+  void onHandover(int sender, int index, ByteBuffer payload) {
+    onStandbyCopy(index, payload);
+    Slot slot = slots.get(index);
+    if (slot != null && slot.awaitedMember == sender) {
+      slot.awaitedMember = NO_MEMBER;
+      slot.awaitsCheckpoint &= !payload.hasRemaining();
+      finishIfReady();
+    }
+  }
+
+  /** Sends each partition's values to the other holders of its edges, which would take it over. */
+  void sendStandbyCopies(View view) {
+    slots.forEach(
+        (index, slot) -> {
+          double[] values = requireNonNull(slot.partition).getValues();
+          runtime
+              .context()
+              .compute(
+                  "standby copy",
+                  () -> RawValues.encode(values),
+                  payload -> sendStandbyCopy(view, index, payload));
+        });
+  }
+
+  private void sendStandbyCopy(View view, int index, ByteBuffer payload) {
+    for (int holder : loader.listHolders(index)) {
+      if (holder != runtime.getMember() && view.isResponsive(holder)) {
+        runtime.messenger().send(holder, Envelope.newBuilder().setStandbyCopy(index), payload);
+      }
+    }
+  }
+
+  void onStandbyCopy(int index, ByteBuffer payload) {
+    if (payload.hasRemaining()) {
+      standbyValues.put(index, RawValues.decode(payload));
+    }
+  }
+
+  /** Returns the share of this member's partitions whose edges are loaded. */
+  float getLoadedFraction() {
+    long loadedCount = slots.values().stream().filter(slot -> slot.partition != null).count();
+    return slots.isEmpty() ? 1 : (float) loadedCount / (float) slots.size();
+  }
+
+  private void finishIfReady() {
+    Consumer<List<ActivePartition>> callback = onReady;
+    if (callback == null || !slots.values().stream().allMatch(Slot::isReady)) {
+      return;
+    }
+    onReady = null;
+    List<ActivePartition> partitions = new ArrayList<>();
+    List<Runnable> restorations = new ArrayList<>();
+    slots.forEach(
+        (index, slot) -> {
+          ActivePartition partition = requireNonNull(slot.partition);
+          double[] values = standbyValues.get(index);
+          partitions.add(partition);
+          if (!slot.restored && values != null) {
+            restorations.add(() -> partition.restoreValues(values));
+          }
+        });
+    runtime
+        .batches()
+        .submit(
+            "restore",
+            List.of(Phase.ofUnmeasured(restorations, Runnable::run)),
+            () -> {
+              slots.values().forEach(slot -> slot.restored = true);
+              standbyValues.keySet().removeAll(slots.keySet());
+              callback.accept(partitions);
+            });
+  }
+}

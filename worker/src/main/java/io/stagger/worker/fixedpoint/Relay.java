@@ -1,0 +1,56 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.worker.fixedpoint.exchange.InboundStreams;
+import io.stagger.worker.fixedpoint.exchange.InboundStreams.Inputs;
+import io.stagger.worker.fixedpoint.exchange.Publisher;
+import io.stagger.worker.fixedpoint.exchange.Publisher.Publication;
+import io.stagger.worker.fixedpoint.proto.StreamVersion;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Combines the streams of a partition group, so that its traffic to a receiver crosses once. */
+final class Relay {
+  private final BatchRunner batches;
+  private final InboundStreams inbound;
+  private final Publisher publisher;
+  private int forwardedRound = -1;
+  private boolean forwarding;
+
+  Relay(BatchRunner batches, InboundStreams inbound, Publisher publisher) {
+    this.batches = batches;
+    this.inbound = inbound;
+    this.publisher = publisher;
+  }
+
+  void onVersion(int sender, StreamVersion version, ByteBuffer payload) {
+    inbound.addMessage(sender, version, payload);
+    forwardIfReady();
+  }
+
+  private void forwardIfReady() {
+    if (forwarding) {
+      return;
+    }
+    int readyRound = inbound.getReadyRound();
+    if (forwardedRound >= 0 && inbound.hasAllFrozen()) {
+      Inputs inputs = inbound.takeFrozen();
+      forwardInputs(inputs, publisher.prepareFrozen(inputs.vectors()));
+    } else if (readyRound > forwardedRound) {
+      forwardedRound = readyRound;
+      Inputs inputs = inbound.takeVersions(readyRound);
+      forwardInputs(inputs, publisher.prepareVersion(inputs.vectors(), readyRound));
+    }
+  }
+
+  private void forwardInputs(Inputs inputs, Publication publication) {
+    forwarding = true;
+    batches.submit(
+        "relay",
+        List.of(inputs.decoding(), publication.createEncodingPhase()),
+        () -> {
+          publication.send(inputs.totals());
+          forwarding = false;
+          forwardIfReady();
+        });
+  }
+}

@@ -1,0 +1,179 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.api.fixedpoint.RoundTotals;
+import io.stagger.worker.fixedpoint.exchange.InboundStreams;
+import io.stagger.worker.fixedpoint.exchange.InboundStreams.Inputs;
+import io.stagger.worker.fixedpoint.exchange.Phase;
+import io.stagger.worker.fixedpoint.exchange.Publisher;
+import io.stagger.worker.fixedpoint.exchange.Publisher.Publication;
+import io.stagger.worker.fixedpoint.exchange.Totals;
+import io.stagger.worker.fixedpoint.kernel.ActivePartition;
+import io.stagger.worker.fixedpoint.kernel.Contributions;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One member's rounds in one view. A round reads the newest versions of the inbound streams, sweeps
+ * every partition and publishes the next version. It starts when its own inputs are ready, and
+ * until then the member sweeps eagerly on the inputs that it has.
+ */
+final class RoundLoop {
+  /** Learns of the events that can start a global round. */
+  interface Listener {
+    void onEstimate(double estimate);
+
+    /** Every member has finished the job's fixed number of rounds. */
+    void onRoundLimit();
+  }
+
+  private final JobRuntime runtime;
+  private final FixedPointJob job;
+  private final List<ActivePartition> partitions;
+  private final List<Contributions> outputs;
+  private final InboundStreams inbound;
+  private final Publisher publisher;
+  private final Listener listener;
+  private final long priorRoundCount;
+
+  /** The round in progress or last published, counted from the start of the view. */
+  private int round;
+
+  private boolean busy;
+  private boolean stopped;
+  private int nextEagerPartition;
+  
+
+  RoundLoop(
+      JobRuntime runtime,
+      List<ActivePartition> partitions,
+      InboundStreams inbound,
+      Publisher publisher,
+      Listener listener) {
+    this.runtime = runtime;
+    this.partitions = partitions;
+    this.inbound = inbound;
+    this.publisher = publisher;
+    this.listener = listener;
+    job = runtime.getJob();
+    outputs = partitions.stream().map(ActivePartition::getOutputs).toList();
+    priorRoundCount = runtime.convergence().getRoundCount();
+    nextEagerPartition = partitions.size();
+  }
+
+  /** Publishes version 0 of every stream in full. */
+  void start() {
+    busy = true;
+    Publication publication = publisher.prepareVersion(outputs, 0);
+    runtime
+        .batches()
+        .submit(
+            "publish",
+            List.of(
+                Phase.of(partitions, ActivePartition::refreshOutputs),
+                publication.createEncodingPhase()),
+            () -> {
+              double[] aggregates = Totals.ofPartitions(job, partitions).aggregates();
+              publication.send(new Totals(Double.POSITIVE_INFINITY, aggregates));
+              onBatchComplete();
+            });
+  }
+
+  int getRound() {
+    return round;
+  }
+
+  void setStopped(boolean stopped) {
+    this.stopped = stopped;
+    startNextBatch();
+  }
+
+  private void onBatchComplete() {
+    busy = false;
+    startNextBatch();
+  }
+
+  void startNextBatch() {
+    if (busy || stopped) {
+      return;
+    }
+    int readyRound = inbound.getReadyRound();
+    if (readyRound < round) {
+      sweepEagerly();
+    } else if (job.getFixedRoundCount() > 0 && round == job.getFixedRoundCount()) {
+      stopped = true;
+      listener.onRoundLimit();
+    } else {
+      // A member that has fallen behind skips to the round of the others.
+      round = readyRound + 1;
+      Inputs inputs = inbound.takeVersions(readyRound);
+      runRound(inputs);
+      estimateError(inputs.totals());
+    }
+  }
+
+  private void runRound(Inputs inputs) {
+    double[] aggregates = inputs.totals().aggregates();
+    Publication publication = publisher.prepareVersion(outputs, round);
+    List<Phase> phases = new ArrayList<>(List.of(inputs.decoding()));
+    if (job.getFixedRoundCount() > 0) {
+      phases.add(
+          Phase.of(
+              partitions,
+              partition -> partition.runSynchronousRound(listSources(inputs), aggregates)));
+      phases.add(Phase.of(partitions, ActivePartition::refreshOutputs));
+    } else {
+      phases.add(
+          Phase.of(partitions, partition -> partition.runRound(listSources(inputs), aggregates)));
+    }
+    phases.add(publication.createEncodingPhase());
+    busy = true;
+    runtime.convergence().advanceCounts(priorRoundCount + round, 0);
+    runtime
+        .batches()
+        .submitMeasured(
+            "round",
+            phases,
+            () -> {
+              publication.send(Totals.ofPartitions(job, partitions));
+              nextEagerPartition = runtime.tuning().maxStaleness() > 0 ? 0 : partitions.size();
+              onBatchComplete();
+              runtime.context().reportProgress(runtime.convergence().toProgress());
+            });
+  }
+
+  /** Includes the outputs of this member, so that its partitions are swept as one. */
+  private List<Contributions> listSources(Inputs inputs) {
+    List<Contributions> sources = new ArrayList<>(outputs);
+    sources.addAll(inputs.vectors());
+    return sources;
+  }
+
+  /** Sweeps one partition on each thread, so that the next round starts soon after its inputs. */
+  private void sweepEagerly() {
+    int end = Math.min(partitions.size(), nextEagerPartition + runtime.context().getThreadCount());
+    if (nextEagerPartition < end) {
+      Phase sweep =
+          Phase.of(partitions.subList(nextEagerPartition, end), ActivePartition::sweepEagerly);
+      nextEagerPartition = end;
+      busy = true;
+      runtime.batches().submit("eager sweep", List.of(sweep), this::onBatchComplete);
+    }
+  }
+
+  private void estimateError(Totals totals) {
+    if (Double.isNaN(totals.residual())) {
+      throw new StaggerException(
+          ErrorCode.JOB_FAILED,
+          "the job diverged: its residual is NaN in round " + (priorRoundCount + round));
+    }
+    if (Double.isFinite(totals.residual())) {
+      double estimate =
+          job.reduceGlobal(new RoundTotals(totals.residual(), totals.aggregates(), 0)).errorBound();
+      runtime.convergence().recordEstimate(estimate);
+      listener.onEstimate(estimate);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.stagger.worker.fixedpoint.exchange;
+
+import io.stagger.worker.fixedpoint.kernel.Contributions;
+import io.stagger.worker.fixedpoint.kernel.Kernel;
+import io.stagger.worker.fixedpoint.proto.StreamVersion;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SortedMap;
+
+/** All outbound streams of a member or of a relay in one view. */
+public final class Publisher {
+  private static final int WORK_PER_VALUE = 8;
+
+  /** Delivers one message of a stream. */
+  @FunctionalInterface
+  public interface Sender {
+    void send(int receiver, StreamVersion.Builder version, ByteBuffer payload);
+  }
+
+  private final List<Integer> receivers;
+  private final List<OutboundStream> streams;
+  private final Sender sender;
+  private boolean opened;
+
+  /** {@code rangeBounds} has the start and the end of each vertex range, by receiver. */
+  public Publisher(Kernel kernel, SortedMap<Integer, int[]> rangeBounds, Sender sender) {
+    this.sender = sender;
+    receivers = List.copyOf(rangeBounds.keySet());
+    streams =
+        rangeBounds.values().stream().map(bounds -> new OutboundStream(kernel, bounds)).toList();
+  }
+
+  /** Returns the next version of every stream. The first one is whole and lists the targets. */
+  public Publication prepareVersion(List<Contributions> inputs, int round) {
+    Publication publication = new Publication(inputs, opened ? Kind.NEXT : Kind.FIRST, round);
+    opened = true;
+    return publication;
+  }
+
+  /** Returns the exact contributions of a snapshot. A version must have been prepared before. */
+  public Publication prepareFrozen(List<Contributions> inputs) {
+    return new Publication(inputs, Kind.FROZEN, 0);
+  }
+
+  private enum Kind {
+    FIRST,
+    NEXT,
+    FROZEN
+  }
+
+  /** One message for each receiver: encode on compute threads, then send on the event loop. */
+  public final class Publication {
+    private final List<Contributions> inputs;
+    private final Kind kind;
+    private final int round;
+    private final ByteBuffer[] targetPayloads = new ByteBuffer[streams.size()];
+    private final ByteBuffer[] valuePayloads = new ByteBuffer[streams.size()];
+
+    private Publication(List<Contributions> inputs, Kind kind, int round) {
+      this.inputs = inputs;
+      this.kind = kind;
+      this.round = round;
+    }
+
+    public Phase createEncodingPhase() {
+      return new Phase(streams.size(), this::encodeStream);
+    }
+
+    private long encodeStream(int index) {
+      OutboundStream stream = streams.get(index);
+      valuePayloads[index] =
+          switch (kind) {
+            case FIRST -> {
+              targetPayloads[index] = stream.encodeTargets(inputs);
+              yield stream.encodeFirstVersion(inputs);
+            }
+            case NEXT -> stream.encodeNextVersion(inputs);
+            case FROZEN -> stream.encodeFrozen(inputs);
+          };
+      return (long) WORK_PER_VALUE * stream.getTargetCount();
+    }
+
+    public void send(Totals totals) {
+      StreamVersion.Builder header =
+          totals.toVersion().setRound(round).setFrozen(kind == Kind.FROZEN);
+      for (int index = 0; index < receivers.size(); index++) {
+        if (kind == Kind.FIRST) {
+          sender.send(
+              receivers.get(index),
+              StreamVersion.newBuilder().setRound(InboundStreams.TARGETS_ROUND),
+              targetPayloads[index]);
+        }
+        sender.send(receivers.get(index), header, valuePayloads[index]);
+      }
+    }
+  }
+}

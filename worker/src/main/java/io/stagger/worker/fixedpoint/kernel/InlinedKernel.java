@@ -1,0 +1,170 @@
+package io.stagger.worker.fixedpoint.kernel;
+
+import static io.stagger.worker.fixedpoint.kernel.EdgeMatrix.CHUNK_STEPS;
+import static io.stagger.worker.fixedpoint.kernel.EdgeMatrix.LANE_COUNT;
+import static io.stagger.worker.fixedpoint.kernel.EdgeMatrix.SOURCE_BITS;
+import static io.stagger.worker.fixedpoint.kernel.EdgeMatrix.SOURCE_MASK;
+import static io.stagger.worker.fixedpoint.kernel.EdgeMatrix.WINDOW_ROWS;
+
+import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.api.fixedpoint.VertexProgram;
+import java.util.Arrays;
+
+/** The template that {@link Kernel#create} copies. It must have no lambda and no nested class. */
+final class InlinedKernel extends Kernel {
+  private final FixedPointJob job;
+  private final double identity;
+
+  InlinedKernel(FixedPointJob job) {
+    this.job = job;
+    identity = job.getIdentity();
+  }
+
+  @Override
+  public FixedPointJob getJob() {
+    return job;
+  }
+
+  @Override
+  public void scatterValues(
+      double[] values,
+      int from,
+      int count,
+      int[] indexes,
+      int indexFrom,
+      int indexBase,
+      double[] output) {
+    for (int i = 0; i < count; i++) {
+      int index = indexes[indexFrom + i] - indexBase;
+      output[index] = job.combine(output[index], values[from + i]);
+    }
+  }
+
+  @Override
+  void combineWindow(EdgeMatrix matrix, int window, double[] mapped, double[] output) {
+    double[] lanes = new double[LANE_COUNT];
+    int start = window * WINDOW_ROWS;
+    int shortEnd = start + matrix.shortRowCounts[window];
+    int index = start;
+    for (int slice = matrix.firstSlices[window]; slice < matrix.firstSlices[window + 1]; slice++) {
+      int rowCount = combineSlice(matrix, slice, index < shortEnd, mapped, lanes);
+      for (int lane = 0; lane < rowCount; lane++) {
+        output[start + matrix.sortedRows[index++]] = lanes[lane];
+      }
+    }
+  }
+
+  @Override
+  double sweepWindow(ActivePartition partition, int window) {
+    EdgeMatrix matrix = partition.localEdges;
+    VertexProgram program = partition.program;
+    double[] values = partition.values;
+    double[] mapped = partition.mapped;
+    double[] inbound = partition.inbound;
+    double[] lanes = new double[LANE_COUNT];
+    int start = window * WINDOW_ROWS;
+    int shortEnd = start + matrix.shortRowCounts[window];
+    int index = start;
+    double change = 0;
+    for (int slice = matrix.firstSlices[window]; slice < matrix.firstSlices[window + 1]; slice++) {
+      int rowCount = combineSlice(matrix, slice, index < shortEnd, mapped, lanes);
+      for (int lane = 0; lane < rowCount; lane++) {
+        int vertex = start + matrix.sortedRows[index++];
+        double value = values[vertex];
+        double next = program.update(vertex, value, job.combine(lanes[lane], inbound[vertex]));
+        change += job.measureChange(value, next);
+        values[vertex] = next;
+        mapped[vertex] = program.map(vertex, next);
+      }
+    }
+    return change;
+  }
+
+  /** Puts the combination of each row of a slice in {@code lanes}, and returns the row count. */
+  private int combineSlice(
+      EdgeMatrix matrix, int slice, boolean isShort, double[] mapped, double[] lanes) {
+    int firstStep = matrix.firstSteps[slice];
+    int endStep = matrix.firstSteps[slice + 1];
+    if (isShort) {
+      combineSteps(matrix, firstStep, endStep, mapped, lanes);
+      return LANE_COUNT;
+    }
+    double total = identity;
+    for (int step = firstStep; step < endStep; step += CHUNK_STEPS) {
+      combineSteps(matrix, step, Math.min(endStep, step + CHUNK_STEPS), mapped, lanes);
+      double lower = job.combine(job.combine(lanes[0], lanes[1]), lanes[2]);
+      double upper = job.combine(job.combine(lanes[3], lanes[4]), lanes[5]);
+      total = job.combine(total, job.combine(lower, upper));
+    }
+    lanes[0] = total;
+    return 1;
+  }
+
+  private void combineSteps(
+      EdgeMatrix matrix, int firstStep, int endStep, double[] mapped, double[] lanes) {
+    if (matrix.weights != null) {
+      combineWeightedSteps(matrix, matrix.weights, firstStep, endStep, mapped, lanes);
+      return;
+    }
+    long[] sources = matrix.packedSources;
+    double lane0 = identity;
+    double lane1 = identity;
+    double lane2 = identity;
+    double lane3 = identity;
+    double lane4 = identity;
+    double lane5 = identity;
+    for (int step = firstStep; step < endStep; step++) {
+      long lower = sources[2 * step];
+      long upper = sources[2 * step + 1];
+      lane0 = job.combine(lane0, mapped[(int) lower & SOURCE_MASK]);
+      lane1 = job.combine(lane1, mapped[(int) (lower >>> SOURCE_BITS) & SOURCE_MASK]);
+      lane2 = job.combine(lane2, mapped[(int) (lower >>> (2 * SOURCE_BITS))]);
+      lane3 = job.combine(lane3, mapped[(int) upper & SOURCE_MASK]);
+      lane4 = job.combine(lane4, mapped[(int) (upper >>> SOURCE_BITS) & SOURCE_MASK]);
+      lane5 = job.combine(lane5, mapped[(int) (upper >>> (2 * SOURCE_BITS))]);
+    }
+    lanes[0] = lane0;
+    lanes[1] = lane1;
+    lanes[2] = lane2;
+    lanes[3] = lane3;
+    lanes[4] = lane4;
+    lanes[5] = lane5;
+  }
+
+  private void combineWeightedSteps(
+      EdgeMatrix matrix,
+      double[] weights,
+      int firstStep,
+      int endStep,
+      double[] mapped,
+      double[] lanes) {
+    Arrays.fill(lanes, identity);
+    for (int step = firstStep; step < endStep; step++) {
+      for (int lane = 0; lane < LANE_COUNT; lane++) {
+        long word = matrix.packedSources[2 * step + lane / 3];
+        int source = (int) (word >>> (lane % 3 * SOURCE_BITS)) & SOURCE_MASK;
+        if (source != matrix.paddingSource) {
+          double weight = weights[LANE_COUNT * step + lane];
+          lanes[lane] = job.combine(lanes[lane], job.applyWeight(mapped[source], weight));
+        }
+      }
+    }
+  }
+
+  @Override
+  void mapValues(ActivePartition partition) {
+    for (int vertex = 0; vertex < partition.values.length; vertex++) {
+      partition.mapped[vertex] = partition.program.map(vertex, partition.values[vertex]);
+    }
+  }
+
+  @Override
+  double updateValues(ActivePartition partition, double[] values, double[] combined) {
+    double residual = 0;
+    for (int vertex = 0; vertex < values.length; vertex++) {
+      combined[vertex] = partition.program.update(vertex, values[vertex], combined[vertex]);
+      residual += job.measureChange(values[vertex], combined[vertex]);
+    }
+    return residual;
+  }
+}

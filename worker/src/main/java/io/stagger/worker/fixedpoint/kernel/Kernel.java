@@ -1,0 +1,70 @@
+package io.stagger.worker.fixedpoint.kernel;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stagger.api.fixedpoint.FixedPointJob;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+
+/** The loops that call a job's functions for each edge or vertex. Stateless. */
+public abstract class Kernel {
+  /**
+   * A separate copy of {@link InlinedKernel} for each job class. The JIT compiler keeps type
+   * profiles by call site, so it inlines the job's functions whatever else the worker has run.
+   */
+  private static final ClassValue<Class<? extends Kernel>> KERNEL_CLASSES =
+      new ClassValue<>() {
+        @Override
+        protected Class<? extends Kernel> computeValue(Class<?> jobClass) {
+          try (InputStream classFile = Kernel.class.getResourceAsStream("InlinedKernel.class")) {
+            return MethodHandles.lookup()
+                .defineHiddenClass(requireNonNull(classFile).readAllBytes(), true)
+                .lookupClass()
+                .asSubclass(Kernel.class);
+          } catch (IOException | IllegalAccessException e) {
+            throw new IllegalStateException("cannot define the kernel of " + jobClass, e);
+          }
+        }
+      };
+
+  Kernel() {}
+
+  public static Kernel create(FixedPointJob job) {
+    try {
+      return KERNEL_CLASSES
+          .get(job.getClass())
+          .getDeclaredConstructor(FixedPointJob.class)
+          .newInstance(job);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot create the kernel of " + job.getClass(), e);
+    }
+  }
+
+  public abstract FixedPointJob getJob();
+
+  /**
+   * Combines {@code values[from + i]} into {@code output[indexes[indexFrom + i] - indexBase]} for
+   * each {@code i} below {@code count}.
+   */
+  public abstract void scatterValues(
+      double[] values,
+      int from,
+      int count,
+      int[] indexes,
+      int indexFrom,
+      int indexBase,
+      double[] output);
+
+  /** Sets {@code output[row]} to the combination of each row of one window. */
+  abstract void combineWindow(EdgeMatrix matrix, int window, double[] mapped, double[] output);
+
+  /** Updates one window's vertices in Gauss-Seidel order, and returns their total change. */
+  abstract double sweepWindow(ActivePartition partition, int window);
+
+  /** Recomputes the mapped form of every value. */
+  abstract void mapValues(ActivePartition partition);
+
+  /** Replaces each entry of {@code combined} by the vertex's next value. Returns the residual. */
+  abstract double updateValues(ActivePartition partition, double[] values, double[] combined);
+}

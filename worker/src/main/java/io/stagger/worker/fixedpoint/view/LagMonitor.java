@@ -1,0 +1,146 @@
+package io.stagger.worker.fixedpoint.view;
+
+import io.stagger.worker.fixedpoint.proto.Heartbeat;
+import io.stagger.worker.fixedpoint.proto.LoadPolicy;
+import io.stagger.worker.fixedpoint.proto.MemberProgress;
+import io.stagger.worker.stage.StageContext;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Exchanges heartbeats along the tree of a view, and issues a new policy when a member is silent,
+ * is slow or has recovered. Parents watch their children, and the root's children watch the root.
+ * Only the root compares speeds. A wrong decision costs time, and never affects the result.
+ */
+public final class LagMonitor {
+  private static final int HEARTBEAT_TIMEOUT_MILLIS = 500;
+  private static final int MAX_BACKOFF = 5;
+  private static final long BACKOFF_RESET_NANOS = 30_000_000_000L;
+
+  /** The stage that the monitor observes and steers. */
+  public interface Subject {
+    MemberProgress getProgress();
+
+    /** Returns whether the view has made progress, and enough rounds remain to repay a change. */
+    boolean isWorthRebalancing();
+
+    void issuePolicy(LoadPolicy.Builder policy);
+  }
+
+  private final StageContext context;
+  private final Subject subject;
+  private final int member;
+  private final int tickMillis;
+  private final CapacityEstimator estimator = new CapacityEstimator();
+
+  /** Counted in this member's ticks, so that its own pause does not make others look silent. */
+  private final Map<Integer, Integer> silentTicks = new TreeMap<>();
+
+  /** The root keeps each member's latest progress. Others keep it until the next heartbeat. */
+  private final Map<Integer, MemberProgress> progress = new TreeMap<>();
+
+  private View view;
+  private int parent;
+  private long viewStartNanos;
+
+  public LagMonitor(StageContext context, Subject subject, View view) {
+    this.context = context;
+    this.subject = subject;
+    this.view = view;
+    member = context.getMemberIndex();
+    tickMillis = Math.clamp(context.getAssignment().getMembersCount() / 4, 25, 100);
+  }
+
+  public void start() {
+    enterView(view);
+    // Members start at different times, and their first messages wait for new connections.
+    silentTicks.replaceAll((_, _) -> -2 * HEARTBEAT_TIMEOUT_MILLIS / tickMillis);
+    scheduleTick();
+  }
+
+  public void enterView(View nextView) {
+    view = nextView;
+    viewStartNanos = context.getEventLoop().nanoTime();
+    parent = view.getParent(member);
+    progress.clear();
+    silentTicks.clear();
+    for (int child : view.listChildren(member)) {
+      silentTicks.put(child, 0);
+    }
+    if (view.isActive(member) && parent == view.getRoot() && parent != member) {
+      silentTicks.put(parent, 0);
+    }
+  }
+
+  /** Notes a message of any kind and any view. */
+  public void recordContact(int sender) {
+    silentTicks.replace(sender, 0);
+  }
+
+  /** Handles a heartbeat of the current view. */
+  public void onHeartbeat(Heartbeat heartbeat) {
+    for (MemberProgress entry : heartbeat.getMembersList()) {
+      progress.put(entry.getMember(), entry);
+    }
+  }
+
+  private void scheduleTick() {
+    context.getEventLoop().schedule(Duration.ofMillis(tickMillis), this::onTick);
+  }
+
+  private void onTick() {
+    scheduleTick();
+    progress.put(member, subject.getProgress());
+    if (member == view.getRoot()) {
+      silentTicks.keySet().forEach(child -> sendHeartbeat(child, Heartbeat.newBuilder()));
+    } else if (view.isActive(member) || view.getCapacity(member) == 0) {
+      sendHeartbeat(parent, Heartbeat.newBuilder().addAllMembers(progress.values()));
+      progress.clear();
+    }
+    silentTicks.replaceAll((_, ticks) -> ticks + 1);
+    revisePolicy();
+  }
+
+  private void sendHeartbeat(int receiver, Heartbeat.Builder heartbeat) {
+    context.send(receiver, view.createEnvelope().setHeartbeat(heartbeat).build());
+  }
+
+  private void revisePolicy() {
+    LoadPolicy policy = view.getPolicy();
+    long nowNanos = context.getEventLoop().nanoTime();
+    int backoff = nowNanos - viewStartNanos > BACKOFF_RESET_NANOS ? 0 : policy.getBackoff();
+    Map<Integer, Float> capacities = new TreeMap<>(policy.getCapacitiesMap());
+    suspendSilentMembers(capacities, (HEARTBEAT_TIMEOUT_MILLIS << backoff) / tickMillis);
+    if (member == view.getRoot() && capacities.equals(policy.getCapacitiesMap())) {
+      if (capacities
+          .entrySet()
+          .removeIf(entry -> entry.getValue() == 0 && progress.containsKey(entry.getKey()))) {
+        backoff = Math.min(MAX_BACKOFF, backoff + 1);
+      } else if (progress.size() >= view.listActiveMembers().length
+          && subject.isWorthRebalancing()) {
+        estimator.updateCapacities(capacities, progress.values(), nowNanos);
+      }
+    }
+    if (!capacities.equals(policy.getCapacitiesMap())) {
+      // The remainder names the issuer, so no two policies have the same number.
+      long memberCount = context.getAssignment().getMembersCount();
+      subject.issuePolicy(
+          LoadPolicy.newBuilder()
+              .setNumber((policy.getNumber() / memberCount + 1) * memberCount + member)
+              .putAllCapacities(capacities)
+              .setBackoff(backoff));
+    }
+  }
+
+  private void suspendSilentMembers(Map<Integer, Float> capacities, int timeoutTicks) {
+    silentTicks.forEach(
+        (watched, ticks) -> {
+          // The root's children use different timeouts, so that few of them issue a policy.
+          int extraTicks = watched == view.getRoot() ? member % 7 : 0;
+          if (ticks > timeoutTicks + extraTicks) {
+            capacities.put(watched, 0f);
+          }
+        });
+  }
+}

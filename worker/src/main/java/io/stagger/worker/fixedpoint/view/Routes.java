@@ -1,0 +1,102 @@
+package io.stagger.worker.fixedpoint.view;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * The streams of one active member in a view. With direct links, every member sends to every
+ * member. In the grid, a member sends to the relays of its own group, and each relay combines the
+ * group's contributions for the members of its column. Slow members are not relays.
+ */
+public final class Routes {
+  private final View view;
+  private final int member;
+  private final boolean grid;
+  private final int[] firstVertices;
+  private final int[][] groupMembers;
+  private final int[][] groupRelays;
+
+  /** {@code firstVertices} has each partition's first vertex, followed by the vertex count. */
+  public Routes(View view, int member, boolean grid, int[] firstVertices) {
+    this.view = view;
+    this.member = member;
+    this.grid = grid;
+    this.firstVertices = firstVertices;
+    groupMembers = new int[view.getGroups().getGroupCount()][];
+    groupRelays = new int[groupMembers.length][];
+    for (int group = 0; group < groupMembers.length; group++) {
+      groupMembers[group] = view.getGroups().listMembers(group);
+      int[] active = view.listActiveMembers(group);
+      int[] healthy = Arrays.stream(active).filter(index -> view.getCapacity(index) == 1).toArray();
+      groupRelays[group] = healthy.length > 0 ? healthy : active;
+    }
+  }
+
+  /** Returns the members whose streams this member's partitions read, ascending. */
+  public int[] listSenders() {
+    if (!grid) {
+      return view.listActiveMembers();
+    }
+    return IntStream.range(0, groupRelays.length)
+        .filter(group -> groupRelays[group].length > 0)
+        .map(group -> findRelay(group, member))
+        .toArray();
+  }
+
+  /**
+   * Returns the vertex ranges that this member publishes, by receiver. Its own partitions read each
+   * other in memory, so no range has them, but its totals still take the route to itself.
+   */
+  public SortedMap<Integer, int[]> getOutboundRanges() {
+    int group = view.getGroups().getGroup(member);
+    return collectRanges(owner -> grid ? findRelay(group, owner) : owner, member);
+  }
+
+  /** Returns the members whose streams this member relays, ascending. */
+  public int[] listRelaySenders() {
+    return view.listActiveMembers(view.getGroups().getGroup(member));
+  }
+
+  /** Returns the vertex ranges that this member relays, by receiver. Empty if it is no relay. */
+  public SortedMap<Integer, int[]> getRelayRanges() {
+    int group = view.getGroups().getGroup(member);
+    return collectRanges(owner -> grid && findRelay(group, owner) == member ? owner : -1, -1);
+  }
+
+  private int findRelay(int sourceGroup, int receiver) {
+    int receiverGroup = view.getGroups().getGroup(receiver);
+    int column = receiver - groupMembers[receiverGroup][0];
+    int sameColumn = groupMembers[sourceGroup][0] + column;
+    int[] relays = groupRelays[sourceGroup];
+    // A column with no relay of its own is spread over the whole group.
+    return Arrays.binarySearch(relays, sameColumn) >= 0
+        ? sameColumn
+        : relays[(receiverGroup + column) % relays.length];
+  }
+
+  /** {@code nextHop} maps a partition's owner to the receiver of its range, or to -1 for none. */
+  private SortedMap<Integer, int[]> collectRanges(IntUnaryOperator nextHop, int omittedOwner) {
+    SortedMap<Integer, IntArrayList> bounds = new TreeMap<>();
+    for (int start = 0, end = 0; start < view.getPartitionCount(); start = end) {
+      int owner = view.getOwner(start);
+      while (end < view.getPartitionCount() && view.getOwner(end) == owner) {
+        end++;
+      }
+      int receiver = nextHop.applyAsInt(owner);
+      if (receiver >= 0) {
+        IntArrayList receiverBounds = bounds.computeIfAbsent(receiver, _ -> new IntArrayList());
+        if (owner != omittedOwner) {
+          receiverBounds.add(firstVertices[start]);
+          receiverBounds.add(firstVertices[end]);
+        }
+      }
+    }
+    SortedMap<Integer, int[]> ranges = new TreeMap<>();
+    bounds.forEach((receiver, list) -> ranges.put(receiver, list.toIntArray()));
+    return ranges;
+  }
+}
