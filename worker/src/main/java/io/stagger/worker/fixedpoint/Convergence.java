@@ -18,7 +18,7 @@ final class Convergence {
   private long roundCount;
   private long globalRoundCount;
   private long freezeNanos;
- private double firstEstimate = Double.NaN;
+  private double firstEstimate = Double.NaN;
   private double errorBound;
 
   /** {@code checkpoint} is the summary of the global round from which the attempt starts. */

@@ -107,7 +107,11 @@ public final class FixedPointStage implements Stage {
 
   @Override
   public void onPlacementChanged(Placement previous, Placement current) {
-    enterView(view.getPolicy());
+    if (runtime.getJob().getFixedRoundCount() > 0) {
+      context.restartStage("a fixed round count needs every partition in the same round");
+    } else {
+      enterView(view.getPolicy());
+    }
   }
 
   private void enterView(LoadPolicy policy) {

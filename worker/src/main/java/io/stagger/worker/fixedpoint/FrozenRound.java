@@ -86,7 +86,8 @@ final class FrozenRound {
 
   private List<Block> planBlocks() {
     long vertexCount = partitions.stream().mapToLong(p -> p.getValues().length).sum();
-    long blockLimit = Math.min(MAX_BLOCK_VERTICES, vertexCount / runtime.context().getThreadCount());
+    long blockLimit =
+        Math.min(MAX_BLOCK_VERTICES, vertexCount / runtime.context().getThreadCount());
     List<Block> blocks = new ArrayList<>();
     long blockVertices = 0;
     for (int index = 0; index < partitions.size(); index++) {

@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * <p>A round starts only after the previous one has its certificate, so a member has one snapshot
  * at a time. It supersedes an earlier round whose blocks are not yet durable.
  */
-final class GlobalRounds  {
+final class GlobalRounds {
   private static final int SEQUENCE_BITS_PER_VIEW = 24;
   private static final int MIN_ROUNDS_PER_CHECKPOINT = 8;
 
   /** An estimate describes the state about this many rounds before the snapshot that it starts. */
-  private static final double ESTIMATE_AGE_ROUNDS =
-      Double.parseDouble(System.getProperty("A", "1.5"));
+  private static final double ESTIMATE_AGE_ROUNDS = 1.5;
+
+  /** This many estimates after a certificate may describe a state from before its snapshot. */
+  private static final int STALE_ESTIMATE_COUNT = 2;
 
   private static final class Round {
     final Manifest.Builder manifest = Manifest.newBuilder();
@@ -46,7 +48,7 @@ final class GlobalRounds  {
   private final Consumer<Directive> broadcaster;
   private long nextSequence;
   private @Nullable Round current;
-  private int estimatesSinceCertificate;
+  private int estimatesSinceCertificate = STALE_ESTIMATE_COUNT;
 
   /** The ratio of the last bound that missed the tolerance to its prediction. */
   private double predictionFactor = 1;
@@ -65,7 +67,9 @@ final class GlobalRounds  {
     if (!mayStart || job.getFixedRoundCount() > 0) {
       return;
     }
-    estimatesSinceCertificate++;
+    if (++estimatesSinceCertificate <= STALE_ESTIMATE_COUNT) {
+      return;
+    }
     double predictedBound = estimate * Math.pow(convergence.getRate(), ESTIMATE_AGE_ROUNDS);
     if (predictedBound * predictionFactor <= job.getTolerance()) {
       startRound(new Round(true, predictedBound));

@@ -102,7 +102,7 @@ final class OwnedPartitions {
     slots.put(index, slot);
     if (previousOwner != runtime.getMember()) {
       runtime.context().recordReassignment(index, previousOwner);
-slot.awaitedMember = previousOwner;
+      slot.awaitedMember = previousOwner;
       runtime.messenger().send(previousOwner, Envelope.newBuilder().setHandoverRequest(index));
     }
     slot.load =
@@ -164,16 +164,15 @@ slot.awaitedMember = previousOwner;
 
   /** Sends each partition's values to the other holders of its edges, which would take it over. */
   void sendStandbyCopies(View view) {
-    slots.forEach(
-        (index, slot) -> {
-          double[] values = requireNonNull(slot.partition).getValues();
-          runtime
-              .context()
-              .compute(
-                  "standby copy",
-                  () -> RawValues.encode(values),
-                  payload -> sendStandbyCopy(view, index, payload));
-        });
+    slots.forEach((index, slot) -> {
+      double[] values = requireNonNull(slot.partition).getValues();
+      runtime
+          .context()
+          .compute(
+              "standby copy",
+              () -> RawValues.encode(values),
+              payload -> sendStandbyCopy(view, index, payload));
+    });
   }
 
   private void sendStandbyCopy(View view, int index, ByteBuffer payload) {
@@ -204,15 +203,14 @@ slot.awaitedMember = previousOwner;
     onReady = null;
     List<ActivePartition> partitions = new ArrayList<>();
     List<Runnable> restorations = new ArrayList<>();
-    slots.forEach(
-        (index, slot) -> {
-          ActivePartition partition = requireNonNull(slot.partition);
-          double[] values = standbyValues.get(index);
-          partitions.add(partition);
-          if (!slot.restored && values != null) {
-            restorations.add(() -> partition.restoreValues(values));
-          }
-        });
+    slots.forEach((index, slot) -> {
+      ActivePartition partition = requireNonNull(slot.partition);
+      double[] values = standbyValues.get(index);
+      partitions.add(partition);
+      if (!slot.restored && values != null) {
+        restorations.add(() -> partition.restoreValues(values));
+      }
+    });
     runtime
         .batches()
         .submit(

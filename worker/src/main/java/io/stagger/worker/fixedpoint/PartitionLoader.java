@@ -111,7 +111,9 @@ final class PartitionLoader {
       if (cached != null) {
         onAvailable.accept(() -> type.cast(cached));
       } else {
-        context.getBlocks().read(block, content -> onAvailable.accept(() -> decoder.apply(content)));
+        context
+            .getBlocks()
+            .read(block, content -> onAvailable.accept(() -> decoder.apply(content)));
       }
     }
 

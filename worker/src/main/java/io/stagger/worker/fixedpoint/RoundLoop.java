@@ -44,7 +44,6 @@ final class RoundLoop {
   private boolean busy;
   private boolean stopped;
   private int nextEagerPartition;
-  
 
   RoundLoop(
       JobRuntime runtime,

@@ -48,7 +48,11 @@ record Tuning(int maxStaleness, boolean reassignment, boolean grid, Duration che
   }
 
   private static boolean parseChoice(
-      JobParameters switches, String name, String whenTrue, String whenFalse, boolean defaultValue) {
+      JobParameters switches,
+      String name,
+      String whenTrue,
+      String whenFalse,
+      boolean defaultValue) {
     String value = switches.findString(name).orElse(defaultValue ? whenTrue : whenFalse);
     if (!value.equals(whenTrue) && !value.equals(whenFalse)) {
       throw StaggerException.invalidInput(

@@ -44,12 +44,12 @@ final class ViewSession implements RoundLoop.Listener {
     Routes routes =
         new Routes(view, member, runtime.tuning().grid(), runtime.graph().firstVertices());
     inbound = new InboundStreams(runtime.getJob(), routes.listSenders(), maxStaleness);
-    publisher = createPublisher(routes.getOutboundRanges(), false);
+    publisher = createPublisher(routes.getOutboundRanges(), runtime.tuning().grid());
     relay =
         new Relay(
             runtime.batches(),
             new InboundStreams(runtime.getJob(), routes.listRelaySenders(), maxStaleness),
-            createPublisher(routes.getRelayRanges(), true));
+            createPublisher(routes.getRelayRanges(), false));
     tree = new ReductionTree(runtime.messenger(), view, member, this::onGlobalReport);
     globalRounds =
         member == view.getRoot() ? new GlobalRounds(runtime, view, this::onDirective) : null;

@@ -27,7 +27,7 @@ public final class InboundStreams {
   private static final int WORK_PER_VALUE = 2;
 
   /** At most one stream in this many may be late when a round starts. */
-  private static final int LATE_STREAM_RATIO = Integer.getInteger("L", 4);
+  private static final int LATE_STREAM_RATIO = 4;
 
   private record Message(StreamVersion version, ByteBuffer payload) {}
 

@@ -41,7 +41,10 @@ final class ValueCodec {
     }
     System.arraycopy(values, 0, previous, 0, values.length);
     payload.asIntBuffer().put(masks);
-    payload.position(1 + Integer.BYTES * masks.length).asDoubleBuffer().put(changed, 0, changedCount);
+    payload
+        .position(1 + Integer.BYTES * masks.length)
+        .asDoubleBuffer()
+        .put(changed, 0, changedCount);
     return payload.limit(payload.position() + Double.BYTES * changedCount).rewind();
   }
 
@@ -108,7 +111,8 @@ final class ValueCodec {
     int changedIndex = 0;
     for (int block = 0; block < masks.length; block++) {
       for (int mask = masks[block]; mask != 0; mask &= mask - 1) {
-        values[block * BLOCK_LENGTH + Integer.numberOfTrailingZeros(mask)] = changed[changedIndex++];
+        values[block * BLOCK_LENGTH + Integer.numberOfTrailingZeros(mask)] =
+            changed[changedIndex++];
       }
     }
   }

@@ -15,10 +15,10 @@ import java.util.Map;
  * a valid state. Methods that return a long return their work, in units of the time for one edge.
  */
 public final class ActivePartition {
-  private static final int MAX_SWEEPS_PER_ROUND = Integer.getInteger("S", 4);
+  private static final int MAX_SWEEPS_PER_ROUND = 4;
 
   /** A window is swept again while its change per unit of work exceeds this share of the mean. */
-  private static final double SWEEP_THRESHOLD = Double.parseDouble(System.getProperty("T", "0.5"));
+  private static final double SWEEP_THRESHOLD = 0.5;
 
   private static final int WORK_PER_CONTRIBUTION = 3;
 

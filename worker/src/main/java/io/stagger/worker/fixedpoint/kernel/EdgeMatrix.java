@@ -1,7 +1,6 @@
 package io.stagger.worker.fixedpoint.kernel;
 
 import io.stagger.api.graph.GraphPartition;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,7 @@ final class EdgeMatrix {
   static final int LANE_COUNT = 6;
   static final int SOURCE_BITS = 21;
   static final int SOURCE_MASK = (1 << SOURCE_BITS) - 1;
-  static final int WINDOW_ROWS = Integer.getInteger("W", 170) * LANE_COUNT;
+  static final int WINDOW_ROWS = 170 * LANE_COUNT;
 
   /** A long row is combined in chunks of this many steps, which bounds its rounding error. */
   static final int CHUNK_STEPS = 256;
@@ -74,7 +73,7 @@ final class EdgeMatrix {
 
   /** Returns the cost of one pass over {@code window}, in units of the time for one edge. */
   long getWork(int window) {
-    long stepCount = firstSteps[firstSlices[window + 1]] - firstSteps[firstSlices[window]];
+    long stepCount = (long) firstSteps[firstSlices[window + 1]] - firstSteps[firstSlices[window]];
     return LANE_COUNT * (stepCount + getRowCount(window));
   }
 

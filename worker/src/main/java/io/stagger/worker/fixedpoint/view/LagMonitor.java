@@ -134,13 +134,12 @@ public final class LagMonitor {
   }
 
   private void suspendSilentMembers(Map<Integer, Float> capacities, int timeoutTicks) {
-    silentTicks.forEach(
-        (watched, ticks) -> {
-          // The root's children use different timeouts, so that few of them issue a policy.
-          int extraTicks = watched == view.getRoot() ? member % 7 : 0;
-          if (ticks > timeoutTicks + extraTicks) {
-            capacities.put(watched, 0f);
-          }
-        });
+    silentTicks.forEach((watched, ticks) -> {
+      // The root's children use different timeouts, so that few of them issue a policy.
+      int extraTicks = watched == view.getRoot() ? member % 7 : 0;
+      if (ticks > timeoutTicks + extraTicks) {
+        capacities.put(watched, 0f);
+      }
+    });
   }
 }

@@ -71,11 +71,10 @@ final class Ownership {
     boolean ownerSuspended = policy.getCapacitiesOrDefault(owners[partition], 1) == 0;
     return Arrays.stream(holders.apply(partition))
         .filter(placement::isLive)
-        .filter(
-            holder ->
-                ownerSuspended
-                    ? policy.getCapacitiesOrDefault(holder, 1) > 0
-                    : !policy.containsCapacities(holder))
+        .filter(holder ->
+            ownerSuspended
+                ? policy.getCapacitiesOrDefault(holder, 1) > 0
+                : !policy.containsCapacities(holder))
         .reduce((left, right) -> loads[right] < loads[left] ? right : left)
         .orElse(-1);
   }

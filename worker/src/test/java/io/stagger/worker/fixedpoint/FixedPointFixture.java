@@ -1,0 +1,243 @@
+package io.stagger.worker.fixedpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.graph.GraphBlockCodec;
+import io.stagger.api.graph.GraphMetadata;
+import io.stagger.api.result.ResultCodec;
+import io.stagger.api.result.ResultPart;
+import io.stagger.api.result.ResultValues;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.worker.fixedpoint.proto.Envelope;
+import io.stagger.worker.fixedpoint.proto.LoadPolicy;
+import io.stagger.worker.node.StageHarness;
+import io.stagger.worker.stage.Placement;
+import io.stagger.worker.stage.Stage;
+import io.stagger.worker.stage.StageContext;
+import java.lang.foreign.MemorySegment;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Runs a fixed-point job on a {@link TestGraph} in a {@link StageHarness}. */
+final class FixedPointFixture {
+  private static final int REFERENCE_ROUNDS = 250;
+
+  /** Sees each message before its receiver does, and returns whether to deliver it. */
+  interface MessageFilter {
+    boolean test(int sender, int receiver, Envelope envelope);
+  }
+
+  final StageHarness harness;
+  final TestGraph graph;
+  final StageAssignment.Builder assignment = StageAssignment.newBuilder();
+  final JobSpec.Builder spec = assignment.getSpecBuilder().setAlgorithm("pagerank");
+
+  /** Every policy that a member has received, by number. */
+  final TreeMap<Long, LoadPolicy> policies = new TreeMap<>();
+
+  MessageFilter filter = (_, _, _) -> true;
+  long nanosPerWork;
+  private final Map<Integer, Integer> slowdowns = new TreeMap<>();
+  private final int memberCount;
+  private final GraphMetadata metadata;
+
+  FixedPointFixture(long seed, int memberCount) {
+    this(seed, memberCount, 1, TestGraph.generateWeb(seed, 2000), 6 * memberCount);
+  }
+
+  FixedPointFixture(
+      long seed, int memberCount, int threadCount, TestGraph graph, int partitionCount) {
+    this.graph = graph;
+    this.memberCount = memberCount;
+    harness = new StageHarness(seed, memberCount, threadCount, 1);
+    metadata = graph.createMetadata(partitionCount);
+    assignment
+        .setKind(StageKind.STAGE_KIND_ITERATE)
+        .getSourceBuilder()
+        .setPartitionCount(partitionCount)
+        .setMetadata(ByteString.copyFrom(metadata.encode()))
+        .addAllEntries(
+            storeBlocks(
+                "graph",
+                index -> GraphBlockCodec.encodePartition(graph.createPartition(metadata, index))));
+  }
+
+  private List<ManifestEntry> storeBlocks(String role, IntFunction<MemorySegment> encoder) {
+    int partitionCount = metadata.getPartitionCount();
+    return IntStream.range(0, partitionCount)
+        .mapToObj(index -> {
+          int owner = index * memberCount / partitionCount;
+          int replica = (owner + 1 + index % (memberCount - 1)) % memberCount;
+          BlockRef block = harness.storeBlock(encoder.apply(index), owner, replica);
+          return ManifestEntry.newBuilder()
+              .setRole(role)
+              .addPartitions(index)
+              .setBlock(block)
+              .build();
+        })
+        .toList();
+  }
+
+  void addVertexValues(String name, double[] values) {
+    int[] firstVertices = metadata.firstVertices();
+    DoubleSummaryStatistics statistics =
+        Arrays.stream(values).filter(value -> !Double.isNaN(value)).summaryStatistics();
+    assignment
+        .getVertexValuesBuilder()
+        .addAllEntries(
+            storeBlocks(
+                name,
+                index ->
+                    GraphBlockCodec.encodeVertexValues(
+                        Arrays.copyOfRange(
+                            values, firstVertices[index], firstVertices[index + 1]))))
+        .getSummaryBuilder()
+        .putMetrics(name + ".sum", statistics.getSum())
+        .putMetrics(name + ".min", statistics.getMin());
+  }
+
+  void setSlowdown(int member, int factor) {
+    slowdowns.put(member, factor);
+    harness.getProcess(member).setSlowdown(factor);
+  }
+
+  void startAttempt() {
+    harness.startAttempt(assignment, ObservedStage::new);
+  }
+
+  Manifest runToCompletion() {
+    startAttempt();
+    return harness.awaitFinalCommit();
+  }
+
+  /** Returns the capacity of {@code member} in the newest policy. */
+  float getCapacity(int member) {
+    return policies.isEmpty()
+        ? 1
+        : policies.lastEntry().getValue().getCapacitiesOrDefault(member, 1);
+  }
+
+  /** Returns each partition's values, and asserts that the manifest has each exactly once. */
+  private List<ResultValues> readValues(Manifest manifest) {
+    TreeMap<Integer, ResultValues> values = new TreeMap<>();
+    for (ManifestEntry entry : manifest.getEntriesList()) {
+      List<ResultPart> parts = ResultCodec.decode(harness.readBlock(entry.getBlock()));
+      for (int index = 0; index < parts.size(); index++) {
+        assertThat(values.put(entry.getPartitions(index), parts.get(index).values())).isNull();
+      }
+    }
+    assertThat(values).hasSize(metadata.getPartitionCount());
+    return List.copyOf(values.values());
+  }
+
+  double[] readDoubles(Manifest manifest) {
+    return readValues(manifest).stream()
+        .flatMapToDouble(values -> Arrays.stream(values.toDoubleArray()))
+        .map(value -> value * manifest.getResultScale())
+        .toArray();
+  }
+
+  long[] readLongs(Manifest manifest) {
+    return readValues(manifest).stream()
+        .flatMapToLong(values -> Arrays.stream(values.toLongArray()))
+        .toArray();
+  }
+
+  Manifest awaitCertifiedRanks() {
+    return awaitCertifiedRanks(graph.createUniformVector());
+  }
+
+  /** Asserts that every commit bounds its true error, and that the last meets the tolerance. */
+  Manifest awaitCertifiedRanks(double[] teleport) {
+    Manifest result = harness.awaitFinalCommit();
+    double[] expected = graph.computeRanks(teleport, REFERENCE_ROUNDS);
+    for (StageHarness.Commit commit : harness.listCommits()) {
+      assertThat(computeDistance(readDoubles(commit.manifest()), expected))
+          .isLessThanOrEqualTo(getErrorBound(commit.manifest()));
+    }
+    assertThat(getErrorBound(result))
+        .isLessThanOrEqualTo(Double.parseDouble(spec.getParametersOrDefault("tolerance", "1e-6")));
+    return result;
+  }
+
+  static double getErrorBound(Manifest manifest) {
+    return manifest.getSummary().getMetricsOrThrow("errorBound");
+  }
+
+  static double computeDistance(double[] actual, double[] expected) {
+    return IntStream.range(0, expected.length)
+        .mapToDouble(index -> Math.abs(actual[index] - expected[index]))
+        .sum();
+  }
+
+  /** Returns a context in which a task that returns its work takes time in proportion to it. */
+  private StageContext chargeForWork(StageContext context) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("compute")) {
+            @SuppressWarnings("unchecked")
+            Consumer<Object> onResult = (Consumer<Object>) arguments[2];
+            arguments[2] = (Consumer<Object>) result -> delayResult(context, result, onResult);
+          }
+          return method.invoke(context, arguments);
+        };
+    return (StageContext)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {StageContext.class}, handler);
+  }
+
+  private void delayResult(StageContext context, Object result, Consumer<Object> onResult) {
+    long work = result instanceof Long taskWork ? taskWork : 0;
+    long nanos = work * nanosPerWork * slowdowns.getOrDefault(context.getMemberIndex(), 1);
+    context.getEventLoop().schedule(Duration.ofNanos(nanos), () -> onResult.accept(result));
+  }
+
+  private final class ObservedStage implements Stage {
+    private final FixedPointStage stage;
+    private final int member;
+
+    ObservedStage(StageContext context) {
+      stage = new FixedPointStage(chargeForWork(context));
+      member = context.getMemberIndex();
+    }
+
+    @Override
+    public void start() {
+      stage.start();
+    }
+
+    @Override
+    public void onMessage(int sender, byte[] header, ByteBuffer payload)
+        throws InvalidProtocolBufferException {
+      Envelope envelope = Envelope.parseFrom(header);
+      if (envelope.hasPolicy()) {
+        policies.put(envelope.getPolicy().getNumber(), envelope.getPolicy());
+      }
+      if (filter.test(sender, member, envelope)) {
+        stage.onMessage(sender, header, payload);
+      }
+    }
+
+    @Override
+    public void onPlacementChanged(Placement previous, Placement current) {
+      stage.onPlacementChanged(previous, current);
+    }
+  }
+}

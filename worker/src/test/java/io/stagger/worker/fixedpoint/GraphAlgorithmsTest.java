@@ -1,0 +1,166 @@
+package io.stagger.worker.fixedpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.SyncMode;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GraphAlgorithmsTest {
+  private static final TestGraph GRAPH = TestGraph.generateWeb(1, 600);
+
+  private static FixedPointFixture createFixture(TestGraph graph, String algorithm) {
+    FixedPointFixture fixture = new FixedPointFixture(1, 4, 2, graph, 12);
+    fixture.spec.setAlgorithm(algorithm);
+    return fixture;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SYNC_MODE_PARTIAL, direct, 7, 1, 2000, 40",
+    "SYNC_MODE_PARTIAL, grid, 11, 1, 2000, 40",
+    "SYNC_MODE_BARRIER, direct, 2, 4, 20000, 3",
+    "SYNC_MODE_BARRIER, grid, 11, 2, 2000, 40",
+    "SYNC_MODE_PARTIAL, grid, 11, 1, 3, 3",
+    "SYNC_MODE_PARTIAL, direct, 3, 1, 2, 1"
+  })
+  void certifiesRanksWithoutReassignment(
+      SyncMode mode,
+      String exchange,
+      int memberCount,
+      int threadCount,
+      int vertexCount,
+      int partitionCount) {
+    TestGraph graph = TestGraph.generateWeb(2, vertexCount);
+    FixedPointFixture fixture =
+        new FixedPointFixture(2, memberCount, threadCount, graph, partitionCount);
+    fixture.spec.setSyncMode(mode).putTuning("exchange", exchange);
+    fixture.spec.putParameters("tolerance", "1e-10");
+    fixture.startAttempt();
+
+    assertThat(fixture.awaitCertifiedRanks().getSummary().getGlobalRounds()).isBetween(1L, 10L);
+    assertThat(fixture.policies).isEmpty();
+  }
+
+  @Test
+  void followsWeightsAndTeleportVector() {
+    FixedPointFixture fixture = createFixture(GRAPH.addWeights(3), "pagerank");
+    double[] rows = new double[GRAPH.vertexCount()];
+    Arrays.setAll(rows, vertex -> vertex % 100 == 7 ? 5 : Double.NaN);
+    fixture.addVertexValues("teleport", rows);
+    fixture.startAttempt();
+
+    fixture.awaitCertifiedRanks(Arrays.stream(rows).map(row -> row == 5 ? 1.0 / 6 : 0).toArray());
+  }
+
+  @Test
+  void warmStartOfAnyScaleSavesRounds() {
+    long coldRounds = createFixture(GRAPH, "pagerank").runToCompletion().getSummary().getRounds();
+    FixedPointFixture fixture = createFixture(GRAPH, "pagerank");
+    double[] ranks = GRAPH.computeRanks(GRAPH.createUniformVector(), 80);
+    fixture.addVertexValues("warm-start", Arrays.stream(ranks).map(rank -> 600 * rank).toArray());
+    fixture.startAttempt();
+
+    assertThat(fixture.awaitCertifiedRanks().getSummary().getRounds()).isLessThan(coldRounds / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "grid"})
+  void fixedRoundCountMatchesPowerIteration(String exchange) {
+    FixedPointFixture fixture = createFixture(GRAPH, "pagerank");
+    fixture.spec.putParameters("rounds", "5").putTuning("exchange", exchange);
+    Manifest result = fixture.runToCompletion();
+
+    double[] expected = GRAPH.computeRanks(GRAPH.createUniformVector(), 5);
+    assertThat(FixedPointFixture.computeDistance(fixture.readDoubles(result), expected))
+        .isLessThan(1e-14);
+    assertThat(result.getSummary().getRounds()).isEqualTo(5);
+  }
+
+  @Test
+  void shortestPathsMatchBellmanFord() {
+    TestGraph graph = GRAPH.addWeights(4);
+    FixedPointFixture fixture = createFixture(graph, "sssp");
+    int source = graph.sources()[900];
+    fixture.spec.putParameters("source", Long.toString(TestGraph.getId(source)));
+
+    assertThat(fixture.readDoubles(fixture.runToCompletion()))
+        .containsExactly(graph.computeDistances(source));
+  }
+
+  @Test
+  void breadthFirstSearchIgnoresWeights() {
+    FixedPointFixture fixture = createFixture(GRAPH.addWeights(4), "bfs");
+    int source = GRAPH.sources()[900];
+    fixture.spec.putParameters("source", Long.toString(TestGraph.getId(source)));
+
+    long[] expected =
+        Arrays.stream(GRAPH.computeDistances(source)).mapToLong(depth -> (long) depth).toArray();
+    assertThat(fixture.readLongs(fixture.runToCompletion())).containsExactly(expected);
+    assertThat(expected).contains(5, Long.MAX_VALUE);
+  }
+
+  @Test
+  void componentsGetTheirLeastId() {
+    TestGraph graph = GRAPH.toUndirected(4);
+    FixedPointFixture fixture = createFixture(graph, "wcc");
+
+    long[] expected = new long[graph.vertexCount()];
+    for (int vertex = 0; vertex < expected.length; vertex++) {
+      double[] distances = graph.computeDistances(vertex);
+      expected[vertex] =
+          IntStream.range(0, expected.length)
+              .filter(other -> Double.isFinite(distances[other]))
+              .mapToLong(TestGraph::getId)
+              .min()
+              .orElseThrow();
+    }
+    assertThat(fixture.readLongs(fixture.runToCompletion())).containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "pagerank, damping, 1, damping must be",
+    "pagerank, tolerance, NaN, tolerance must be",
+    "pagerank, tolerance, 1e-15, float64 can certify only",
+    "pagerank, rounds, 0, rounds must be",
+    "sssp, source, 12, not a vertex of the graph",
+    "bfs, tolerance, 1, source is required",
+    "wcc, tolerance, 1, undirected"
+  })
+  void rejectsInvalidParameter(String algorithm, String name, String value, String message) {
+    FixedPointFixture fixture = createFixture(GRAPH, algorithm);
+    fixture.spec.putParameters(name, value);
+    assertInvalidInput(fixture, message);
+  }
+
+  @Test
+  void rejectsNegativeWeight() {
+    TestGraph graph = GRAPH.addWeights(5);
+    graph.weights()[0] = -2;
+    assertInvalidInput(createFixture(graph, "pagerank"), TestGraph.getId(0) + " has weight -2.0");
+  }
+
+  @Test
+  void rejectsTeleportVectorThatMatchesNoVertex() {
+    FixedPointFixture fixture = createFixture(GRAPH, "pagerank");
+    double[] rows = new double[GRAPH.vertexCount()];
+    Arrays.fill(rows, Double.NaN);
+    fixture.addVertexValues("teleport", rows);
+    assertInvalidInput(fixture, "teleport values");
+  }
+
+  private static void assertInvalidInput(FixedPointFixture fixture, String message) {
+    fixture.startAttempt();
+    Failure failure = fixture.harness.awaitFailure();
+    assertThat(failure.getMessage()).contains(message);
+    assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_INVALID_INPUT);
+  }
+}
