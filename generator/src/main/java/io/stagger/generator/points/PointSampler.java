@@ -7,20 +7,22 @@ import java.util.SplittableRandom;
  * generate disjoint ranges. Thread-safe.
  *
  * <p>Topics share a common direction and one of a few themes. A run of consecutive rows is one
- * site, with a main topic and an offset. Each row mixes in a second topic and adds noise. The noise
- * is isotropic, which is the worst case for pruning.
+ * site, with a main topic and an offset. Each row mixes in a second topic, varies along a few axes
+ * of its main topic, and adds isotropic noise. No global rotation concentrates the variance.
  */
 public final class PointSampler {
   private static final int THEME_COUNT = 32;
-  private static final int TOPIC_COUNT = 2048;
+  private static final int TOPIC_COUNT = 4096;
+  private static final int AXES_PER_TOPIC = 8;
   private static final int ROWS_PER_SITE = 16;
   private static final int REPEATED_ROW_COUNT = 10_000;
   private static final double MAIN_TOPIC_PROBABILITY = 0.8;
   private static final double MAX_SECOND_TOPIC_WEIGHT = 0.7;
   private static final double COMMON_NORM = 0.4;
-  private static final double THEME_NORM = 0.6;
-  private static final double TOPIC_NORM = 0.7;
-  private static final double SITE_NORM = 0.3;
+  private static final double THEME_NORM = 0.3;
+  private static final double TOPIC_NORM = 0.35;
+  private static final double AXIS_NORM = 0.2;
+  private static final double SITE_NORM = 0.2;
   private static final double NOISE_NORM = 0.8;
   private static final double MAX_TRANSLATION = 1000;
 
@@ -29,6 +31,7 @@ public final class PointSampler {
     COMMON,
     THEME,
     TOPIC,
+    AXIS,
     SITE,
     ROW,
     REPETITION,
@@ -39,6 +42,7 @@ public final class PointSampler {
   private final int dimensionCount;
   private final long seed;
   private final float[][] topics = new float[TOPIC_COUNT][];
+  private final float[][] axes = new float[TOPIC_COUNT + AXES_PER_TOPIC][];
   private final double[] translation;
 
   public PointSampler(PointShape shape, int dimensionCount, long seed) {
@@ -50,6 +54,10 @@ public final class PointSampler {
       addNoise(topics[topic], COMMON_NORM, createRandom(Stream.COMMON, 0));
       addNoise(topics[topic], THEME_NORM, createRandom(Stream.THEME, topic % THEME_COUNT));
       addNoise(topics[topic], TOPIC_NORM, createRandom(Stream.TOPIC, topic));
+    }
+    for (int axis = 0; axis < axes.length; axis++) {
+      axes[axis] = new float[dimensionCount];
+      addNoise(axes[axis], AXIS_NORM, createRandom(Stream.AXIS, axis));
     }
     translation =
         shape == PointShape.FAR_FROM_ORIGIN
@@ -94,11 +102,14 @@ public final class PointSampler {
     SplittableRandom siteRandom = createRandom(Stream.SITE, row / ROWS_PER_SITE);
     addNoise(direction, SITE_NORM, siteRandom);
     boolean hasSiteTopic = random.nextDouble() < MAIN_TOPIC_PROBABILITY;
-    float[] mainTopic = topics[sampleZipf(TOPIC_COUNT, hasSiteTopic ? siteRandom : random)];
-    float[] secondTopic = topics[sampleZipf(TOPIC_COUNT, random)];
-    float secondWeight = (float) random.nextDouble(MAX_SECOND_TOPIC_WEIGHT);
-    for (int dimension = 0; dimension < dimensionCount; dimension++) {
-      direction[dimension] += mainTopic[dimension] + secondWeight * secondTopic[dimension];
+    int mainTopic = sampleZipf(TOPIC_COUNT, hasSiteTopic ? siteRandom : random);
+    addVector(direction, 1, topics[mainTopic]);
+    addVector(
+        direction,
+        random.nextDouble(MAX_SECOND_TOPIC_WEIGHT),
+        topics[sampleZipf(TOPIC_COUNT, random)]);
+    for (int axis = 0; axis < AXES_PER_TOPIC; axis++) {
+      addVector(direction, random.nextGaussian(), axes[mainTopic + axis]);
     }
     return direction;
   }
@@ -106,6 +117,12 @@ public final class PointSampler {
   /** Returns a rank below {@code count}, with a probability close to proportional to 1 / rank. */
   private static int sampleZipf(int count, SplittableRandom random) {
     return Math.min(count, (int) StrictMath.pow(count + 1.0, random.nextDouble())) - 1;
+  }
+
+  private static void addVector(float[] sum, double weight, float[] vector) {
+    for (int dimension = 0; dimension < sum.length; dimension++) {
+      sum[dimension] += (float) weight * vector[dimension];
+    }
   }
 
   private static void addNoise(float[] vector, double norm, SplittableRandom random) {
