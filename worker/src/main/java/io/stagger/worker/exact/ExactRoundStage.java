@@ -1,0 +1,109 @@
+package io.stagger.worker.exact;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.JobParameters;
+import io.stagger.api.exact.ExactRoundAlgorithm;
+import io.stagger.api.exact.ExactRoundJob;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.worker.exact.proto.ExactMessage;
+import io.stagger.worker.pointimport.PointLayout;
+import io.stagger.worker.stage.Placement;
+import io.stagger.worker.stage.Stage;
+import io.stagger.worker.stage.StageContext;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ITERATE stage of an exact-round job. It loads the first model, from the algorithm or from a
+ * checkpoint, and passes messages to the {@link RoundDriver} once that can interpret them.
+ */
+public final class ExactRoundStage implements Stage {
+  private record Delivery(int sender, ExactMessage message, ByteBuffer payload) {}
+
+  private final StageContext context;
+  private final PointLayout points;
+  private final List<Delivery> deferredDeliveries = new ArrayList<>();
+  private @Nullable RoundDriver<?> driver;
+
+  public ExactRoundStage(StageContext context) {
+    this.context = context;
+    points = PointLayout.of(context.getAssignment().getSource());
+  }
+
+  @Override
+  public void start() {
+    ExactRoundAlgorithm algorithm = (ExactRoundAlgorithm) context.getAlgorithm();
+    JobParameters parameters = context.getParameters();
+    context.<ExactRoundJob<?>>compute(
+        "create job",
+        () -> algorithm.createJob(parameters, points.getDataset()),
+        job -> loadFirstState(job));
+  }
+
+  @Override
+  public void onMessage(int sender, byte[] header, ByteBuffer payload)
+      throws InvalidProtocolBufferException {
+    deliverMessage(new Delivery(sender, ExactMessage.parseFrom(header), payload));
+  }
+
+  @Override
+  public void onPlacementChanged(Placement previous, Placement current) {
+    if (driver != null) {
+      driver.onPlacementChanged(previous, current);
+      retryDeferredDeliveries();
+    }
+  }
+
+  private <M> void loadFirstState(ExactRoundJob<M> job) {
+    if (!context.getAssignment().hasCheckpoint()) {
+      context.compute(
+          "initial model",
+          () -> RoundState.createFirst(job, 0, job.createInitialModel()),
+          this::startDriver);
+      return;
+    }
+    Manifest checkpoint = context.getAssignment().getCheckpoint();
+    context
+        .getBlocks()
+        .read(
+            RoundManifest.getModelBlock(checkpoint),
+            content ->
+                context.compute(
+                    "restore model",
+                    () ->
+                        RoundState.createFirst(
+                            job,
+                            RoundManifest.parseRound(checkpoint),
+                            job.decodeModel(content.asByteBuffer())),
+                    this::startDriver));
+  }
+
+  private <M> void startDriver(RoundState<M> firstState) {
+    StageServices services = StageServices.create(context, points.getDataset().pointCount());
+    driver = new RoundDriver<>(services, new PartitionLoader(context, points), firstState);
+    driver.start();
+    retryDeferredDeliveries();
+  }
+
+  private void deliverMessage(Delivery delivery) {
+    ExactMessage message = delivery.message();
+    int epoch = context.getPlacement().getEpoch();
+    if (driver == null || message.getEpoch() > epoch) {
+      deferredDeliveries.add(delivery);
+      return;
+    }
+    // Only the partials of one epoch are disjoint. Totals and grants stay valid in later epochs.
+    boolean isFenced = message.hasPartial() && message.getEpoch() < epoch;
+    if (!isFenced && context.getPlacement().isLive(delivery.sender())) {
+      driver.onMessage(delivery.sender(), message, delivery.payload());
+    }
+  }
+
+  private void retryDeferredDeliveries() {
+    List<Delivery> deliveries = List.copyOf(deferredDeliveries);
+    deferredDeliveries.clear();
+    deliveries.forEach(this::deliverMessage);
+  }
+}

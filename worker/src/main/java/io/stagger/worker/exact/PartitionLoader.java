@@ -1,0 +1,53 @@
+package io.stagger.worker.exact;
+
+import io.stagger.api.points.PointPartition;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.worker.pointimport.PointLayout;
+import io.stagger.worker.stage.StageContext;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Provides the points of partitions, from the job cache or else from their blocks. */
+final class PartitionLoader {
+  private final StageContext context;
+  private final PointLayout points;
+  private final BitSet requestedPartitions = new BitSet();
+
+  PartitionLoader(StageContext context, PointLayout points) {
+    this.context = context;
+    this.points = points;
+  }
+
+  boolean isLocal(int partition) {
+    return context.getBlocks().isLocal(points.getBlock(partition).getId());
+  }
+
+  /** Returns the other members that the dataset names as holders of {@code partition}. */
+  IntStream streamOtherHolders(int partition) {
+    return Arrays.stream(context.getBlocks().listHolderMembers(points.getBlock(partition)))
+        .filter(member -> member != context.getMemberIndex());
+  }
+
+  /** Returns the points, or starts to read them, once, and returns null. */
+  @Nullable PointPartition requestPoints(int partition, Runnable onLoaded) {
+    BlockRef block = points.getBlock(partition);
+    if (context.getJobCache().get(block.getId()) instanceof MemorySegment content) {
+      return points.decodePartition(partition, content);
+    }
+    if (!requestedPartitions.get(partition)) {
+      requestedPartitions.set(partition);
+      context
+          .getBlocks()
+          .read(
+              block,
+              content -> {
+                context.getJobCache().put(block.getId(), content);
+                onLoaded.run();
+              });
+    }
+    return null;
+  }
+}

@@ -1,0 +1,185 @@
+package io.stagger.worker.exact;
+
+import io.stagger.api.exact.ModelStatus.Phase;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.StageProgress;
+import io.stagger.worker.exact.proto.ExactMessage;
+import io.stagger.worker.stage.Placement;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+
+/** Moves one member from round to round, and connects its state machines to each other. */
+final class RoundDriver<M> implements AllReduce.Listener {
+  private static final int TICKS_PER_REPLICA_SCAN = 4;
+
+  private final StageServices services;
+  private final SliceTable<M> table;
+  private final AllReduce allReduce;
+  private final BatchPublisher publisher;
+  private final SliceScheduler<M> scheduler;
+  private final SliceThief<M> thief;
+  private final SliceDonor<M> donor;
+  private final SnapshotExchange<M> snapshots;
+  private final CheckpointCommitter<M> checkpoints;
+  private final ResultCommitter<M> result;
+
+  private RoundState<M> state;
+  private boolean hasExactTotal;
+  private long tickCount;
+
+  RoundDriver(StageServices services, PartitionLoader loader, RoundState<M> firstState) {
+    this.services = services;
+    state = firstState;
+    table = new SliceTable<>(services, loader);
+    allReduce = new AllReduce(services, this);
+    publisher = new BatchPublisher(services, allReduce, table);
+    scheduler =
+        new SliceScheduler<>(
+            services, table, loader, firstState, publisher::publishBatch, this::advanceWork);
+    thief = new SliceThief<>(services, table, scheduler);
+    donor = new SliceDonor<>(services, table, loader, scheduler);
+    snapshots = new SnapshotExchange<>(services, firstState, this::onNextState);
+    checkpoints = new CheckpointCommitter<>(services);
+    result = new ResultCommitter<>(services);
+  }
+
+  void start() {
+    startRound(state);
+    onTick();
+  }
+
+  void onMessage(int sender, ExactMessage message, ByteBuffer payload) {
+    int round = message.getSenderRound();
+    if (services.monitor().recordMessage(sender)) {
+      allReduce.updateRoutes();
+    }
+    snapshots.recordPeerRound(sender, round);
+    switch (message.getBodyCase()) {
+      case PARTIAL -> allReduce.onPartial(sender, message.getPartial(), payload);
+      case TOTAL -> allReduce.onTotal(message.getTotal(), payload);
+      case PROBE -> services.monitor().answerProbe(sender);
+      case SNAPSHOT_REQUEST -> snapshots.onRequest(sender, round);
+      case SNAPSHOT -> snapshots.onSnapshot(message.getSnapshot(), payload);
+      case IDLE -> donor.onIdle(sender, round, message.getIdle());
+      case STEAL_REQUEST -> donor.onStealRequest(sender, round, message.getStealRequest());
+      case CLAIM -> donor.onClaim(sender, message.getClaim());
+      case OFFER -> thief.onOffer(sender, round, message.getOffer().getRemainingNanos());
+      case GRANT -> thief.onGrant(sender, round, message.getGrant(), payload);
+      case PROBE_REPLY, BODY_NOT_SET -> {}
+    }
+    advanceWork();
+  }
+
+  void onPlacementChanged(Placement previous, Placement current) {
+    allReduce.discardPartials();
+    result.discardSliceBlocks();
+    BitSet revokedSlices = table.applyPlacement(previous, current);
+    if (scheduler.hasStartedAny(revokedSlices)) {
+      // The sums of a revoked slice cannot be separated from those of the other slices.
+      startRound(state);
+    } else {
+      publisher.republishBatches();
+      scheduler.updatePendingSlices();
+      advanceWork();
+    }
+  }
+
+  @Override
+  public void onTotal(int round, TotalSums total) {
+    RoundState<M> current = state;
+    if (round != current.round() || hasExactTotal) {
+      return;
+    }
+    if (!total.isProvisional()) {
+      hasExactTotal = true;
+      services
+          .lanes()
+          .runUrgent("update model", () -> current.applyTotal(total), this::onNextState);
+    } else if (allowsSpeculation() && scheduler.isWaiting()) {
+      services
+          .lanes()
+          .runMap("provisional model", () -> current.applyTotal(total), this::onProvisionalState);
+    }
+  }
+
+  @Override
+  public void onResultBlocks(List<BlockRef> blocks) {
+    result.onSliceBlocks(blocks);
+  }
+
+  private void onProvisionalState(RoundState<M> next) {
+    if (next.round() > state.round() && next.getPhase() != Phase.FINISHED) {
+      scheduler.queueSpeculation(next.model());
+    }
+    advanceWork();
+  }
+
+  private void onNextState(RoundState<M> next) {
+    if (next.getPhase() == Phase.FINISHED) {
+      result.onFinishedState(next);
+    } else if (next.round() > state.round()) {
+      startRound(next);
+      checkpoints.offerRound(next);
+    }
+  }
+
+  private void startRound(RoundState<M> next) {
+    state = next;
+    hasExactTotal = false;
+    services.messenger().setRound(next.round());
+    services.router().startRound(next.avoidedMembers());
+    allReduce.startRound(next.round(), allowsSpeculation());
+    publisher.startRound(next.round(), next.getPhase() == Phase.LAST_ROUND);
+    snapshots.startRound(next);
+    scheduler.startRound(next);
+    thief.startRound();
+    advanceWork();
+    services
+        .context()
+        .reportProgress(
+            StageProgress.newBuilder()
+                .setFraction(next.getStatus().progress())
+                .setSummary(next.createSummary())
+                .build());
+  }
+
+  private boolean allowsSpeculation() {
+    return services.options().speculates() && state.getPhase() == Phase.ITERATION;
+  }
+
+  /** Takes every step that the current state allows. Runs after each event. */
+  private void advanceWork() {
+    scheduler.startTasks();
+    if (services.options().reassigns()) {
+      donor.offerWorkIfLagging();
+      thief.requestWorkIfIdle();
+    }
+    if (!thief.isExpectingGrant()) {
+      scheduler.sealBatchIfWaiting();
+    }
+  }
+
+  private void onTick() {
+    services.context().getEventLoop().schedule(PeerMonitor.TICK_INTERVAL, this::onTick);
+    if (services.monitor().advanceTick()) {
+      allReduce.updateRoutes();
+    }
+    if (services.options().reassigns()
+        && tickCount++ % TICKS_PER_REPLICA_SCAN == 0
+        && table.discoverReplicas()) {
+      thief.repeatAnnouncement();
+    }
+    if (scheduler.isWaiting()) {
+      allReduce.onWaitTick();
+      if (services.options().reassigns()) {
+        thief.onWaitTick();
+      }
+      if (!hasExactTotal) {
+        snapshots.onWaitTick();
+      }
+    }
+    checkpoints.commitIfResponsible();
+    advanceWork();
+  }
+}

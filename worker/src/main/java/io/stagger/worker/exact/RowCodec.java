@@ -1,0 +1,119 @@
+package io.stagger.worker.exact;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stagger.api.exact.RowTable;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+
+/**
+ * The wire format of sums. Rows of zeros are omitted, and the concatenation of two encodings
+ * encodes their sum.
+ *
+ * <p>A row is its key, its length and runs of 32 values. A run is a shift, a width in bytes, and
+ * each value without its {@code shift} trailing zero bits in that width.
+ */
+final class RowCodec {
+  private static final int RUN_LENGTH = 32;
+  private static final int ROW_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int RUN_HEADER_BYTES = 2;
+
+  private RowCodec() {}
+
+  /** Encodes the rows of {@code table} that {@code keys} name. */
+  static ByteBuffer encodeRows(RowTable table, long[] keys) {
+    long capacity = 0;
+    for (long key : keys) {
+      int length = requireNonNull(table.findRow(key)).length;
+      capacity +=
+          ROW_HEADER_BYTES
+              + (long) Math.ceilDiv(length, RUN_LENGTH) * RUN_HEADER_BYTES
+              + (long) length * Long.BYTES;
+    }
+    ByteBuffer output = allocateBuffer(Math.toIntExact(capacity));
+    int position = 0;
+    for (long key : keys) {
+      position = encodeRow(key, requireNonNull(table.findRow(key)), output, position);
+    }
+    return output.limit(position);
+  }
+
+  /** Returns the sum of {@code encodings}. */
+  static RowTable decodeSum(List<ByteBuffer> encodings) {
+    RowTable sum = new RowTable();
+    for (ByteBuffer encoding : encodings) {
+      ByteBuffer input = encoding.slice().order(ByteOrder.LITTLE_ENDIAN);
+      for (int position = 0; position < input.limit(); ) {
+        long key = input.getLong(position);
+        int length = input.getInt(position + Long.BYTES);
+        long[] row = sum.findRow(key);
+        if (row == null) {
+          row = new long[length];
+          sum.putRow(key, row);
+        } else if (row.length != length) {
+          throw new IllegalArgumentException(
+              "the sums of key %d have the lengths %d and %d".formatted(key, row.length, length));
+        }
+        position = addRow(input, position + ROW_HEADER_BYTES, row);
+      }
+    }
+    return sum;
+  }
+
+  /** Returns the remaining bytes of all {@code buffers}, whose positions do not change. */
+  static ByteBuffer concatenateBuffers(List<ByteBuffer> buffers) {
+    ByteBuffer output = allocateBuffer(buffers.stream().mapToInt(ByteBuffer::remaining).sum());
+    buffers.forEach(buffer -> output.put(buffer.duplicate()));
+    return output.flip();
+  }
+
+  private static ByteBuffer allocateBuffer(int capacity) {
+    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static int encodeRow(long key, long[] row, ByteBuffer output, int rowPosition) {
+    output.putLong(rowPosition, key).putInt(rowPosition + Long.BYTES, row.length);
+    int position = rowPosition + ROW_HEADER_BYTES;
+    long rowBits = 0;
+    for (int start = 0; start < row.length; start += RUN_LENGTH) {
+      int end = Math.min(row.length, start + RUN_LENGTH);
+      long setBits = 0;
+      long magnitudeBits = 0;
+      for (int index = start; index < end; index++) {
+        setBits |= row[index];
+        magnitudeBits |= row[index] ^ (row[index] >> 63);
+      }
+      rowBits |= setBits;
+      int shift = Long.numberOfTrailingZeros(setBits);
+      int signedBitCount = Long.SIZE + 1 - Long.numberOfLeadingZeros(magnitudeBits >> shift);
+      int width = setBits == 0 ? 0 : Math.ceilDiv(signedBitCount, Byte.SIZE);
+      output.put(position, (byte) shift).put(position + 1, (byte) width);
+      position += RUN_HEADER_BYTES;
+      // Each store overwrites the excess bytes of the previous one.
+      for (int index = start; index < end; index++) {
+        output.putLong(position, row[index] >> shift);
+        position += width;
+      }
+    }
+    return rowBits == 0 ? rowPosition : position;
+  }
+
+  private static int addRow(ByteBuffer input, int firstRunPosition, long[] row) {
+    int position = firstRunPosition;
+    for (int start = 0; start < row.length; start += RUN_LENGTH) {
+      int shift = input.get(position);
+      int width = input.get(position + 1);
+      position += RUN_HEADER_BYTES;
+      int end = width == 0 ? start : Math.min(row.length, start + RUN_LENGTH);
+      int excessBits = Long.SIZE - width * Byte.SIZE;
+      // Each load ends at the value's last byte, so the right shift extends its sign. The row
+      // header keeps the first load within the buffer.
+      for (int index = start; index < end; index++) {
+        position += width;
+        row[index] += (input.getLong(position - Long.BYTES) >> excessBits) << shift;
+      }
+    }
+    return position;
+  }
+}

@@ -1,0 +1,102 @@
+package io.stagger.worker.exact;
+
+import io.stagger.worker.stage.Placement;
+import io.stagger.worker.stage.StageContext;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The slices that this member can compute. A partition's <em>home</em> is its owner in the
+ * placement. The home lends slices to holders of the partition's replicas and gets them back; no
+ * slice moves between two borrowers, so the home always knows where a slice is.
+ */
+final class SliceTable<M> {
+  private static final int BEFORE_FIRST_ROUND = -1;
+
+  private final StageContext context;
+  private final SliceLayout layout;
+  private final PartitionLoader loader;
+  private final Map<Integer, Slice<M>> slices = new TreeMap<>();
+  private final BitSet knownPartitions = new BitSet();
+
+  SliceTable(StageServices services, PartitionLoader loader) {
+    this.context = services.context();
+    this.layout = services.layout();
+    this.loader = loader;
+    for (int partition : context.getPlacement().listPartitions(context.getMemberIndex())) {
+      addPartition(partition, context.getMemberIndex());
+    }
+    slices.values().forEach(slice -> slice.acquireOwnership(BEFORE_FIRST_ROUND));
+  }
+
+  Slice<M> getSlice(int id) {
+    return slices.computeIfAbsent(
+        id, _ -> new Slice<>(id, context.getPlacement().getOwner(layout.getPartition(id))));
+  }
+
+  Stream<Slice<M>> streamSlices() {
+    return slices.values().stream();
+  }
+
+  int getPartition(Slice<M> slice) {
+    return layout.getPartition(slice.getId());
+  }
+
+  int getHome(Slice<M> slice) {
+    return context.getPlacement().getOwner(getPartition(slice));
+  }
+
+  boolean isHome(Slice<M> slice) {
+    return getHome(slice) == context.getMemberIndex();
+  }
+
+  /** Returns how many slices this member owns, relative to how many it is the home of. */
+  double getOwnedShare() {
+    long homeCount = streamSlices().filter(this::isHome).count();
+    long ownedCount = streamSlices().filter(slice -> !slice.isRemote()).count();
+    return homeCount == 0 ? 1 : (double) ownedCount / homeCount;
+  }
+
+  /** Adds the partitions whose replicas have arrived here, and returns whether there were any. */
+  boolean discoverReplicas() {
+    int knownCount = knownPartitions.cardinality();
+    for (int partition = 0; partition < layout.partitionCount(); partition++) {
+      if (!knownPartitions.get(partition) && loader.isLocal(partition)) {
+        addPartition(partition, context.getPlacement().getOwner(partition));
+      }
+    }
+    return knownPartitions.cardinality() > knownCount;
+  }
+
+  /**
+   * Takes over the slices that lost members had.
+   *
+   * @return the slices that this member must give up, because a third member is their new home
+   */
+  BitSet applyPlacement(Placement previous, Placement current) {
+    for (int partition : current.listPartitions(context.getMemberIndex())) {
+      addPartition(partition, previous.getOwner(partition));
+    }
+    BitSet revokedSlices = new BitSet();
+    for (Slice<M> slice : slices.values()) {
+      boolean hasNewHome = previous.getOwner(getPartition(slice)) != getHome(slice);
+      boolean hasLostOwner = slice.isRemote() && !current.isLive(slice.getRemoteOwner());
+      if (isHome(slice) && (hasNewHome || hasLostOwner)) {
+        slice.acquireOwnership(BEFORE_FIRST_ROUND);
+      } else if (hasNewHome) {
+        slice.releaseOwnership(getHome(slice));
+        revokedSlices.set(slice.getId());
+      }
+    }
+    return revokedSlices;
+  }
+
+  private void addPartition(int partition, int owner) {
+    knownPartitions.set(partition);
+    for (int id : layout.listSlices(partition)) {
+      slices.putIfAbsent(id, new Slice<>(id, owner));
+    }
+  }
+}

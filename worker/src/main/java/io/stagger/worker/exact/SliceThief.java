@@ -1,0 +1,143 @@
+package io.stagger.worker.exact;
+
+import io.stagger.worker.exact.proto.Claim;
+import io.stagger.worker.exact.proto.ExactMessage;
+import io.stagger.worker.exact.proto.Grant;
+import io.stagger.worker.exact.proto.GrantedSlice;
+import io.stagger.worker.exact.proto.Thief;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The receiving side of reassignment. When this member has no slice left to start, it tells the
+ * members whose slices it could compute, and asks those that offer some, the slowest first. It
+ * claims the slices of a suspected member without waiting for an answer.
+ */
+final class SliceThief<M> {
+  private static final int NO_MEMBER = -1;
+
+  private final StageServices services;
+  private final SliceTable<M> table;
+  private final SliceScheduler<M> scheduler;
+  private final Map<Integer, Long> remainingNanosByDonor = new TreeMap<>();
+  private boolean hasAnnouncedIdle;
+  private int requestedDonor = NO_MEMBER;
+
+  SliceThief(StageServices services, SliceTable<M> table, SliceScheduler<M> scheduler) {
+    this.services = services;
+    this.table = table;
+    this.scheduler = scheduler;
+  }
+
+  void startRound() {
+    remainingNanosByDonor.clear();
+    hasAnnouncedIdle = false;
+    requestedDonor = NO_MEMBER;
+  }
+
+  /** Makes the next idle announcement go out again, because this member has new replicas. */
+  void repeatAnnouncement() {
+    hasAnnouncedIdle = false;
+  }
+
+  boolean isExpectingGrant() {
+    return requestedDonor != NO_MEMBER && services.monitor().isResponsive(requestedDonor);
+  }
+
+  void requestWorkIfIdle() {
+    if (!scheduler.getPendingSlices().isEmpty() || isExpectingGrant()) {
+      return;
+    }
+    if (!hasAnnouncedIdle) {
+      hasAnnouncedIdle = true;
+      groupRemoteSlices()
+          .forEach((owner, slices) ->
+              services
+                  .messenger()
+                  .send(owner, ExactMessage.newBuilder().setIdle(describeThief(slices))));
+    }
+    if (!remainingNanosByDonor.isEmpty()) {
+      requestedDonor =
+          Collections.max(remainingNanosByDonor.entrySet(), Map.Entry.comparingByValue()).getKey();
+      remainingNanosByDonor.remove(requestedDonor);
+      Thief thief = describeThief(groupRemoteSlices().getOrDefault(requestedDonor, List.of()));
+      services.messenger().send(requestedDonor, ExactMessage.newBuilder().setStealRequest(thief));
+    }
+  }
+
+  /** Called on each tick during which this member has no exact work. */
+  void onWaitTick() {
+    groupRemoteSlices()
+        .forEach((owner, slices) -> {
+          services.monitor().probeIfSilent(owner);
+          if (services.monitor().isSuspected(owner)) {
+            claimSlices(owner, slices);
+          }
+        });
+  }
+
+  void onOffer(int donor, int round, long remainingNanos) {
+    if (round == scheduler.getRound() && remainingNanos > 0) {
+      remainingNanosByDonor.put(donor, remainingNanos);
+    }
+  }
+
+  void onGrant(int donor, int round, Grant grant, ByteBuffer caches) {
+    int position = caches.position();
+    for (GrantedSlice granted : grant.getSlicesList()) {
+      Slice<M> slice = table.getSlice(granted.getSlice());
+      slice.acquireOwnership(granted.getFirstRound());
+      if (granted.hasCacheBytes() && !slice.isClaimed()) {
+        ByteBuffer cache =
+            caches.slice(position, granted.getCacheBytes()).order(ByteOrder.LITTLE_ENDIAN);
+        slice.setMapper(new SliceMapper<>(cache, granted.getFirstRound() - 1));
+      }
+      position += granted.getCacheBytes();
+    }
+    grant.getDeclinedSlicesList().forEach(id -> table.getSlice(id).setClaimed(false));
+    if (!grant.getAnswersClaim()) {
+      recordReassignments(
+          grant.getSlicesList().stream().map(GrantedSlice::getSlice).toList(), donor);
+      requestedDonor = donor == requestedDonor ? NO_MEMBER : requestedDonor;
+      onOffer(donor, round, grant.getRemainingNanos());
+    }
+    scheduler.updatePendingSlices();
+  }
+
+  private void claimSlices(int owner, List<Slice<M>> slices) {
+    slices.forEach(slice -> slice.setClaimed(true));
+    List<Integer> ids = slices.stream().map(Slice::getId).toList();
+    services
+        .messenger()
+        .send(owner, ExactMessage.newBuilder().setClaim(Claim.newBuilder().addAllSlices(ids)));
+    recordReassignments(ids, owner);
+    scheduler.updatePendingSlices();
+  }
+
+  private void recordReassignments(List<Integer> ids, int previousOwner) {
+    ids.stream()
+        .map(services.layout()::getPartition)
+        .distinct()
+        .forEach(partition -> services.context().recordReassignment(partition, previousOwner));
+  }
+
+  private Map<Integer, List<Slice<M>>> groupRemoteSlices() {
+    return table
+        .streamSlices()
+        .filter(slice -> slice.isRemote() && !slice.isClaimed())
+        .collect(Collectors.groupingBy(Slice::getRemoteOwner, TreeMap::new, Collectors.toList()));
+  }
+
+  private Thief describeThief(List<Slice<M>> slices) {
+    return Thief.newBuilder()
+        .addAllPartitions(slices.stream().map(table::getPartition).distinct().toList())
+        .setSliceNanos(scheduler.getProgress().getSliceNanos())
+        .setThreadCount(services.context().getThreadCount())
+        .build();
+  }
+}

@@ -1,0 +1,31 @@
+package io.stagger.worker.exact;
+
+import io.stagger.worker.stage.StageContext;
+
+/** The collaborators that all state machines of one member share. */
+record StageServices(
+    StageContext context,
+    ExactRoundOptions options,
+    SliceLayout layout,
+    Messenger messenger,
+    TaskLanes lanes,
+    PeerMonitor monitor,
+    RoleRouter router) {
+  static StageServices create(StageContext context, long pointCount) {
+    ExactRoundOptions options = ExactRoundOptions.parse(context.getAssignment());
+    Messenger messenger = new Messenger(context);
+    PeerMonitor monitor = new PeerMonitor(context, messenger);
+    return new StageServices(
+        context,
+        options,
+        SliceLayout.choose(context.getAssignment(), pointCount, options),
+        messenger,
+        new TaskLanes(context),
+        monitor,
+        new RoleRouter(context, monitor));
+  }
+
+  long getNanoTime() {
+    return context.getEventLoop().nanoTime();
+  }
+}

@@ -1,0 +1,193 @@
+package io.stagger.worker.exact;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.JobParameters;
+import io.stagger.api.exact.ExactRoundAlgorithm;
+import io.stagger.api.exact.ExactRoundJob;
+import io.stagger.api.points.ExponentRange;
+import io.stagger.api.points.PointDataset;
+import io.stagger.api.result.ResultCodec;
+import io.stagger.api.result.ResultPart.ArraySlice;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.worker.exact.HashChainJob.Model;
+import io.stagger.worker.exact.proto.ExactMessage;
+import io.stagger.worker.node.StageHarness;
+import io.stagger.worker.pointimport.PointBlock;
+import io.stagger.worker.pointimport.PointLayout;
+import io.stagger.worker.stage.Placement;
+import io.stagger.worker.stage.Stage;
+import io.stagger.worker.stage.StageContext;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+
+/** Runs a {@link HashChainJob} on simulated members, and compares it with a synchronous run. */
+final class ExactScenario {
+  record Delivery(int sender, int receiver, ExactMessage message) {}
+
+  private record SingleJobAlgorithm(HashChainJob job) implements ExactRoundAlgorithm {
+    @Override
+    public String getName() {
+      return "hash-chain";
+    }
+
+    @Override
+    public ExactRoundJob<?> createJob(JobParameters parameters, PointDataset dataset) {
+      return job;
+    }
+  }
+
+  final StageHarness harness;
+  final JobSpec.Builder spec = JobSpec.newBuilder().putTuning("min-slice-rows", "1");
+  final List<Delivery> deliveries = new ArrayList<>();
+  final Map<String, Integer> taskCounts = new HashMap<>();
+
+  private final Manifest dataset;
+  private final long rowCount;
+  private final List<Model> referenceModels;
+  private Predicate<Delivery> deliveryFilter = _ -> true;
+  private int newestRound;
+
+  ExactScenario(long seed, int memberCount, int lastRound) {
+    this(new StageHarness(seed, memberCount), memberCount, 16, new HashChainJob(lastRound, true));
+  }
+
+  ExactScenario(StageHarness harness, int memberCount, int partitionsPerMember, HashChainJob job) {
+    this.harness = harness;
+    RandomGenerator random = harness.getSimulator().createRandom();
+    dataset = storeDataset(random, memberCount, partitionsPerMember);
+    rowCount = PointLayout.of(dataset).getDataset().pointCount();
+    referenceModels = job.computeReferenceModels(rowCount);
+    harness.setAlgorithm(new SingleJobAlgorithm(job));
+    harness.setTaskDuration(name -> {
+      taskCounts.merge(name, 1, Integer::sum);
+      long meanMicros =
+          switch (name) {
+            case "map", "speculate" -> 3_000;
+            case "rebuild" -> 40_000;
+            default -> 500;
+          };
+      return Duration.ofNanos(meanMicros * random.nextLong(700, 1300));
+    });
+  }
+
+  /** Sets a filter that sees each message first, and may inject a fault or drop the message. */
+  void setDeliveryFilter(Predicate<Delivery> filter) {
+    deliveryFilter = filter;
+  }
+
+  /** Starts an attempt, from the last commit of the previous attempt if there is one. */
+  void startAttempt() {
+    StageAssignment.Builder template =
+        StageAssignment.newBuilder()
+            .setKind(StageKind.STAGE_KIND_ITERATE)
+            .setSpec(spec)
+            .setSource(dataset);
+    if (!harness.listCommits().isEmpty()) {
+      template.setCheckpoint(harness.listCommits().getLast().manifest());
+    }
+    harness.startAttempt(template, ObservedStage::new);
+  }
+
+  void runUntilRound(int round) {
+    harness.runUntil(() -> newestRound >= round);
+  }
+
+  int getNewestRound() {
+    return newestRound;
+  }
+
+  /** Runs to the end, checks every commit, and returns the virtual time since the start. */
+  Duration finishAndVerify() {
+    Manifest result = harness.awaitFinalCommit();
+    assertThat(result.getSummary().getRounds()).isEqualTo(referenceModels.getLast().round());
+    for (StageHarness.Commit commit : harness.listCommits()) {
+      Model expected = referenceModels.get((int) commit.manifest().getSummary().getRounds());
+      assertThat(readArray(commit.manifest(), "hash")).containsExactly(expected.hash());
+    }
+    Model lastModel = referenceModels.get(referenceModels.size() - 2);
+    assertThat(readArray(result, "labels"))
+        .isEqualTo(
+            LongStream.range(0, rowCount)
+                .map(row -> HashChainJob.computeLabel(lastModel, row))
+                .toArray());
+    return Duration.ofNanos(harness.getSimulator().nanoTime());
+  }
+
+  private long[] readArray(Manifest manifest, String name) {
+    return manifest.getEntriesList().stream()
+        .filter(entry -> entry.getRole().equals(ResultCodec.ROLE))
+        .flatMap(entry -> ResultCodec.decode(harness.readBlock(entry.getBlock())).stream())
+        .map(ArraySlice.class::cast)
+        .filter(slice -> slice.name().equals(name))
+        .sorted(Comparator.comparingLong(ArraySlice::firstRow))
+        .flatMapToLong(slice -> LongStream.of(slice.values().toLongArray()))
+        .toArray();
+  }
+
+  /** The replicas of a member's partitions are on the members that follow it, one each. */
+  private Manifest storeDataset(RandomGenerator random, int memberCount, int partitionsPerMember) {
+    List<Integer> rowCounts = new ArrayList<>();
+    List<BlockRef> blocks = new ArrayList<>();
+    int nextRow = 0;
+    for (int partition = 0; partition < memberCount * partitionsPerMember; partition++) {
+      float[] values = new float[random.nextInt(3, 9)];
+      for (int row = 0; row < values.length; row++) {
+        values[row] = nextRow++;
+      }
+      MemorySegment block = PointBlock.allocateBlock(values.length);
+      PointBlock.putValues(block, 0, values, values.length);
+      int owner = partition / partitionsPerMember;
+      int replica = (owner + 1 + partition % partitionsPerMember % (memberCount - 1)) % memberCount;
+      rowCounts.add(values.length);
+      blocks.add(harness.storeBlock(block, owner, replica));
+    }
+    return PointLayout.createManifest(
+        new PointDataset(nextRow, 1, ExponentRange.FLOAT32), rowCounts, blocks);
+  }
+
+  private final class ObservedStage implements Stage {
+    private final int member;
+    private final Stage stage;
+
+    ObservedStage(StageContext context) {
+      member = context.getMemberIndex();
+      stage = new ExactRoundStage(context);
+    }
+
+    @Override
+    public void start() {
+      stage.start();
+    }
+
+    @Override
+    public void onMessage(int sender, byte[] header, ByteBuffer payload)
+        throws InvalidProtocolBufferException {
+      Delivery delivery = new Delivery(sender, member, ExactMessage.parseFrom(header));
+      newestRound = Math.max(newestRound, delivery.message().getSenderRound());
+      if (deliveryFilter.test(delivery)) {
+        deliveries.add(delivery);
+        stage.onMessage(sender, header, payload);
+      }
+    }
+
+    @Override
+    public void onPlacementChanged(Placement previous, Placement current) {
+      stage.onPlacementChanged(previous, current);
+    }
+  }
+}
