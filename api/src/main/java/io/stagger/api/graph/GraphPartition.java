@@ -31,7 +31,24 @@ public record GraphPartition(
     int[] sources,
     double @Nullable [] weights) {
 
-  public GraphPartition {
+  // Not compact, since javac would drop @Nullable from the parameter in the class file.
+  public GraphPartition(
+      int index,
+      int firstVertex,
+      VertexIds ids,
+      int[] outDegrees,
+      int[] remoteTargets,
+      int[] rowOffsets,
+      int[] sources,
+      double @Nullable [] weights) {
+    this.index = index;
+    this.firstVertex = firstVertex;
+    this.ids = ids;
+    this.outDegrees = outDegrees;
+    this.remoteTargets = remoteTargets;
+    this.rowOffsets = rowOffsets;
+    this.sources = sources;
+    this.weights = weights;
     checkLength("outDegrees", outDegrees.length, ids.getCount());
     checkLength("rowOffsets", rowOffsets.length, ids.getCount() + remoteTargets.length + 1);
     checkLength("sources", sources.length, rowOffsets[rowOffsets.length - 1]);

@@ -1,0 +1,82 @@
+package io.stagger.worker.graphimport;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.ResourceEstimate;
+import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.graphimport.exchange.LaneGroup;
+import io.stagger.worker.graphimport.ids.IdDictionary;
+import io.stagger.worker.graphimport.proto.GraphImportMessage;
+import io.stagger.worker.graphimport.rows.LaneRows;
+import io.stagger.worker.graphimport.rows.RowLoader;
+import io.stagger.worker.input.InputListing;
+import io.stagger.worker.input.StageInput;
+import io.stagger.worker.stage.Stage;
+import io.stagger.worker.stage.StageContext;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A stage that lists its input files and then runs the same program on every lane. */
+abstract class LaneStage implements Stage {
+  final StageContext context;
+  private final LaneGroup lanes;
+  private final StageInput input;
+  private final List<RowLoader> activeLoaders = new ArrayList<>();
+
+  LaneStage(StageContext context, List<InputSpec> inputs) {
+    this.context = context;
+    lanes =
+        new LaneGroup(
+            context,
+            (member, header, payload, onDelivered) ->
+                context.send(
+                    member,
+                    GraphImportMessage.newBuilder().setExchange(header).build(),
+                    payload,
+                    onDelivered));
+    input =
+        new StageInput(
+            context, inputs, message -> GraphImportMessage.newBuilder().setInput(message).build());
+  }
+
+  abstract ResourceEstimate estimateResources(InputListing listing);
+
+  abstract CompletableFuture<?> runLane(Lane lane, InputListing listing);
+
+  @Override
+  public final void start() {
+    input.start(
+        this::estimateResources,
+        listing -> {
+          for (Lane lane : lanes.getLocalLanes()) {
+            lane.failJobOnError(runLane(lane, listing));
+          }
+        });
+  }
+
+  @Override
+  public final void onMessage(int sender, byte[] header, ByteBuffer payload)
+      throws InvalidProtocolBufferException {
+    GraphImportMessage message = GraphImportMessage.parseFrom(header);
+    if (message.hasExchange()) {
+      lanes.onMessage(message.getExchange(), payload);
+    } else {
+      input.onMessage(sender, message.getInput(), payload);
+    }
+  }
+
+  @Override
+  public final void close() {
+    activeLoaders.forEach(RowLoader::close);
+  }
+
+  /** Parses the inputs, adding their ids to {@code dictionary}. This is a collective operation. */
+  final CompletableFuture<LaneRows> loadRows(
+      Lane lane, InputListing listing, List<RowLoader.RowFormat> formats, IdDictionary dictionary) {
+    RowLoader loader = new RowLoader(lane, input, listing, formats, dictionary);
+    activeLoaders.add(loader);
+    return loader.loadRows().whenComplete((rows, error) -> activeLoaders.remove(loader));
+  }
+}

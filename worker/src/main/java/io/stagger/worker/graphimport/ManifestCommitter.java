@@ -1,0 +1,140 @@
+package io.stagger.worker.graphimport;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.JobSummary;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.graphimport.exchange.Packet;
+import io.stagger.worker.stage.StageContext;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+
+/** Caches and stores the blocks of one lane, and commits those of all lanes through lane 0. */
+final class ManifestCommitter {
+  /** Metrics with this suffix take the minimum over the lanes. All others take the sum. */
+  static final String MINIMUM_SUFFIX = ".min";
+
+  // The input listing has sequence 0.
+  private static final long LAYOUT_SEQUENCE = 1;
+  private static final long FINAL_SEQUENCE = 2;
+
+  private record Block(ManifestEntry entry, int[] holders, Callable<MemorySegment> encoder) {}
+
+  private final StageContext context;
+  private final Lane lane;
+  private final Manifest template;
+  private final List<Block> blocks = new ArrayList<>();
+  private final JobSummary.Builder summary = JobSummary.newBuilder();
+
+  /** Creates a committer whose manifests take their other fields from {@code template}. */
+  ManifestCommitter(StageContext context, Lane lane, Manifest template) {
+    this.context = context;
+    this.lane = lane;
+    this.template = template;
+  }
+
+  /**
+   * Adds a block of {@code partition}, and puts its {@code decoded} form in the job cache.
+   *
+   * @param ordinal the position of {@code partition} among those of this member
+   */
+  void addBlock(
+      String role, int partition, int ordinal, Object decoded, Callable<MemorySegment> encoder) {
+    int owner = context.getMemberIndex();
+    int[] holders = {owner, context.getBlocks().chooseReplicaMember(owner, ordinal)};
+    BlockId id = context.getBlocks().createBlockId(LAYOUT_SEQUENCE);
+    ManifestEntry.Builder entry = ManifestEntry.newBuilder().setRole(role).addPartitions(partition);
+    entry.getBlockBuilder().setId(id);
+    for (int holder : holders) {
+      entry
+          .getBlockBuilder()
+          .addHolders(context.getAssignment().getMembers(holder).getIncarnation());
+    }
+    context.getJobCache().put(id, decoded);
+    blocks.add(new Block(entry.build(), holders, encoder));
+  }
+
+  void addMetrics(Map<String, Double> metrics) {
+    summary.putAllMetrics(metrics);
+  }
+
+  /** Commits the intended holders of all blocks. This is a collective operation. */
+  CompletableFuture<Void> commitLayout() {
+    List<ManifestEntry> entries = blocks.stream().map(Block::entry).toList();
+    return commitEntries(CommitKind.COMMIT_KIND_LAYOUT, LAYOUT_SEQUENCE, entries);
+  }
+
+  /** Stores all blocks and ends the stage. This is a collective operation. */
+  CompletableFuture<Void> commitFinal() {
+    List<ManifestEntry> entries = new ArrayList<>();
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    for (Block block : blocks) {
+      writes.add(writeBlock(block.entry, block.holders, block.encoder).thenAccept(entries::add));
+    }
+    blocks.clear();
+    return CompletableFuture.allOf(writes.toArray(CompletableFuture[]::new))
+        .thenCompose(_ -> commitEntries(CommitKind.COMMIT_KIND_FINAL, FINAL_SEQUENCE, entries));
+  }
+
+  private CompletableFuture<ManifestEntry> writeBlock(
+      ManifestEntry entry, int[] holders, Callable<MemorySegment> encoder) {
+    return lane.compute("encode block", encoder)
+        .thenCompose(content -> {
+          CompletableFuture<BlockRef> durable = new CompletableFuture<>();
+          context.getBlocks().write(entry.getBlock().getId(), content, holders, durable::complete);
+          return durable;
+        })
+        .thenApply(block -> entry.toBuilder().setBlock(block).build());
+  }
+
+  private CompletableFuture<Void> commitEntries(
+      CommitKind kind, long sequence, List<ManifestEntry> entries) {
+    Manifest part = Manifest.newBuilder().addAllEntries(entries).setSummary(summary).build();
+    CompletableFuture<List<Packet>> parts =
+        lane.allToAll(List.of(new Packet(0, ByteBuffer.wrap(part.toByteArray()))));
+    if (lane.getIndex() != 0) {
+      return CompletableFuture.allOf(parts);
+    }
+    return parts
+        .thenCompose(packets -> lane.compute("merge manifest", () -> mergeParts(sequence, packets)))
+        .thenAccept(manifest -> context.commit(kind, manifest, this::checkCommitted));
+  }
+
+  private void checkCommitted(boolean committed) {
+    if (!committed) {
+      context.restartStage("a block lost a holder before its manifest was committed");
+    }
+  }
+
+  private Manifest mergeParts(long sequence, List<Packet> parts)
+      throws InvalidProtocolBufferException {
+    List<ManifestEntry> entries = new ArrayList<>();
+    Map<String, Double> metrics = new TreeMap<>(template.getSummary().getMetricsMap());
+    for (Packet packet : parts) {
+      Manifest part = Manifest.parseFrom(packet.content());
+      entries.addAll(part.getEntriesList());
+      part.getSummary()
+          .getMetricsMap()
+          .forEach((name, value) ->
+              metrics.merge(
+                  name, value, name.endsWith(MINIMUM_SUFFIX) ? Double::min : Double::sum));
+    }
+    entries.sort(Comparator.comparingInt(entry -> entry.getPartitions(0)));
+    return template.toBuilder()
+        .setSequence(sequence)
+        .addAllEntries(entries)
+        .setSummary(JobSummary.newBuilder().putAllMetrics(metrics))
+        .build();
+  }
+}

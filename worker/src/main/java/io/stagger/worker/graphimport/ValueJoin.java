@@ -1,0 +1,118 @@
+package io.stagger.worker.graphimport;
+
+import io.stagger.api.StaggerException;
+import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.graphimport.ids.IdDirectory;
+import io.stagger.worker.graphimport.ids.IndexArrays;
+import io.stagger.worker.graphimport.ids.Subscription;
+import io.stagger.worker.graphimport.rows.RowChunk;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Carries one input's values from the lanes that read them, through the directory, to the lanes
+ * that hold the vertices. A value travels as its two halves, and all other lanes add zero to them.
+ */
+final class ValueJoin {
+  private static final int LOW_HALVES = 0;
+  private static final int HIGH_HALVES = 1;
+  private static final int ROW_COUNTS = 2;
+  private static final int VERTEX_COUNTS = 3;
+
+  /** The values for each vertex column, with NaN where there is none, and this lane's metrics. */
+  record Result(List<double[]> columns, Map<String, Double> metrics) {}
+
+  private final IdDirectory directory;
+  private final String name;
+  private final List<int[]> vertexColumns;
+  private final Map<String, Double> metrics = new TreeMap<>();
+
+  ValueJoin(IdDirectory directory, String name, List<int[]> vertexColumns) {
+    this.directory = directory;
+    this.name = name;
+    this.vertexColumns = vertexColumns;
+  }
+
+  /** Joins the rows in {@code chunks}. This is a collective operation. */
+  CompletableFuture<Result> joinValues(List<RowChunk> chunks) {
+    Lane lane = directory.lane();
+    Subscription subscription = directory.subscription();
+    return lane.compute("collect values", () -> collectValues(chunks, subscription.getKeyCount()))
+        .thenCompose(table -> exchangeAll(table, subscription::pushSums))
+        .thenCompose(table -> lane.compute("match values", () -> matchValues(table)))
+        .thenCompose(table -> exchangeAll(table, column -> subscription.pullValues(() -> column)))
+        .thenCompose(table -> lane.compute("select values", () -> selectValues(table)));
+  }
+
+  private static CompletableFuture<int[][]> exchangeAll(
+      int[][] table, Function<int[], CompletableFuture<int[]>> exchange) {
+    List<CompletableFuture<int[]>> columns = Arrays.stream(table).map(exchange).toList();
+    return CompletableFuture.allOf(columns.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> columns.stream().map(CompletableFuture::join).toArray(int[][]::new));
+  }
+
+  private int[][] collectValues(List<RowChunk> chunks, int idCount) {
+    int[][] table = new int[VERTEX_COUNTS + 1][idCount];
+    for (RowChunk chunk : chunks) {
+      IndexArrays.countIndexes(chunk.sources(), table[ROW_COUNTS]);
+      for (int row = 0; row < chunk.sources().length; row++) {
+        setValue(table, chunk.sources()[row], chunk.values()[row]);
+      }
+    }
+    for (int[] column : vertexColumns) {
+      IndexArrays.countIndexes(column, table[VERTEX_COUNTS]);
+    }
+    return table;
+  }
+
+  private int[][] matchValues(int[][] table) {
+    DoubleSummaryStatistics matched = new DoubleSummaryStatistics();
+    int unmatchedCount = 0;
+    for (int index = 0; index < table[ROW_COUNTS].length; index++) {
+      int rowCount = table[ROW_COUNTS][index];
+      if (rowCount > 1) {
+        throw StaggerException.invalidInput(
+            "the %s input has %d rows for id %s, expected at most 1"
+                .formatted(name, rowCount, directory.ownedIds().formatId(index)));
+      } else if (rowCount == 0) {
+        setValue(table, index, Double.NaN);
+      } else if (table[VERTEX_COUNTS][index] == 0) {
+        unmatchedCount++;
+      } else {
+        matched.accept(getValue(table, index));
+      }
+    }
+    metrics.put(name + ".sum", matched.getSum());
+    metrics.put(name + ".matchedCount", (double) matched.getCount());
+    metrics.put(name + ".unmatchedCount", (double) unmatchedCount);
+    if (matched.getCount() > 0) {
+      metrics.put(name + ManifestCommitter.MINIMUM_SUFFIX, matched.getMin());
+    }
+    return Arrays.copyOf(table, HIGH_HALVES + 1);
+  }
+
+  private Result selectValues(int[][] table) {
+    List<double[]> columns =
+        vertexColumns.stream()
+            .map(column ->
+                Arrays.stream(column).mapToDouble(index -> getValue(table, index)).toArray())
+            .toList();
+    return new Result(columns, metrics);
+  }
+
+  private static void setValue(int[][] table, int index, double value) {
+    long bits = Double.doubleToRawLongBits(value);
+    table[LOW_HALVES][index] = (int) bits;
+    table[HIGH_HALVES][index] = (int) (bits >>> Integer.SIZE);
+  }
+
+  private static double getValue(int[][] table, int index) {
+    long highHalf = (long) table[HIGH_HALVES][index] << Integer.SIZE;
+    return Double.longBitsToDouble(highHalf | Integer.toUnsignedLong(table[LOW_HALVES][index]));
+  }
+}

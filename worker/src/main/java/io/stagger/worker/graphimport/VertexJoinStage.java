@@ -1,0 +1,125 @@
+package io.stagger.worker.graphimport;
+
+import io.stagger.api.graph.GraphBlockCodec;
+import io.stagger.api.graph.GraphMetadata;
+import io.stagger.api.graph.GraphPartition;
+import io.stagger.formats.IdType;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.edge.RowShape;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ResourceEstimate;
+import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.graphimport.ids.IdDictionary;
+import io.stagger.worker.graphimport.ids.IdDirectory;
+import io.stagger.worker.graphimport.rows.LaneRows;
+import io.stagger.worker.graphimport.rows.RowLoader.RowFormat;
+import io.stagger.worker.input.InputListing;
+import io.stagger.worker.stage.StageContext;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Joins files of {@code id value} rows to the partitions of a graph. Its manifest has one block for
+ * each file set and partition, with the file set's name as the role.
+ */
+public final class VertexJoinStage extends LaneStage {
+  private final SortedMap<String, InputSpec> inputs;
+  private final Manifest dataset;
+  private final int[] memberPartitions;
+
+  public VertexJoinStage(StageContext context) {
+    var sortedInputs = new TreeMap<>(context.getAssignment().getSpec().getVertexValuesMap());
+    super(context, List.copyOf(sortedInputs.values()));
+    inputs = sortedInputs;
+    dataset = context.getAssignment().getSource();
+    memberPartitions = context.getPlacement().listPartitions(context.getMemberIndex());
+  }
+
+  @Override
+  ResourceEstimate estimateResources(InputListing listing) {
+    return dataset.getEstimate();
+  }
+
+  @Override
+  CompletableFuture<?> runLane(Lane lane, InputListing listing) {
+    boolean textIds = GraphMetadata.decode(dataset.getMetadata().asReadOnlyByteBuffer()).textIds();
+    IdType idType = textIds ? IdType.STRING : IdType.INTEGER;
+    List<RowFormat> formats =
+        inputs.values().stream()
+            .map(input -> ReadOptions.parse(input.getOptionsMap()))
+            .map(options -> new RowFormat(RowShape.VERTEX_VALUE, idType, options))
+            .toList();
+    IdDictionary dictionary = IdDictionary.create(textIds);
+    // By position in memberPartitions: the index of each vertex among this lane's ids.
+    SortedMap<Integer, int[]> vertexColumns = new TreeMap<>();
+    List<Lane> localLanes = lane.getGroup().getLocalLanes();
+    CompletableFuture<?> loaded = CompletableFuture.completedFuture(null);
+    for (int i = localLanes.indexOf(lane); i < memberPartitions.length; i += localLanes.size()) {
+      int ordinal = i;
+      loaded =
+          loaded
+              .thenCompose(_ -> loadPartition(lane, memberPartitions[ordinal]))
+              .thenCompose(
+                  partition -> lane.compute("index ids", () -> dictionary.addIds(partition.ids())))
+              .thenAccept(column -> vertexColumns.put(ordinal, column));
+    }
+    return loaded
+        .thenCompose(_ -> loadRows(lane, listing, formats, dictionary))
+        .thenCompose(rows ->
+            IdDirectory.build(lane, rows.sortedIds())
+                .thenCompose(directory -> joinInputs(directory, rows, vertexColumns)));
+  }
+
+  private CompletableFuture<GraphPartition> loadPartition(Lane lane, int index) {
+    BlockRef block = dataset.getEntries(index).getBlock();
+    if (context.getJobCache().get(block.getId()) instanceof GraphPartition partition) {
+      return CompletableFuture.completedFuture(partition);
+    }
+    CompletableFuture<MemorySegment> read = new CompletableFuture<>();
+    context.getBlocks().read(block, read::complete);
+    return read.thenCompose(
+            content -> lane.compute("decode block", () -> GraphBlockCodec.decodePartition(content)))
+        .thenApply(partition -> {
+          context.getJobCache().put(block.getId(), partition);
+          return partition;
+        });
+  }
+
+  private CompletableFuture<Void> joinInputs(
+      IdDirectory directory, LaneRows rows, SortedMap<Integer, int[]> vertexColumns) {
+    Manifest template =
+        Manifest.newBuilder().setPartitionCount(dataset.getPartitionCount()).build();
+    ManifestCommitter committer = new ManifestCommitter(context, directory.lane(), template);
+    List<Integer> ordinals = List.copyOf(vertexColumns.keySet());
+    List<int[]> columns = List.copyOf(vertexColumns.values());
+    CompletableFuture<Void> joined = CompletableFuture.completedFuture(null);
+    int inputIndex = 0;
+    for (String name : inputs.keySet()) {
+      var chunks = rows.chunksByInput().get(inputIndex++);
+      joined =
+          joined
+              .thenCompose(_ -> new ValueJoin(directory, name, columns).joinValues(chunks))
+              .thenAccept(result -> addBlocks(committer, name, ordinals, result));
+    }
+    return joined.thenCompose(_ -> committer.commitFinal());
+  }
+
+  private void addBlocks(
+      ManifestCommitter committer, String name, List<Integer> ordinals, ValueJoin.Result result) {
+    committer.addMetrics(result.metrics());
+    for (int i = 0; i < ordinals.size(); i++) {
+      double[] values = result.columns().get(i);
+      committer.addBlock(
+          name,
+          memberPartitions[ordinals.get(i)],
+          ordinals.get(i),
+          values,
+          () -> GraphBlockCodec.encodeVertexValues(values));
+    }
+  }
+}

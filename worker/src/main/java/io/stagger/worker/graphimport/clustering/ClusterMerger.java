@@ -1,0 +1,158 @@
+package io.stagger.worker.graphimport.clustering;
+
+import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.graphimport.exchange.Packet;
+import io.stagger.worker.graphimport.ids.IndexArrays;
+import io.stagger.worker.graphimport.ids.Subscription;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Coarsens a clustering, since label propagation leaves a large host in several clusters. At each
+ * level, a cluster joins the neighbor to which it has the most edges, unless those are few compared
+ * with its internal edges.
+ */
+final class ClusterMerger {
+  /** The levels of the result, the finest included. */
+  static final int LEVEL_COUNT = 3;
+
+  private static final int POINTER_JUMP_COUNT = 2;
+
+  /** One in this many internal edges votes for leaving a cluster as it is. */
+  private static final int INTERNAL_EDGE_STRIDE = 32;
+
+  /** Bounds the load on the owner of a huge cluster. */
+  private static final int MAX_CLUSTER_VOTE_COUNT = 1 << 16;
+
+  private static final int QUOTA_SLOT_COUNT = 1 << 18;
+
+  private final Lane lane;
+  private final int laneCount;
+  private final int clustersPerLane;
+  private final int[] firstClusters;
+  private final List<int[]> levels = new ArrayList<>();
+
+  ClusterMerger(Lane lane, int vertexCount) {
+    this.lane = lane;
+    laneCount = lane.getGroup().getLaneCount();
+    clustersPerLane = Math.min(Math.ceilDiv(vertexCount, laneCount), Integer.MAX_VALUE / laneCount);
+    firstClusters = new int[laneCount + 1];
+    for (int owner = 0; owner <= laneCount; owner++) {
+      firstClusters[owner] = owner * clustersPerLane;
+    }
+  }
+
+  /** Returns each owned vertex's cluster at each level, from fine to coarse. Collective. */
+  CompletableFuture<List<int[]>> mergeClusters(LabelPropagation propagation) {
+    return lane.compute("number clusters", () -> numberClusters(propagation.listLabelOrigins()))
+        .thenCompose(clusters -> {
+          levels.add(clusters);
+          return mergeLevel(propagation.getAdjacency(), clusters);
+        });
+  }
+
+  /** Deals the origins round-robin to the lanes, since high indexes win more ties. */
+  private int[] numberClusters(int[] origins) {
+    for (int i = 0; i < origins.length; i++) {
+      int row = Math.min(origins[i] / laneCount, clustersPerLane - 1);
+      origins[i] = firstClusters[origins[i] % laneCount] + row;
+    }
+    return origins;
+  }
+
+  private CompletableFuture<List<int[]>> mergeLevel(Adjacency nodes, int[] nodeClusters) {
+    return nodes
+        .subscription()
+        .pullValues(() -> nodeClusters)
+        .thenCompose(keyClusters ->
+            lane.computeAllToAll(
+                "contract clusters", () -> contractEdges(nodes, nodeClusters, keyClusters)))
+        .thenCompose(packets ->
+            lane.compute("sort neighbors", () -> SparseRows.decode(packets, clustersPerLane)))
+        .thenCompose(rows ->
+            lane.compute("choose parents", () -> chooseParents(rows))
+                .thenCompose(parents -> jumpPointers(parents, POINTER_JUMP_COUNT))
+                .thenCompose(roots -> addLevel(rows, roots)));
+  }
+
+  private CompletableFuture<List<int[]>> addLevel(SparseRows rows, int[] roots) {
+    return lookUpValues(levels.getLast(), roots)
+        .thenCompose(vertexClusters -> {
+          levels.add(vertexClusters);
+          return levels.size() == LEVEL_COUNT
+              ? CompletableFuture.completedFuture(levels)
+              : Adjacency.subscribe(lane, firstClusters, rows)
+                  .thenCompose(clusters -> mergeLevel(clusters, roots));
+        });
+  }
+
+  private List<Packet> contractEdges(Adjacency nodes, int[] nodeClusters, int[] keyClusters) {
+    PairOutbox outbox = new PairOutbox(laneCount);
+    int[] sentCounts = new int[QUOTA_SLOT_COUNT];
+    int quota = Math.ceilDiv(MAX_CLUSTER_VOTE_COUNT, laneCount);
+    for (int node = 0; node < nodeClusters.length; node++) {
+      int slot = HashCommon.mix(nodeClusters[node]) & (QUOTA_SLOT_COUNT - 1);
+      if (sentCounts[slot] < quota) {
+        sentCounts[slot] += sendVotes(nodes, node, nodeClusters[node], keyClusters, outbox);
+      }
+    }
+    return outbox.encodePackets();
+  }
+
+  private int sendVotes(
+      Adjacency nodes, int node, int cluster, int[] keyClusters, PairOutbox outbox) {
+    int owner = cluster / clustersPerLane;
+    int voteCount = 0;
+    for (int edge = nodes.offsets()[node]; edge < nodes.offsets()[node + 1]; edge++) {
+      int neighborCluster = keyClusters[nodes.neighbors()[edge]];
+      if (neighborCluster != cluster || edge % INTERNAL_EDGE_STRIDE == 0) {
+        outbox.addPair(owner, cluster - firstClusters[owner], neighborCluster);
+        voteCount++;
+      }
+    }
+    return voteCount;
+  }
+
+  private int[] chooseParents(SparseRows rows) {
+    int[] parents =
+        IndexArrays.fillAscending(new int[clustersPerLane], firstClusters[lane.getIndex()]);
+    VoteCounter counter = new VoteCounter();
+    int[] offsets = rows.offsets();
+    for (int row = 0; row < clustersPerLane; row++) {
+      parents[row] =
+          counter.findWinner(parents[row], rows.values(), offsets[row], offsets[row + 1]);
+    }
+    return parents;
+  }
+
+  private CompletableFuture<int[]> jumpPointers(int[] parents, int jumpCount) {
+    if (jumpCount == 0) {
+      return CompletableFuture.completedFuture(parents);
+    }
+    return lookUpValues(parents, parents)
+        .thenCompose(ancestors -> lane.compute("find roots", () -> breakCycles(parents, ancestors)))
+        .thenCompose(ancestors -> jumpPointers(ancestors, jumpCount - 1));
+  }
+
+  /** Makes the smaller of two clusters that chose each other their root. */
+  private int[] breakCycles(int[] parents, int[] grandparents) {
+    for (int row = 0; row < parents.length; row++) {
+      int cluster = firstClusters[lane.getIndex()] + row;
+      if (grandparents[row] == cluster) {
+        grandparents[row] = Math.min(cluster, parents[row]);
+      }
+    }
+    return grandparents;
+  }
+
+  /** Returns the value that the owner of each of {@code clusters} has for it. Collective. */
+  private CompletableFuture<int[]> lookUpValues(int[] clusters, int[] ownedValues) {
+    int[] keys = clusters.clone();
+    return Subscription.subscribe(lane, firstClusters, keys)
+        .thenCompose(subscription -> subscription.pullValues(() -> ownedValues))
+        .thenCompose(values ->
+            lane.compute("gather values", () -> IndexArrays.gatherValues(values, keys, keys)));
+  }
+}

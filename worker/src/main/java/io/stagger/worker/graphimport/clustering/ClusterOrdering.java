@@ -1,0 +1,127 @@
+package io.stagger.worker.graphimport.clustering;
+
+import io.stagger.api.graph.VertexIds;
+import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.graphimport.ids.IdDirectory;
+import io.stagger.worker.graphimport.ids.IndexArrays;
+import io.stagger.worker.graphimport.ids.NumericDictionary;
+import io.stagger.worker.graphimport.layout.IndexedGraph;
+import io.stagger.worker.graphimport.layout.VertexOrder;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Orders the vertices by a hierarchy of clusters, so that each cluster is one range. */
+final class ClusterOrdering {
+  private static final int MIN_ROUND_COUNT = 3;
+  private static final int MAX_ROUND_COUNT = 10;
+
+  /**
+   * The agreement is the share of sampled edges inside a cluster. It grows by more than this in
+   * each round on a graph with hosts, and stays at 0.07 to 0.19 on a random graph.
+   */
+  private static final double MIN_AGREEMENT_PER_ROUND = 0.048;
+
+  private static final double MIN_USEFUL_AGREEMENT = 0.25;
+  private static final double TARGET_AGREEMENT = 0.64;
+  private static final int LEVEL_KEY_BITS = (Long.SIZE - 1) / ClusterMerger.LEVEL_COUNT;
+
+  private record SortedKeys(VertexIds keys, int[] keyIndexes, int[] degrees) {}
+
+  private final IndexedGraph graph;
+  private final IdDirectory directory;
+  private final Lane lane;
+
+  ClusterOrdering(IndexedGraph graph) {
+    this.graph = graph;
+    directory = graph.directory();
+    lane = graph.getLane();
+  }
+
+  /** Returns the cluster order, or the id order if the graph has no clusters. Collective. */
+  CompletableFuture<VertexOrder> orderVertices() {
+    long edgeCount = graph.edges().stream().mapToLong(chunk -> chunk.sources().length).sum();
+    CompletableFuture<Double> meanDegree =
+        new Fraction(2 * edgeCount, directory.ownedIds().getCount()).sumOverLanes(lane);
+    return new NeighborSampler(graph)
+        .sampleNeighbors()
+        .thenCombine(meanDegree, (sample, mean) -> new LabelPropagation(directory, sample, mean))
+        .thenCompose(propagation -> propagateLabels(propagation, MIN_ROUND_COUNT));
+  }
+
+  private CompletableFuture<VertexOrder> propagateLabels(
+      LabelPropagation propagation, int roundCount) {
+    return propagation
+        .runUntilRound(roundCount)
+        .thenCompose(agreement -> agreement.sumOverLanes(lane))
+        .thenCompose(agreement -> {
+          if (agreement < Math.min(MIN_USEFUL_AGREEMENT, MIN_AGREEMENT_PER_ROUND * roundCount)) {
+            return CompletableFuture.completedFuture(graph.idOrder());
+          }
+          if (agreement < TARGET_AGREEMENT && roundCount < MAX_ROUND_COUNT) {
+            return propagateLabels(propagation, roundCount + 1);
+          }
+          return new ClusterMerger(lane, directory.getIdCount())
+              .mergeClusters(propagation)
+              .thenCompose(this::sortByClusters);
+        });
+  }
+
+  /** Ranks the paths of clusters, and then the vertices by path rank and former index. */
+  private CompletableFuture<VertexOrder> sortByClusters(List<int[]> levels) {
+    return rankKeys(() -> createPathKeys(levels))
+        .thenCompose(paths -> rankKeys(() -> createVertexKeys(paths.ownedIndexes())))
+        .thenCompose(order ->
+            directory
+                .subscription()
+                .pullValues(order::ownedIndexes)
+                .thenApply(indexes -> order.withIndexes(indexes, order.ownedIndexes())));
+  }
+
+  /** Two clusters whose hashes collide only interleave their subclusters. */
+  private static long[] createPathKeys(List<int[]> levels) {
+    long[] keys = new long[levels.getFirst().length];
+    for (int[] clusters : levels.reversed()) {
+      for (int vertex = 0; vertex < keys.length; vertex++) {
+        int hash = HashCommon.murmurHash3(clusters[vertex]) >>> (Integer.SIZE - LEVEL_KEY_BITS);
+        keys[vertex] = (keys[vertex] << LEVEL_KEY_BITS) | hash;
+      }
+    }
+    return keys;
+  }
+
+  private long[] createVertexKeys(int[] pathRanks) {
+    long[] keys = new long[pathRanks.length];
+    int firstIndex = directory.getFirstIndex();
+    for (int vertex = 0; vertex < keys.length; vertex++) {
+      keys[vertex] = ((long) pathRanks[vertex] << Integer.SIZE) | (firstIndex + vertex);
+    }
+    return keys;
+  }
+
+  /** Sorts a key for each owned vertex. The owned indexes of the result are the keys' ranks. */
+  private CompletableFuture<VertexOrder> rankKeys(Supplier<long[]> keys) {
+    return lane.compute("sort clusters", () -> sortKeys(keys.get()))
+        .thenCompose(sorted ->
+            IdDirectory.build(lane, sorted.keys)
+                .thenCompose(keyDirectory -> VertexOrder.of(keyDirectory, sorted.degrees))
+                .thenCompose(
+                    order -> lane.compute("gather values", () -> selectRanks(order, sorted))));
+  }
+
+  private SortedKeys sortKeys(long[] keys) {
+    NumericDictionary dictionary = new NumericDictionary();
+    int[] keyIndexes = dictionary.addIds(new VertexIds.Numeric(keys));
+    VertexIds sortedKeys = dictionary.sortIds();
+    int[] degrees = new int[sortedKeys.getCount()];
+    IndexArrays.addValues(graph.idOrder().rangeDegrees(), keyIndexes, degrees);
+    return new SortedKeys(sortedKeys, keyIndexes, degrees);
+  }
+
+  private static VertexOrder selectRanks(VertexOrder keyOrder, SortedKeys sorted) {
+    int[] keyRanks = keyOrder.laneIndexes();
+    return keyOrder.withIndexes(
+        keyRanks, IndexArrays.gatherValues(keyRanks, sorted.keyIndexes, sorted.keyIndexes));
+  }
+}

@@ -1,0 +1,53 @@
+package io.stagger.worker.graphimport.clustering;
+
+import io.stagger.api.graph.ColumnWriter;
+import io.stagger.worker.graphimport.exchange.Packet;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Collects (row, value) pairs for each lane, in packets that {@link SparseRows} decodes. */
+final class PairOutbox {
+  private static final int MIN_PACKET_PAIR_COUNT = 1024;
+  private static final int BUFFERED_PAIR_COUNT = 1 << 16;
+
+  private final int capacity;
+  private final int[] rows;
+  private final int[] values;
+  private final int[] counts;
+  private final List<Packet> packets = new ArrayList<>();
+
+  PairOutbox(int laneCount) {
+    // An odd multiple of the cache line keeps the lanes' buffers in different cache sets.
+    capacity = (Math.max(MIN_PACKET_PAIR_COUNT, BUFFERED_PAIR_COUNT / laneCount) & -32) - 16;
+    rows = new int[laneCount * capacity];
+    values = new int[laneCount * capacity];
+    counts = new int[laneCount];
+  }
+
+  void addPair(int lane, int row, int value) {
+    int position = lane * capacity + counts[lane];
+    rows[position] = row;
+    values[position] = value;
+    if (++counts[lane] == capacity) {
+      encodePacket(lane);
+    }
+  }
+
+  List<Packet> encodePackets() {
+    for (int lane = 0; lane < counts.length; lane++) {
+      if (counts[lane] > 0) {
+        encodePacket(lane);
+      }
+    }
+    return packets;
+  }
+
+  private void encodePacket(int lane) {
+    int from = lane * capacity;
+    int to = from + counts[lane];
+    ColumnWriter writer = new ColumnWriter(9L * counts[lane] + 16);
+    packets.add(
+        new Packet(lane, writer.writeInts(rows, from, to).writeInts(values, from, to).toBuffer()));
+    counts[lane] = 0;
+  }
+}

@@ -1,0 +1,71 @@
+package io.stagger.worker.graphimport.clustering;
+
+import io.stagger.api.StaggerException;
+import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.graphimport.layout.IndexedGraph;
+import io.stagger.worker.graphimport.layout.VertexOrder;
+import io.stagger.worker.graphimport.rows.RowChunk;
+import java.util.concurrent.CompletableFuture;
+
+/** Chooses the order of the vertices, whose ranges become the partitions. */
+public enum Partitioner {
+  /** {@link #RANGE} if a sample of the edges shows locality, and {@link #CLUSTER} otherwise. */
+  AUTO,
+  /** The order of the ids. */
+  RANGE,
+  /** The order of clusters found by label propagation, or of the ids if there are none. */
+  CLUSTER;
+
+  /** A smaller graph iterates in less time than clustering takes. */
+  private static final int MIN_CLUSTERED_VERTEX_COUNT = 2048;
+
+  /** An edge is short if it spans less than the vertex count divided by this. */
+  private static final int SHORT_EDGE_DIVISOR = 64;
+
+  /** Random ids give 0.03, and crawls in host order 0.7 to 0.9. */
+  private static final double MIN_SHORT_EDGE_FRACTION = 0.4;
+
+  private static final int SAMPLE_STRIDE = 509;
+
+  public static Partitioner parse(String name) {
+    return switch (name) {
+      case "auto" -> AUTO;
+      case "range" -> RANGE;
+      case "cluster" -> CLUSTER;
+      default ->
+          throw StaggerException.invalidInput(
+              "partitioner must be auto, range or cluster, but is '%s'".formatted(name));
+    };
+  }
+
+  /** Orders the vertices of {@code graph}. This is a collective operation. */
+  public CompletableFuture<VertexOrder> orderVertices(IndexedGraph graph) {
+    Lane lane = graph.getLane();
+    return switch (this) {
+      case RANGE -> CompletableFuture.completedFuture(graph.idOrder());
+      case CLUSTER -> new ClusterOrdering(graph).orderVertices();
+      case AUTO ->
+          graph.directory().getIdCount() < MIN_CLUSTERED_VERTEX_COUNT
+              ? RANGE.orderVertices(graph)
+              : lane.compute("sample locality", () -> sampleShortEdges(graph))
+                  .thenCompose(sample -> sample.sumOverLanes(lane))
+                  .thenApply(fraction -> fraction < MIN_SHORT_EDGE_FRACTION ? CLUSTER : RANGE)
+                  .thenCompose(choice -> choice.orderVertices(graph));
+    };
+  }
+
+  private static Fraction sampleShortEdges(IndexedGraph graph) {
+    int[] indexes = graph.idOrder().laneIndexes();
+    int maxSpan = graph.directory().getIdCount() / SHORT_EDGE_DIVISOR;
+    long shortCount = 0;
+    long sampleCount = 0;
+    for (RowChunk chunk : graph.edges()) {
+      for (int i = 0; i < chunk.sources().length; i += SAMPLE_STRIDE) {
+        int span = Math.abs(indexes[chunk.sources()[i]] - indexes[chunk.targets()[i]]);
+        shortCount += span < maxSpan ? 1 : 0;
+        sampleCount++;
+      }
+    }
+    return new Fraction(shortCount, sampleCount);
+  }
+}

@@ -1,0 +1,27 @@
+package io.stagger.worker.graphimport.exchange;
+
+import java.nio.ByteBuffer;
+
+/** Consecutive bytes of a packet. The fragments of a packet take one route and stay in order. */
+record Fragment(int sourceLane, int targetLane, int packetLength, ByteBuffer content) {
+  private static final int HEADER_BYTES = 4 * Integer.BYTES;
+
+  static Fragment readFrom(ByteBuffer payload) {
+    int sourceLane = payload.getInt();
+    int targetLane = payload.getInt();
+    int packetLength = payload.getInt();
+    int length = payload.getInt();
+    ByteBuffer content = payload.slice(payload.position(), length);
+    payload.position(payload.position() + length);
+    return new Fragment(sourceLane, targetLane, packetLength, content);
+  }
+
+  void writeTo(ByteBuffer payload) {
+    payload.putInt(sourceLane).putInt(targetLane).putInt(packetLength);
+    payload.putInt(content.remaining()).put(content.duplicate());
+  }
+
+  int getEncodedLength() {
+    return HEADER_BYTES + content.remaining();
+  }
+}

@@ -1,0 +1,121 @@
+package io.stagger.worker.graphimport.exchange;
+
+import io.stagger.api.JobParameters;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.SyncMode;
+import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.worker.graphimport.proto.ExchangeHeader;
+import io.stagger.worker.stage.StageContext;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The lanes of one member, and the numbering of all members' lanes. Confined to the event loop. */
+public final class LaneGroup {
+  /** Above this member count, packets take two hops so that a member has O(sqrt N) links. */
+  private static final int MAX_DIRECT_MEMBER_COUNT = 64;
+
+  /** Sends a message of this package inside the stage's own message type. */
+  @FunctionalInterface
+  public interface Sender {
+    void send(int member, ExchangeHeader header, ByteBuffer payload, Runnable onDelivered);
+  }
+
+  private final int memberIndex;
+  private final Grid grid;
+  private final LinkScheduler scheduler;
+  private final List<Lane> localLanes = new ArrayList<>();
+  private final Map<Integer, Exchange> exchanges = new HashMap<>();
+
+  /** The first lane of each member, followed by the lane count. */
+  private final int[] firstLanes;
+
+  private final boolean reassignsWork;
+  private double[] memberSpeeds;
+
+  public LaneGroup(StageContext context, Sender sender) {
+    List<WorkerInfo> members = context.getAssignment().getMembersList();
+    int memberCount = members.size();
+    memberIndex = context.getMemberIndex();
+    scheduler = new LinkScheduler(sender);
+    JobSpec spec = context.getAssignment().getSpec();
+    reassignsWork =
+        spec.getSyncMode() != SyncMode.SYNC_MODE_BARRIER
+            && Boolean.parseBoolean(spec.getTuningOrDefault("reassignment", "true"));
+    memberSpeeds = new double[memberCount];
+    Arrays.fill(memberSpeeds, 1);
+    int directLimit =
+        new JobParameters(spec.getTuningMap(), Map.of())
+            .getInt("import-direct-limit", MAX_DIRECT_MEMBER_COUNT);
+    int columnCount = memberCount <= directLimit ? 1 : (int) Math.ceil(Math.sqrt(memberCount));
+    grid = new Grid(memberCount, columnCount);
+    firstLanes = new int[memberCount + 1];
+    for (int member = 0; member < memberCount; member++) {
+      firstLanes[member + 1] = firstLanes[member] + members.get(member).getThreadCount();
+    }
+    for (int lane = firstLanes[memberIndex]; lane < firstLanes[memberIndex + 1]; lane++) {
+      localLanes.add(new Lane(context, this, lane));
+    }
+  }
+
+  public void onMessage(ExchangeHeader header, ByteBuffer payload) {
+    getExchange(header.getExchange())
+        .receiveMessage(header, payload.slice().order(ByteOrder.LITTLE_ENDIAN));
+  }
+
+  public List<Lane> getLocalLanes() {
+    return localLanes;
+  }
+
+  public int getMemberIndex() {
+    return memberIndex;
+  }
+
+  public int getMemberCount() {
+    return grid.memberCount();
+  }
+
+  public int getLaneCount() {
+    return firstLanes[getMemberCount()];
+  }
+
+  public int getFirstLane(int member) {
+    return firstLanes[member];
+  }
+
+  public int getMember(int lane) {
+    int index = Arrays.binarySearch(firstLanes, lane);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  /** Returns the share of work that {@code lane} should get, relative to a healthy lane. */
+  public double getLaneSpeed(int lane) {
+    return memberSpeeds[getMember(lane)];
+  }
+
+  void updateSpeeds(List<Packet> measurements) {
+    if (reassignsWork) {
+      memberSpeeds = MemberSpeeds.estimateSpeeds(this, measurements);
+    }
+  }
+
+  Grid getGrid() {
+    return grid;
+  }
+
+  LinkScheduler getScheduler() {
+    return scheduler;
+  }
+
+  Exchange getExchange(int number) {
+    return exchanges.computeIfAbsent(number, _ -> new Exchange(this, number));
+  }
+
+  void removeExchange(int number) {
+    exchanges.remove(number);
+  }
+}

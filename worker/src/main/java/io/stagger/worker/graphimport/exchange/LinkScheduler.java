@@ -1,0 +1,122 @@
+package io.stagger.worker.graphimport.exchange;
+
+import io.stagger.worker.graphimport.proto.ExchangeHeader;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** Packs fragments into messages and sends them round-robin, within windows of bytes in flight. */
+final class LinkScheduler {
+  static final int MESSAGE_BYTES = 256 << 10;
+  private static final int LINK_WINDOW_BYTES = 2 << 20;
+  private static final int MEMBER_WINDOW_BYTES = 8 << 20;
+
+  private final LaneGroup.Sender sender;
+  private final Queue<Link> readyLinks = new ArrayDeque<>();
+  private final Queue<CompletableFuture<Void>> capacityWaiters = new ArrayDeque<>();
+  private long memberBytesInFlight;
+
+  LinkScheduler(LaneGroup.Sender sender) {
+    this.sender = sender;
+  }
+
+  /** Returns a future that completes when no full message waits for a window. */
+  CompletableFuture<Void> awaitCapacity() {
+    CompletableFuture<Void> waiter = new CompletableFuture<>();
+    capacityWaiters.add(waiter);
+    sendMessages();
+    return waiter;
+  }
+
+  private void sendMessages() {
+    int blockedCount = 0;
+    while (blockedCount < readyLinks.size() && memberBytesInFlight < MEMBER_WINDOW_BYTES) {
+      Link link = readyLinks.remove();
+      if (link.bytesInFlight < LINK_WINDOW_BYTES) {
+        link.sendMessage();
+        blockedCount = 0;
+      } else {
+        blockedCount++;
+      }
+      if (link.ready) {
+        readyLinks.add(link);
+      }
+    }
+    while (readyLinks.isEmpty() && !capacityWaiters.isEmpty()) {
+      capacityWaiters.remove().complete(null);
+    }
+  }
+
+  /** The fragments of one exchange and hop that go to one other member. */
+  final class Link implements FragmentSink {
+    private final int member;
+    private final ExchangeHeader header;
+    private final Queue<Fragment> fragments = new ArrayDeque<>();
+    private long queuedBytes;
+    private long bytesInFlight;
+    private boolean closed;
+    private boolean ready;
+
+    Link(int member, ExchangeHeader header) {
+      this.member = member;
+      this.header = header;
+    }
+
+    @Override
+    public void addFragment(Fragment fragment) {
+      fragments.add(fragment);
+      queuedBytes += fragment.getEncodedLength();
+      if (queuedBytes >= MESSAGE_BYTES) {
+        markReady();
+      }
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+      markReady();
+    }
+
+    private void markReady() {
+      if (!ready) {
+        ready = true;
+        readyLinks.add(this);
+        sendMessages();
+      }
+    }
+
+    private void sendMessage() {
+      List<Fragment> batch = new ArrayList<>();
+      int length = 0;
+      while (length < MESSAGE_BYTES && !fragments.isEmpty()) {
+        batch.add(fragments.remove());
+        length += batch.getLast().getEncodedLength();
+      }
+      ByteBuffer payload = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+      for (Fragment fragment : batch) {
+        fragment.writeTo(payload);
+      }
+      queuedBytes -= length;
+      addBytesInFlight(length);
+      boolean last = closed && fragments.isEmpty();
+      ready = closed ? !last : queuedBytes >= MESSAGE_BYTES;
+      sender.send(
+          member,
+          header.toBuilder().setLast(last).build(),
+          payload.flip(),
+          () -> {
+            addBytesInFlight(-payload.capacity());
+            sendMessages();
+          });
+    }
+
+    private void addBytesInFlight(int byteCount) {
+      bytesInFlight += byteCount;
+      memberBytesInFlight += byteCount;
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.stagger.worker.graphimport.exchange;
+
+import io.stagger.api.graph.ColumnReader;
+import io.stagger.api.graph.ColumnWriter;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/** Estimates each member's speed, relative to the median member, from one phase's throughput. */
+final class MemberSpeeds {
+  /** A shorter measurement is mostly class loading and scheduling noise. */
+  private static final long MIN_MEASURED_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Healthy members differ by less than this, and all count as 1. */
+  private static final double SLOW_THRESHOLD = 0.55;
+
+  private static final double MIN_SPEED = 0.1;
+
+  private MemberSpeeds() {}
+
+  static ByteBuffer encodeMeasurement(long itemCount, long nanos) {
+    return new ColumnWriter().writeLong(itemCount).writeLong(nanos).toBuffer();
+  }
+
+  static double[] estimateSpeeds(LaneGroup group, List<Packet> measurements) {
+    double[] itemCounts = new double[group.getMemberCount()];
+    double[] nanos = new double[itemCounts.length];
+    for (Packet measurement : measurements) {
+      ColumnReader reader = new ColumnReader(measurement.content());
+      long itemCount = reader.readLong();
+      long measuredNanos = reader.readLong();
+      if (measuredNanos >= MIN_MEASURED_NANOS) {
+        int member = group.getMember(measurement.lane());
+        itemCounts[member] += (double) itemCount;
+        nanos[member] += (double) measuredNanos;
+      }
+    }
+    double[] rates = new double[nanos.length];
+    Arrays.setAll(rates, member -> nanos[member] == 0 ? 0 : itemCounts[member] / nanos[member]);
+    double[] measuredRates = Arrays.stream(rates).filter(rate -> rate > 0).sorted().toArray();
+    double median = measuredRates.length == 0 ? 0 : measuredRates[measuredRates.length / 2];
+    return Arrays.stream(rates)
+        .map(rate -> rate > 0 && rate < SLOW_THRESHOLD * median ? rate / median : 1)
+        .map(speed -> Math.max(MIN_SPEED, speed))
+        .toArray();
+  }
+}

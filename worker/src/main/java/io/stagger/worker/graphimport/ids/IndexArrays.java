@@ -1,0 +1,53 @@
+package io.stagger.worker.graphimport.ids;
+
+/** The indexed loops that every phase of an import shares, so that the JIT compiles each once. */
+public final class IndexArrays {
+  private IndexArrays() {}
+
+  /** Sets {@code result[i] = values[indexes[i]]} and returns it. It may be {@code indexes}. */
+  public static int[] gatherValues(int[] values, int[] indexes, int[] result) {
+    for (int i = 0; i < indexes.length; i++) {
+      result[i] = values[indexes[i]];
+    }
+    return result;
+  }
+
+  /** Appends each {@code values[i]} to {@code result} at the cursor of {@code rows[i]}. */
+  public static void scatterValues(int[] values, int[] rows, int[] cursors, int[] result) {
+    for (int i = 0; i < rows.length; i++) {
+      result[cursors[rows[i]]++] = values[i];
+    }
+  }
+
+  /** Increments {@code counts[index]} for each of {@code indexes}. */
+  public static void countIndexes(int[] indexes, int[] counts) {
+    for (int index : indexes) {
+      counts[index]++;
+    }
+  }
+
+  /** Adds each {@code values[i]} to {@code sums[indexes[i]]}. */
+  public static void addValues(int[] values, int[] indexes, int[] sums) {
+    for (int i = 0; i < values.length; i++) {
+      sums[indexes[i]] += values[i];
+    }
+  }
+
+  /** Fills {@code indexes} with consecutive values from {@code firstIndex}, and returns it. */
+  public static int[] fillAscending(int[] indexes, int firstIndex) {
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] = firstIndex + i;
+    }
+    return indexes;
+  }
+
+  /** Replaces each of {@code counts} with the sum of those before it. */
+  public static void convertCountsToOffsets(int[] counts) {
+    int offset = 0;
+    for (int i = 0; i < counts.length; i++) {
+      int count = counts[i];
+      counts[i] = offset;
+      offset += count;
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.stagger.worker.graphimport.layout;
+
+import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.graphimport.ids.IdDirectory;
+import io.stagger.worker.graphimport.ids.IndexArrays;
+import io.stagger.worker.graphimport.rows.LaneRows;
+import io.stagger.worker.graphimport.rows.RowChunk;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One lane's view of a graph whose edges have not moved yet. A <em>lane vertex</em> is an index
+ * into the distinct ids of the lane's rows; an <em>owned vertex</em> is one of its directory range.
+ *
+ * @param edges the lane's edges between lane vertices
+ * @param laneDegrees the number of out-edges of each lane vertex in {@code edges}
+ * @param idOrder the vertices in the order of their ids
+ */
+public record IndexedGraph(
+    IdDirectory directory, List<RowChunk> edges, int[] laneDegrees, VertexOrder idOrder) {
+
+  /** Indexes the vertices of {@code rows}, whose first input holds the edges. Collective. */
+  public static CompletableFuture<IndexedGraph> build(
+      Lane lane, LaneRows rows, boolean undirected) {
+    List<RowChunk> edges = rows.chunksByInput().getFirst();
+    int[] laneDegrees = new int[rows.sortedIds().getCount()];
+    return IdDirectory.build(lane, rows.sortedIds())
+        .thenCombine(
+            lane.compute("count degrees", () -> countDegrees(edges, undirected, laneDegrees)),
+            (directory, _) -> directory)
+        .thenCompose(directory ->
+            VertexOrder.of(directory, laneDegrees)
+                .thenApply(order -> new IndexedGraph(directory, edges, laneDegrees, order)));
+  }
+
+  public Lane getLane() {
+    return directory.lane();
+  }
+
+  private static int[] countDegrees(List<RowChunk> edges, boolean undirected, int[] degrees) {
+    if (undirected) {
+      edges.addAll(edges.stream().map(RowChunk::reverseEdges).toList());
+    }
+    for (RowChunk chunk : edges) {
+      IndexArrays.countIndexes(chunk.sources(), degrees);
+    }
+    return degrees;
+  }
+}

@@ -1,0 +1,99 @@
+package io.stagger.worker.graphimport.layout;
+
+import io.stagger.api.graph.GraphMetadata;
+import io.stagger.api.graph.GraphPartition;
+import io.stagger.api.graph.VertexIds;
+import io.stagger.worker.graphimport.ids.IndexArrays;
+import io.stagger.worker.graphimport.rows.RowChunk;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.List;
+
+/** Turns the fragments of a partition into rows by target. Reuses its buffers between calls. */
+final class PartitionBuilder {
+  private final GraphMetadata metadata;
+  private final RemoteTargetIndexer remoteIndexer;
+  private int[] cursors = IntArrays.EMPTY_ARRAY;
+
+  PartitionBuilder(GraphMetadata metadata) {
+    this.metadata = metadata;
+    remoteIndexer = new RemoteTargetIndexer(metadata.getVertexCount());
+  }
+
+  /** Builds partition {@code index}, and overwrites the edges of {@code fragments}. */
+  GraphPartition buildPartition(int index, List<PartitionFragment> fragments) {
+    int firstVertex = metadata.firstVertices()[index];
+    int vertexCount = metadata.firstVertices()[index + 1] - firstVertex;
+    List<int[]> rows = fragments.stream().map(fragment -> fragment.edges().targets()).toList();
+    int[] remoteTargets = remoteIndexer.replaceTargetsWithRows(rows, firstVertex, vertexCount);
+    int[] outDegrees = new int[vertexCount];
+    int[] rowOffsets = new int[vertexCount + remoteTargets.length + 1];
+    for (PartitionFragment fragment : fragments) {
+      IndexArrays.countIndexes(fragment.edges().sources(), outDegrees);
+      IndexArrays.countIndexes(fragment.edges().targets(), rowOffsets);
+    }
+    IndexArrays.convertCountsToOffsets(rowOffsets);
+    int[] sources = new int[rowOffsets[rowOffsets.length - 1]];
+    double[] weights = new double[metadata.weighted() ? sources.length : 0];
+    cursors = IntArrays.grow(cursors, rowOffsets.length, 0);
+    System.arraycopy(rowOffsets, 0, cursors, 0, rowOffsets.length);
+    for (PartitionFragment fragment : fragments) {
+      scatterEdges(fragment.edges(), cursors, sources, weights);
+    }
+    return new GraphPartition(
+        index,
+        firstVertex,
+        metadata.textIds()
+            ? mergeTextIds(fragments, vertexCount)
+            : mergeNumericIds(fragments, vertexCount),
+        outDegrees,
+        remoteTargets,
+        rowOffsets,
+        sources,
+        metadata.weighted() ? weights : null);
+  }
+
+  private static void scatterEdges(RowChunk edges, int[] cursors, int[] sources, double[] weights) {
+    int[] rows = edges.targets();
+    for (int i = 0; i < rows.length; i++) {
+      int position = cursors[rows[i]]++;
+      sources[position] = edges.sources()[i];
+      if (weights.length > 0) {
+        weights[position] = edges.values()[i];
+      }
+    }
+  }
+
+  private static VertexIds mergeNumericIds(List<PartitionFragment> fragments, int vertexCount) {
+    long[] ids = new long[vertexCount];
+    for (PartitionFragment fragment : fragments) {
+      long[] values = ((VertexIds.Numeric) fragment.ids()).values();
+      for (int i = 0; i < values.length; i++) {
+        ids[fragment.vertices()[i]] = values[i];
+      }
+    }
+    return new VertexIds.Numeric(ids);
+  }
+
+  private static VertexIds mergeTextIds(List<PartitionFragment> fragments, int vertexCount) {
+    int[] offsets = new int[vertexCount + 1];
+    int byteCount = 0;
+    for (PartitionFragment fragment : fragments) {
+      VertexIds.Text text = (VertexIds.Text) fragment.ids();
+      byteCount = Math.addExact(byteCount, text.utf8().length);
+      for (int i = 0; i < text.getCount(); i++) {
+        offsets[fragment.vertices()[i]] = text.offsets()[i + 1] - text.offsets()[i];
+      }
+    }
+    IndexArrays.convertCountsToOffsets(offsets);
+    byte[] utf8 = new byte[byteCount];
+    for (PartitionFragment fragment : fragments) {
+      VertexIds.Text text = (VertexIds.Text) fragment.ids();
+      for (int i = 0; i < text.getCount(); i++) {
+        int vertex = fragment.vertices()[i];
+        int length = offsets[vertex + 1] - offsets[vertex];
+        System.arraycopy(text.utf8(), text.offsets()[i], utf8, offsets[vertex], length);
+      }
+    }
+    return new VertexIds.Text(utf8, offsets);
+  }
+}

@@ -1,0 +1,37 @@
+package io.stagger.worker.graphimport.layout;
+
+import io.stagger.api.graph.GraphMetadata;
+import io.stagger.worker.graphimport.exchange.LaneGroup;
+import java.util.stream.IntStream;
+
+/**
+ * The partitions of a dataset. Every lane computes the same value.
+ *
+ * @param ownerLanes the lane that builds each partition, on the member that then owns it
+ */
+public record PartitionLayout(GraphMetadata metadata, int[] ownerLanes) {
+  /** Returns the partitions of all lanes of this member, ascending. */
+  public int[] listMemberPartitions(LaneGroup group) {
+    return IntStream.range(0, ownerLanes.length)
+        .filter(p -> group.getMember(ownerLanes[p]) == group.getMemberIndex())
+        .toArray();
+  }
+
+  int[] listPartitions(int lane) {
+    return IntStream.range(0, ownerLanes.length).filter(p -> ownerLanes[p] == lane).toArray();
+  }
+
+  /** Returns the partition of each of {@code vertices}. Fastest when neighbours are close. */
+  int[] findPartitions(int[] vertices) {
+    int[] firstVertices = metadata.firstVertices();
+    int[] partitions = new int[vertices.length];
+    int partition = 0;
+    for (int i = 0; i < vertices.length; i++) {
+      if (vertices[i] < firstVertices[partition] || vertices[i] >= firstVertices[partition + 1]) {
+        partition = metadata.findPartition(vertices[i]);
+      }
+      partitions[i] = partition;
+    }
+    return partitions;
+  }
+}

@@ -1,0 +1,140 @@
+package io.stagger.worker.graphimport.rows;
+
+import io.stagger.formats.IdType;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.edge.EdgeBatch;
+import io.stagger.formats.edge.EdgeReader;
+import io.stagger.formats.edge.RowShape;
+import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.graphimport.exchange.Packet;
+import io.stagger.worker.graphimport.ids.IdDictionary;
+import io.stagger.worker.input.InputListing;
+import io.stagger.worker.input.InputSplit;
+import io.stagger.worker.input.StageInput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses splits for one lane until none is left. A lane that has to read far more than its share,
+ * such as one compressed file, distributes the excess rows over all lanes as it reads them.
+ */
+public final class RowLoader {
+  private static final int MAX_TASK_ROW_COUNT = 1 << 18;
+  private static final int MAX_SHARE_FACTOR = 2;
+
+  /** How to parse one of the stage's inputs. */
+  public record RowFormat(RowShape shape, IdType idType, ReadOptions options) {}
+
+  private final Lane lane;
+
+  private final StageInput input;
+  private final List<RowFormat> formats;
+  private final long shareBytes;
+  private final List<List<RowChunk>> chunksByInput = new ArrayList<>();
+  private final IdDictionary dictionary;
+  private final EdgeBatch batch = new EdgeBatch();
+  private final CompletableFuture<Void> exhausted = new CompletableFuture<>();
+  private @Nullable EdgeReader reader;
+  private boolean closed;
+  private long claimedBytes;
+  private long rowCount;
+  private long parseNanos;
+  private int nextTargetLane;
+
+  public RowLoader(
+      Lane lane,
+      StageInput input,
+      InputListing listing,
+      List<RowFormat> formats,
+      IdDictionary dictionary) {
+    this.lane = lane;
+    this.input = input;
+    this.formats = formats;
+    this.dictionary = dictionary;
+    shareBytes = Math.max(1, listing.getTotalBytes() / lane.getGroup().getLaneCount());
+    formats.forEach(_ -> chunksByInput.add(new ArrayList<>()));
+    nextTargetLane = lane.getIndex();
+  }
+
+  /** Loads this lane's rows. This is a collective operation. */
+  public CompletableFuture<LaneRows> loadRows() {
+    requestSplit();
+    return exhausted.thenCompose(_ ->
+        lane.allToAll(List.of())
+            .thenCompose(packets -> lane.compute("index ids", () -> indexRows(packets)))
+            .thenCombine(lane.shareSpeed(rowCount, parseNanos), (rows, _) -> rows));
+  }
+
+  /** Closes the open file, if any. Waits for a running parse task. */
+  public synchronized void close() {
+    closed = true;
+    closeReader();
+  }
+
+  private void requestSplit() {
+    lane.reportProgress(0.5 * Math.min(1, (double) claimedBytes / shareBytes));
+    input.requestSplit(
+        split -> {
+          claimedBytes += split.fileSplit().end() - split.fileSplit().start();
+          submitParseTask(split);
+        },
+        () -> exhausted.complete(null));
+  }
+
+  private void submitParseTask(InputSplit split) {
+    List<Packet> packets = new ArrayList<>();
+    long startNanos = lane.getNanoTime();
+    lane.failJobOnError(
+        lane.compute("parse", () -> parseRows(split, packets))
+            .thenCompose(hasMoreRows -> {
+              parseNanos += lane.getNanoTime() - startNanos;
+              return lane.sendAhead(packets)
+                  .thenRun(hasMoreRows ? () -> submitParseTask(split) : this::requestSplit);
+            }));
+  }
+
+  /** Parses a bounded number of rows, and returns whether {@code split} may have more. */
+  private synchronized boolean parseRows(InputSplit split, List<Packet> packets) {
+    if (closed) {
+      return false;
+    }
+    RowFormat format = formats.get(split.inputIndex());
+    if (reader == null) {
+      reader = EdgeReader.open(split.fileSplit(), format.shape, format.idType, format.options);
+    }
+    for (long limit = rowCount + MAX_TASK_ROW_COUNT; rowCount < limit; rowCount += batch.count) {
+      if (!reader.read(batch)) {
+        closeReader();
+        return false;
+      }
+      RowBatch rows = RowBatch.wrap(split.inputIndex(), batch, format.shape, format.idType);
+      if (claimedBytes > MAX_SHARE_FACTOR * shareBytes) {
+        nextTargetLane = (nextTargetLane + 1) % lane.getGroup().getLaneCount();
+        packets.add(new Packet(nextTargetLane, rows.encode()));
+      } else {
+        addRows(rows);
+      }
+    }
+    return true;
+  }
+
+  private void closeReader() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+  }
+
+  private void addRows(RowBatch rows) {
+    chunksByInput.get(rows.inputIndex()).add(rows.addTo(dictionary));
+  }
+
+  private LaneRows indexRows(List<Packet> receivedRows) {
+    for (Packet packet : receivedRows) {
+      addRows(RowBatch.decode(packet.content()));
+    }
+    return new LaneRows(dictionary.sortIds(), chunksByInput);
+  }
+}

@@ -1,0 +1,161 @@
+package io.stagger.worker.graphimport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.api.graph.GraphPartition;
+import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.worker.node.StageHarness;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class GraphImportStageTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "dense, 2, 1, auto",
+    "dense, 3, 4, cluster",
+    "hashed, 7, 1, range",
+    "hashed, 5, 2, auto",
+    "url, 4, 2, auto",
+    "url, 11, 1, cluster"
+  })
+  void storesEveryEdgeOnce(String idKind, int memberCount, int threadCount, String partitioner)
+      throws IOException {
+    List<String> lines =
+        createLines(vertex ->
+            switch (idKind) {
+              case "dense" -> Integer.toString(vertex);
+              case "hashed" -> Long.toString((vertex * 0x9E3779B97F4A7C15L) >>> 1);
+              default -> "http://höst%d.example/%d".formatted(vertex / 50, vertex);
+            });
+    ImportFixture fixture = new ImportFixture(writeLines("edges", lines), memberCount, threadCount);
+    fixture.spec.putTuning("partitioner", partitioner).putTuning("import-direct-limit", "4");
+
+    Manifest manifest = fixture.importGraph();
+
+    assertThat(fixture.readEdgeLines(manifest)).isEqualTo(lines.stream().sorted().toList());
+    assertThat(fixture.harness.listCommits())
+        .extracting(StageHarness.Commit::kind)
+        .containsExactly(
+            CommitKind.COMMIT_KIND_CHECKPOINT,
+            CommitKind.COMMIT_KIND_LAYOUT,
+            CommitKind.COMMIT_KIND_FINAL);
+  }
+
+  @Test
+  void storesWeightedUndirectedEdgesInBothDirections() throws IOException {
+    Path edges = writeLines("edges", List.of("1 2 0.5", "2 2 3.0", "1 2 0.25", "7 1 0.0"));
+    ImportFixture fixture = new ImportFixture(edges, 5, 1);
+    fixture.spec.getInputBuilder().putOptions("weighted", "true").putOptions("undirected", "true");
+    fixture.spec.putTuning("partitions-per-worker", "1");
+
+    assertThat(fixture.readEdgeLines(fixture.importGraph()))
+        .containsExactly(
+            "1 2 0.25", "1 2 0.5", "1 7 0.0", "2 1 0.25", "2 1 0.5", "2 2 3.0", "7 1 0.0");
+  }
+
+  @Test
+  void addsIsolatedVerticesOfVertexList() throws IOException {
+    ImportFixture fixture = new ImportFixture(writeLines("edges", List.of("1 2")), 3, 1);
+    Path vertices = writeLines("vertices", List.of("2", "9223372036854775807", "0", "0"));
+    fixture.spec.setVertexList(ImportFixture.createInput(vertices));
+
+    Manifest manifest = fixture.importGraph();
+
+    assertThat(fixture.readEdgeLines(manifest)).containsExactly("1 2");
+    assertThat(manifest.getSummary().getMetricsMap())
+        .containsEntry("vertexCount", 4.0)
+        .containsEntry("edgeCount", 1.0);
+  }
+
+  @Test
+  void distributesRowsOfOneCompressedFile() throws IOException {
+    List<String> lines = createLines(Integer::toString);
+    Path file = directory.resolve("edges.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write(String.join("\n", lines).getBytes(UTF_8));
+    }
+    ImportFixture fixture = new ImportFixture(file, 6, 2);
+
+    assertThat(fixture.readEdgeLines(fixture.importGraph()))
+        .isEqualTo(lines.stream().sorted().toList());
+  }
+
+  @Test
+  void spreadsInLinksOfHotPageOverAllPartitions() throws IOException {
+    List<String> lines = IntStream.range(0, 60_000).mapToObj(source -> source + " 0").toList();
+    ImportFixture fixture = new ImportFixture(writeLines("edges", lines), 4, 1);
+
+    List<GraphPartition> partitions = fixture.readPartitions(fixture.importGraph());
+
+    assertThat(partitions)
+        .hasSizeGreaterThan(30)
+        .allMatch(partition -> partition.getEdgeCount() < 2000);
+  }
+
+  @Test
+  void givesSlowWorkerFewerPartitions() throws IOException {
+    Path edges = Files.createDirectory(directory.resolve("edges"));
+    List<String> lines = createLines(Integer::toString);
+    for (int part = 0; part < 20; part++) {
+      writeLines("edges/part-" + (10 + part), lines.subList(part * 2000, (part + 1) * 2000));
+    }
+    ImportFixture fixture = new ImportFixture(edges, 4, 1);
+    fixture.spec.putTuning("partitions-per-worker", "15");
+    fixture.harness.setTaskDuration(_ -> Duration.ofMillis(150));
+    fixture.harness.getProcess(1).setSlowdown(3);
+    long slowWorker = fixture.harness.getWorker(1).getIncarnation();
+
+    Manifest manifest = fixture.importGraph();
+
+    assertThat(manifest.getEntriesList())
+        .filteredOn(entry -> entry.getBlock().getHolders(0) == slowWorker)
+        .hasSizeBetween(4, 8);
+  }
+
+  @Test
+  void rejectsInputWithoutEdges() throws IOException {
+    Path edges = writeLines("edges", List.of("# only a comment"));
+    ImportFixture fixture = new ImportFixture(edges, 3, 1);
+
+    fixture.startImport();
+
+    Failure failure = fixture.harness.awaitFailure();
+    assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_INVALID_INPUT);
+    assertThat(failure.getMessage()).contains(edges.toString(), "no edges");
+  }
+
+  /** Returns 40,000 edges among hosts of 50 pages, with duplicates and self-loops. */
+  private static List<String> createLines(IntFunction<String> formatId) {
+    SplittableRandom random = new SplittableRandom(1);
+    return IntStream.range(0, 40_000)
+        .map(edge -> edge / 8)
+        .mapToObj(source -> {
+          boolean internal = random.nextInt(100) < 85;
+          int target = internal ? source / 50 * 50 + random.nextInt(50) : random.nextInt(6000);
+          return formatId.apply(source) + " " + formatId.apply(target);
+        })
+        .toList();
+  }
+
+  private Path writeLines(String name, List<String> lines) throws IOException {
+    return Files.write(directory.resolve(name), lines);
+  }
+}

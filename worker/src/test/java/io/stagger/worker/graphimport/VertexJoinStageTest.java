@@ -1,0 +1,96 @@
+package io.stagger.worker.graphimport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.api.graph.GraphBlockCodec;
+import io.stagger.api.graph.GraphPartition;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.StageKind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VertexJoinStageTest {
+  @TempDir Path directory;
+  private ImportFixture fixture;
+  private Manifest dataset;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "page-"})
+  void joinsValuesWhenIdsHaveComeAndGone(String prefix) throws IOException {
+    importChain(prefix);
+    addValues("teleport", List.of(prefix + "0 0.25", prefix + "999 0.5", prefix + "5000 8"));
+    addValues("init", List.of(prefix + "500 -1e-300"));
+
+    startJoin();
+    Manifest joined = fixture.harness.awaitFinalCommit();
+
+    assertThat(readValues(joined, "teleport"))
+        .isEqualTo(Map.of(prefix + "0", 0.25, prefix + "999", 0.5));
+    assertThat(readValues(joined, "init")).isEqualTo(Map.of(prefix + "500", -1e-300));
+    assertThat(joined.getSummary().getMetricsMap())
+        .containsEntry("teleport.sum", 0.75)
+        .containsEntry("teleport.min", 0.25)
+        .containsEntry("teleport.matchedCount", 2.0)
+        .containsEntry("teleport.unmatchedCount", 1.0);
+  }
+
+  @Test
+  void rejectsRepeatedId() throws IOException {
+    importChain("");
+    addValues("teleport", List.of("7 1", "8 1", "7 2"));
+
+    startJoin();
+
+    assertThat(fixture.harness.awaitFailure().getMessage()).contains("teleport", "2 rows for id 7");
+  }
+
+  private void importChain(String prefix) throws IOException {
+    List<String> lines =
+        IntStream.range(0, 999).mapToObj(id -> prefix + id + " " + prefix + (id + 1)).toList();
+    fixture = new ImportFixture(Files.write(directory.resolve("edges"), lines), 3, 2);
+    fixture.spec.putTuning("partitions-per-worker", "3");
+    dataset = fixture.importGraph();
+  }
+
+  private void addValues(String name, List<String> lines) throws IOException {
+    Path file = Files.write(directory.resolve(name), lines);
+    fixture.spec.putVertexValues(name, ImportFixture.createInput(file));
+  }
+
+  /** Starts the join without one worker, whose partitions are then read from their replicas. */
+  private void startJoin() {
+    fixture.harness.getProcess(1).kill();
+    fixture.harness.startAttempt(
+        StageAssignment.newBuilder()
+            .setKind(StageKind.STAGE_KIND_JOIN)
+            .setSpec(fixture.spec)
+            .setSource(dataset),
+        VertexJoinStage::new);
+  }
+
+  private Map<String, Double> readValues(Manifest joined, String name) {
+    List<ManifestEntry> entries =
+        joined.getEntriesList().stream().filter(entry -> entry.getRole().equals(name)).toList();
+    Map<String, Double> valuesById = new HashMap<>();
+    for (GraphPartition partition : fixture.readPartitions(dataset)) {
+      double[] values =
+          GraphBlockCodec.decodeVertexValues(
+              fixture.harness.readBlock(entries.get(partition.index()).getBlock()));
+      IntStream.range(0, values.length)
+          .filter(vertex -> !Double.isNaN(values[vertex]))
+          .forEach(vertex -> valuesById.put(partition.ids().formatId(vertex), values[vertex]));
+    }
+    return valuesById;
+  }
+}
