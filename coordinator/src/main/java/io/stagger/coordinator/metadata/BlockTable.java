@@ -1,8 +1,10 @@
 package io.stagger.coordinator.metadata;
 
+import io.stagger.api.result.ResultCodec;
 import io.stagger.coordinator.proto.BlockHolders;
 import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.storage.BlockClient;
+import io.stagger.storage.local.BlockFormat;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.Manifest;
@@ -36,16 +38,12 @@ public final class BlockTable {
     this.workers = workers;
   }
 
-  public static String formatBlockId(BlockId id) {
-    return id.getScope() + "-" + id.getSequence() + "-" + id.getWriter() + "-" + id.getIndex();
-  }
-
   public static List<BlockId> listBlockIds(Manifest manifest) {
     return manifest.getEntriesList().stream().map(entry -> entry.getBlock().getId()).toList();
   }
 
   public static boolean isResultEntry(ManifestEntry entry) {
-    return entry.getRole().equals("result");
+    return entry.getRole().equals(ResultCodec.ROLE);
   }
 
   public Set<BlockId> listBlocks() {
@@ -105,9 +103,9 @@ public final class BlockTable {
     List<String> nodeIds =
         listHolders(id).stream().map(holder -> holder.getInfo().getNodeId()).toList();
     return nodeIds.isEmpty()
-        ? "every copy of block %s is lost".formatted(formatBlockId(id))
+        ? "every copy of block %s is lost".formatted(BlockFormat.formatId(id))
         : "block %s is only on workers that do not answer: %s"
-            .formatted(formatBlockId(id), nodeIds);
+            .formatted(BlockFormat.formatId(id), nodeIds);
   }
 
   /** Returns whether each block is committed already or has current holders in enough domains. */

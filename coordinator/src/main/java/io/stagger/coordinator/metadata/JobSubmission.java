@@ -6,6 +6,7 @@ import io.stagger.coordinator.proto.DatasetRecord;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.StageRecord;
 import io.stagger.coordinator.proto.StageView;
+import io.stagger.storage.local.BlockFormat;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.DatasetKind;
@@ -130,7 +131,7 @@ final class JobSubmission {
         throw new StaggerException(
             ErrorCode.NOT_FOUND,
             "uploaded block %s does not exist; its lease may have expired"
-                .formatted(BlockTable.formatBlockId(block.getId())));
+                .formatted(BlockFormat.formatId(block.getId())));
       }
       uploads.addEntries(ManifestEntry.newBuilder().setBlock(block));
     }

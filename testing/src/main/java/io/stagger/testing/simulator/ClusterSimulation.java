@@ -1,0 +1,143 @@
+package io.stagger.testing.simulator;
+
+import io.stagger.coordinator.core.ClusterService;
+import io.stagger.coordinator.metadata.BlockTable;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.JobView;
+import io.stagger.coordinator.proto.StageView;
+import io.stagger.simulation.Simulator;
+import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.JobSummary;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.SyncMode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * One seeded history: PageRank and k-means run under random faults while a client reads their
+ * committed rounds. Then every machine loses power, and the results must still be right.
+ */
+public final class ClusterSimulation {
+  private final Simulator simulator;
+  private final RandomGenerator random;
+  private final SimulatedCluster cluster;
+  private final LogInvariants invariants;
+  private final FaultInjector faults;
+  private final SimulatedClient client;
+
+  private ClusterSimulation(long seed) {
+    simulator = new Simulator(seed);
+    random = simulator.createRandom();
+    cluster = new SimulatedCluster(simulator, this::onLogEntry);
+    invariants = new LogInvariants(cluster);
+    faults = new FaultInjector(simulator, cluster);
+    client = new SimulatedClient(simulator, cluster);
+    simulator.addInvariant(invariants::checkNewEntries);
+  }
+
+  /** The size of a history. Equal seeds give equal outcomes. */
+  public record Outcome(long eventCount, int faultCount) {}
+
+  /** Runs {@code seed} with input files in {@code directory}, and throws if an invariant breaks. */
+  public static Outcome runSeed(long seed, Path directory) throws IOException {
+    return new ClusterSimulation(seed).run(directory);
+  }
+
+  private Outcome run(Path directory) throws IOException {
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofMillis(200));
+    PageRankWorkload pageRank = new PageRankWorkload(directory, random);
+    KMeansWorkload kMeans = new KMeansWorkload(directory, random);
+    long uploadId = client.call(ClusterService::openUpload);
+    BlockRef init =
+        client.call(service -> service.uploadBlock(uploadId, kMeans.encodeInitialCentroids()));
+    JobSpec pageRankSpec = randomizeSpec(pageRank.createSpec());
+    JobSpec kMeansSpec = randomizeSpec(kMeans.createSpec().putAttachments("init", init));
+    if (random.nextBoolean()) {
+      client.call(service -> service.submitJob(kMeansSpec));
+    }
+    String pageRankId = runJob(pageRankSpec, pageRank);
+    String kMeansId = runJob(kMeansSpec, kMeans);
+
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+    faults.stop();
+    pageRank.checkFinalResult(client.readRound(pageRankId, false));
+    kMeans.checkFinalResult(client.readRound(kMeansId, false));
+    if (random.nextInt(8) == 0) {
+      checkGarbageCollection();
+    }
+    return new Outcome(simulator.getEventCount(), faults.getInjectedCount());
+  }
+
+  private JobSpec randomizeSpec(JobSpec.Builder spec) {
+    return spec.setIdempotencyKey(spec.getAlgorithm())
+        .setSyncMode(
+            random.nextInt(4) == 0 ? SyncMode.SYNC_MODE_BARRIER : SyncMode.SYNC_MODE_PARTIAL)
+        .putTuning("partitions-per-worker", Integer.toString(random.nextInt(1, 5)))
+        .putTuning("split-bytes", Integer.toString(random.nextInt(500, 8_000)))
+        .putTuning("exchange", random.nextBoolean() ? "grid" : "direct")
+        .putTuning("checkpoint-interval-millis", Integer.toString(random.nextInt(10, 200)))
+        .build();
+  }
+
+  private String runJob(JobSpec spec, Workload workload) {
+    JobView job = client.call(service -> service.submitJob(spec));
+    JobSummary checkedRound = JobSummary.getDefaultInstance();
+    while (job.getState() != JobState.JOB_STATE_COMPLETE) {
+      JobView previous = job;
+      if (job.hasFailure()) {
+        LogInvariants.require(
+            job.getFailure().getKind() == FailureKind.FAILURE_KIND_REFUSED,
+            "ValidJobsDoNotFail",
+            job.getFailure().getMessage() + "\n" + job.getFailure().getStackTrace());
+      } else if (!job.getCommittedRound().equals(checkedRound)) {
+        checkedRound = job.getCommittedRound();
+        workload.checkCommittedRound(client.readRound(job.getId(), true));
+      }
+      client.sleep(Duration.ofMillis(random.nextInt(5, 200)), () -> describeWait(previous));
+      job = client.call(service -> service.submitJob(spec));
+      LogInvariants.require(
+          !previous.getAccepted() || job.getId().equals(previous.getId()),
+          "OneJobPerKey",
+          job.getId());
+    }
+    return job.getId();
+  }
+
+  private static String describeWait(JobView job) {
+    List<StageKind> unfinished =
+        job.getStagesList().stream()
+            .filter(stage -> stage.getEndMillis() == 0)
+            .map(StageView::getKind)
+            .toList();
+    return "%s %s %s%n%s"
+        .formatted(job.getSpec().getAlgorithm(), unfinished, job.getWaitReason(), job);
+  }
+
+  /** Without faults, the disks must come to hold only referenced blocks, each in two domains. */
+  private void checkGarbageCollection() {
+    simulator.runFor(Duration.ofSeconds(45));
+    BlockTable blocks = invariants.getState().getBlocks();
+    LogInvariants.require(
+        blocks.listBlocks().stream().noneMatch(blocks::isUnderReplicated),
+        "LostCopiesAreRepaired",
+        "");
+    Set<String> garbage = invariants.listUnreferencedBlocks();
+    LogInvariants.require(garbage.isEmpty(), "GarbageIsDeleted", garbage.toString());
+  }
+
+  private void onLogEntry(byte[] entry) {
+    invariants.recordEntry(entry);
+    if (!invariants.getState().getJobs().listJobs().isEmpty()) {
+      faults.onLogEntry();
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.stagger.testing.simulator;
+
+import static io.stagger.testing.simulator.LogInvariants.require;
+
+import io.stagger.api.result.ResultPart;
+import io.stagger.api.result.ResultValues;
+import io.stagger.formats.npy.NpyArray;
+import io.stagger.reference.kmeans.LloydReference;
+import io.stagger.testing.simulator.SimulatedClient.Round;
+import io.stagger.transport.proto.DatasetKind;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.JobSpec;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.FloatBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** k-means on unstructured points, where any stale or repeated sum changes the centroids. */
+final class KMeansWorkload implements Workload {
+  private final Path file;
+  private final float[][] points;
+  private final float[][] initialCentroids;
+  private final int maxRounds;
+
+  KMeansWorkload(Path directory, RandomGenerator random) throws IOException {
+    points = new float[random.nextInt(50, 800)][random.nextInt(1, 20)];
+    for (float[] point : points) {
+      for (int dimension = 0; dimension < point.length; dimension++) {
+        point[dimension] = (float) random.nextGaussian();
+      }
+    }
+    initialCentroids = Arrays.copyOf(points, random.nextInt(2, 20));
+    maxRounds = random.nextInt(1, 25);
+    file = directory.resolve("points.npy");
+    new NpyArray(new long[] {points.length, points[0].length}, ResultValues.of(flattenRows(points)))
+        .write(file);
+  }
+
+  /** Returns the attachment {@code init}. */
+  MemorySegment encodeInitialCentroids() {
+    return MemorySegment.ofArray(
+        MemorySegment.ofArray(flattenRows(initialCentroids)).toArray(ValueLayout.JAVA_BYTE));
+  }
+
+  @Override
+  public JobSpec.Builder createSpec() {
+    return JobSpec.newBuilder()
+        .setAlgorithm("kmeans")
+        .putParameters("k", Integer.toString(initialCentroids.length))
+        .putParameters("max-rounds", Integer.toString(maxRounds))
+        .setDatasetKind(DatasetKind.DATASET_KIND_POINTS)
+        .setInput(InputSpec.newBuilder().setLocation(file.toString()));
+  }
+
+  @Override
+  public void checkCommittedRound(Round round) {
+    int roundCount = (int) round.manifest().getSummary().getRounds();
+    checkCentroids(round, LloydReference.computeClustering(points, initialCentroids, roundCount));
+  }
+
+  @Override
+  public void checkFinalResult(Round round) {
+    LloydReference.Clustering expected =
+        LloydReference.computeClustering(points, initialCentroids, maxRounds);
+    checkCentroids(round, expected);
+    int[] labels =
+        listSlices(round, "assignments")
+            .flatMapToInt(values -> Arrays.stream(values.toIntArray()))
+            .toArray();
+    require(
+        Arrays.equals(labels, expected.labels()),
+        "LabelsMatchReference",
+        labels.length + " labels");
+  }
+
+  private static void checkCentroids(Round round, LloydReference.Clustering expected) {
+    float[][] slices =
+        listSlices(round, "centroids").map(ResultValues::toFloatArray).toArray(float[][]::new);
+    require(
+        Arrays.equals(flattenRows(slices), flattenRows(expected.centroids())),
+        "CentroidsMatchReference",
+        "round " + round.manifest().getSummary().getRounds());
+  }
+
+  private static Stream<ResultValues> listSlices(Round round, String name) {
+    return round.parts().stream()
+        .filter(part -> part.name().equals(name))
+        .sorted(Comparator.comparingLong(part -> ((ResultPart.ArraySlice) part).firstRow()))
+        .map(ResultPart::values);
+  }
+
+  private static float[] flattenRows(float[][] rows) {
+    FloatBuffer values =
+        FloatBuffer.allocate(Arrays.stream(rows).mapToInt(row -> row.length).sum());
+    Arrays.stream(rows).forEach(values::put);
+    return values.array();
+  }
+}

@@ -1,0 +1,221 @@
+package io.stagger.testing.simulator;
+
+import io.stagger.coordinator.core.ClusterService;
+import io.stagger.coordinator.core.Coordinator;
+import io.stagger.coordinator.core.CoordinatorSettings;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.simulation.SimulatedNetwork;
+import io.stagger.simulation.SimulatedProcess;
+import io.stagger.simulation.Simulator;
+import io.stagger.storage.BlockClient;
+import io.stagger.storage.replication.RemoteBlockClient;
+import io.stagger.storage.replication.ReplicatedBlockStore;
+import io.stagger.testing.disk.SimulatedDisk;
+import io.stagger.transport.Network;
+import io.stagger.transport.Peer;
+import io.stagger.worker.StageFactory;
+import io.stagger.worker.node.WorkerEnvironment;
+import io.stagger.worker.node.WorkerNode;
+import io.stagger.worker.node.WorkerSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The machines of one simulation, each of which can crash and restart. */
+final class SimulatedCluster {
+  private static final int COORDINATOR_COUNT = 3;
+
+  private final Simulator simulator;
+  private final SimulatedNetwork network;
+  private final SimulatedConsensus consensus;
+  private final RandomGenerator random;
+  private final CoordinatorSettings settings;
+  private final List<CoordinatorSlot> coordinators = new ArrayList<>();
+  private final List<WorkerSlot> workers = new ArrayList<>();
+
+  SimulatedCluster(Simulator simulator, Consumer<byte[]> onCommit) {
+    this.simulator = simulator;
+    network = new SimulatedNetwork(simulator);
+    consensus = new SimulatedConsensus(simulator, network, onCommit);
+    random = simulator.createRandom();
+    settings =
+        new CoordinatorSettings(Duration.ofSeconds(random.nextInt(2, 11)), random.nextInt(1, 4));
+    for (int index = 0; index < COORDINATOR_COUNT; index++) {
+      coordinators.add(new CoordinatorSlot("coordinator-" + index));
+    }
+    int domainCount = random.nextInt(2, 8);
+    int workerCount = domainCount + (random.nextBoolean() ? 0 : random.nextInt(5));
+    for (int index = 0; index < workerCount; index++) {
+      workers.add(new WorkerSlot("host-" + index % domainCount, index));
+    }
+  }
+
+  SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  List<WorkerSlot> listWorkers() {
+    return workers;
+  }
+
+  List<NodeSlot> listNodes() {
+    return Stream.<NodeSlot>concat(coordinators.stream(), workers.stream()).toList();
+  }
+
+  /** Returns a coordinator that claims to lead, rightly or not, or any if none does. */
+  CoordinatorSlot findLeader() {
+    Collections.shuffle(coordinators, random);
+    return coordinators.stream()
+        .filter(CoordinatorSlot::claimsLeadership)
+        .findFirst()
+        .orElse(coordinators.getFirst());
+  }
+
+  /** An address and the successive processes that listen on it. */
+  abstract class NodeSlot {
+    private final String host;
+    private final int port;
+    private SimulatedProcess process = new SimulatedProcess(simulator);
+
+    NodeSlot(String host, int port) {
+      this.host = host;
+      this.port = port;
+      process.kill();
+    }
+
+    String getHost() {
+      return host;
+    }
+
+    SimulatedProcess getProcess() {
+      return process;
+    }
+
+    void startIfStopped() {
+      if (!process.isAlive()) {
+        process = new SimulatedProcess(simulator);
+        startNode(network.attach(process, new Peer(host, port, random.nextLong())));
+      }
+    }
+
+    abstract void startNode(Network endpoint);
+
+    void losePower() {
+      process.kill();
+    }
+
+    @Override
+    public String toString() {
+      return host + ":" + port;
+    }
+  }
+
+  final class CoordinatorSlot extends NodeSlot {
+    private SimulatedConsensus.@Nullable Replica replica;
+    private @Nullable Coordinator coordinator;
+
+    CoordinatorSlot(String host) {
+      super(host, 0);
+    }
+
+    ClusterService getService() {
+      return Objects.requireNonNull(coordinator).getService();
+    }
+
+    private boolean claimsLeadership() {
+      return getProcess().isAlive() && replica != null && replica.claimsLeadership();
+    }
+
+    @Override
+    void startNode(Network endpoint) {
+      SimulatedProcess loop = getProcess();
+      replica = consensus.createReplica(getHost(), loop);
+      BlockClient blockClient = new RemoteBlockClient(loop, loop.createTaskPool(2), endpoint);
+      coordinator =
+          new Coordinator(loop, endpoint, blockClient, replica, simulator.createRandom(), settings);
+      replica.start(coordinator);
+    }
+  }
+
+  final class WorkerSlot extends NodeSlot {
+    private final String nodeId;
+    private final Set<String> filesBeforeDamage = new HashSet<>();
+    private SimulatedDisk disk = new SimulatedDisk();
+
+    WorkerSlot(String host, int index) {
+      super(host, index);
+      nodeId = "worker-" + index;
+    }
+
+    SimulatedDisk getDisk() {
+      return disk;
+    }
+
+    void damageDisk(UnaryOperator<SimulatedDisk> damage) {
+      filesBeforeDamage.addAll(listSyncedFiles());
+      disk = damage.apply(disk);
+    }
+
+    /**
+     * Lists the files that would survive a power loss, or that an injected fault may have
+     * destroyed.
+     */
+    Set<String> listSyncedFiles() {
+      Set<String> files = new HashSet<>(filesBeforeDamage);
+      SimulatedDisk synced = disk.copy();
+      try {
+        for (String name : synced.listFiles()) {
+          if (synced.getFileSize(name) > 0) {
+            files.add(name);
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return files;
+    }
+
+    @Override
+    void losePower() {
+      super.losePower();
+      disk.losePower(random);
+    }
+
+    @Override
+    void startNode(Network endpoint) {
+      SimulatedProcess loop = getProcess();
+      WorkerEnvironment environment =
+          new WorkerEnvironment(
+              loop,
+              loop.createTaskPool(random.nextInt(1, 3)),
+              loop.createTaskPool(2),
+              endpoint,
+              new ReplicatedBlockStore(
+                  loop, loop.createTaskPool(4), endpoint, disk, simulator.createRandom()),
+              FileAccess.createUnrestricted(),
+              simulator.createRandom(),
+              () -> {});
+      List<Peer> addresses =
+          coordinators.stream()
+              .map(slot -> new Peer(slot.getHost(), 0, Peer.ANY_INCARNATION))
+              .toList();
+      new WorkerNode(
+              environment,
+              new WorkerSettings(nodeId, getHost(), 3L << 30, addresses),
+              StageFactory::createStage,
+              _ -> loop.kill())
+          .start();
+    }
+  }
+}
