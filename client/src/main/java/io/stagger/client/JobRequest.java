@@ -24,6 +24,7 @@ public final class JobRequest {
   private final Map<String, JobInput> vertexValues = new TreeMap<>();
   private String idempotencyKey = UUID.randomUUID().toString();
   private @Nullable JobInput input;
+  private @Nullable JobInput vertexList;
   private @Nullable String dataset;
   private Sync sync = Sync.PARTIAL;
   private Duration deadline = Duration.ZERO;
@@ -78,6 +79,12 @@ public final class JobRequest {
     return this;
   }
 
+  /** Sets the files of ids that are vertices even if no edge names them. */
+  public JobRequest setVertexList(JobInput vertexList) {
+    this.vertexList = vertexList;
+    return this;
+  }
+
   public JobRequest setSync(Sync sync) {
     this.sync = sync;
     return this;
@@ -119,6 +126,9 @@ public final class JobRequest {
     if (input != null) {
       inputs.add(input);
     }
+    if (vertexList != null) {
+      inputs.add(vertexList);
+    }
     return inputs;
   }
 
@@ -138,6 +148,7 @@ public final class JobRequest {
         dataset,
         parameters,
         handles,
+        vertexList == null ? null : resolveInput.apply(vertexList),
         resolvedValues,
         sync,
         tuning,

@@ -19,6 +19,7 @@ public record JobSubmission(
     @Nullable String dataset,
     Map<String, String> parameters,
     Map<String, String> attachments,
+    @Nullable Input vertexList,
     Map<String, Input> vertexValues,
     @Nullable Sync sync,
     Map<String, String> tuning,

@@ -3,6 +3,7 @@ package io.stagger.coordinator.server;
 import io.stagger.api.StaggerException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one coordinator process.
@@ -10,13 +11,15 @@ import java.util.List;
  * @param nodeId the id of this process in {@code coordinators}
  * @param forceVote the operator's override: vote without comparing logs with the peers that are
  *     down. Entries that only those peers hold are lost.
+ * @param listenHost the address to bind, if it differs from the host in {@code coordinators}
  */
 public record CoordinatorConfig(
     String nodeId,
     List<CoordinatorAddress> coordinators,
     Path dataDirectory,
     Path credentialsDirectory,
-    boolean forceVote) {
+    boolean forceVote,
+    @Nullable String listenHost) {
   public CoordinatorConfig {
     coordinators = List.copyOf(coordinators);
     List<String> ids = coordinators.stream().map(CoordinatorAddress::id).toList();
@@ -24,6 +27,19 @@ public record CoordinatorConfig(
       throw StaggerException.invalidInput(
           "coordinator ids must be distinct and include '%s', but are %s".formatted(nodeId, ids));
     }
+  }
+
+  public CoordinatorConfig(
+      String nodeId,
+      List<CoordinatorAddress> coordinators,
+      Path dataDirectory,
+      Path credentialsDirectory,
+      boolean forceVote) {
+    this(nodeId, coordinators, dataDirectory, credentialsDirectory, forceVote, null);
+  }
+
+  String getBindHost() {
+    return listenHost == null ? getLocalAddress().host() : listenHost;
   }
 
   CoordinatorAddress getLocalAddress() {

@@ -1,0 +1,103 @@
+package io.stagger.client;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.client.model.ErrorDetail;
+import io.stagger.client.model.JobStatus;
+import io.stagger.client.model.JobSubmission;
+import io.stagger.formats.file.FileAccess;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Takes one request to its acceptance, and uploads the inputs that no worker can read. */
+final class JobSubmitter {
+
+  private final LeaderConnection leader;
+  private final JobWatcher watcher;
+  private final JobRequest request;
+  private final Set<String> uploadedLocations = new HashSet<>();
+
+  JobSubmitter(LeaderConnection leader, JobWatcher watcher, JobRequest request) {
+    this.leader = leader;
+    this.watcher = watcher;
+    this.request = request;
+  }
+
+  JobStatus submitJob(Consumer<JobStatus> onProgress) {
+    if (request.getUploadMode() == UploadMode.ALWAYS) {
+      uploadedLocations.addAll(listLocations());
+    }
+    while (true) {
+      JobStatus job =
+          watcher.waitUntil(
+              uploadAndSubmit(),
+              JobStatus::accepted,
+              status -> {
+                if (findLocationToUpload(status).isEmpty()) {
+                  onProgress.accept(status);
+                }
+              });
+      Optional<String> location = findLocationToUpload(job);
+      if (location.isEmpty()) {
+        return job;
+      }
+      uploadedLocations.add(location.get());
+      // A job that was never accepted does not use up its key. It would only clutter the list.
+      leader.trySendRequest(ApiRequest.of("DELETE", "/v1/jobs/%s", job.id()));
+    }
+  }
+
+  /** Prefers the location that the failure names, so a small file never drags a large one along. */
+  private Optional<String> findLocationToUpload(JobStatus job) {
+    ErrorDetail error = job.error();
+    if (error == null
+        || error.code() != ErrorCode.PATH_NOT_VISIBLE
+        || request.getUploadMode() != UploadMode.AUTO) {
+      return Optional.empty();
+    }
+    return listLocations().stream()
+        .filter(location -> !uploadedLocations.contains(location))
+        .max(
+            Comparator.comparingInt(
+                location -> error.message().contains(location) ? location.length() : 0))
+        .filter(FileAccess.createUnrestricted()::isVisible);
+  }
+
+  private JobStatus uploadAndSubmit() {
+    try (var upload = new Upload(leader)) {
+      JobSubmission submission =
+          request.toSubmission(input -> resolveInput(input, upload), upload::uploadAttachment);
+      return leader.sendRequest(
+          ApiRequest.of("POST", "/v1/jobs").withJson(submission).asStateChange(), JobStatus.class);
+    } catch (StaggerException e) {
+      throw e.getCode() == ErrorCode.OUTCOME_UNKNOWN
+          ? JobWatcher.describeUnknownOutcome("the submission", request.getIdempotencyKey(), e)
+          : e;
+    }
+  }
+
+  private JobSubmission.Input resolveInput(JobInput input, Upload upload) {
+    String location = resolveLocation(input.location());
+    return new JobSubmission.Input(
+        location,
+        input.options(),
+        uploadedLocations.contains(location)
+            ? upload.uploadFiles(FileAccess.createUnrestricted().listFiles(location))
+            : List.of());
+  }
+
+  private List<String> listLocations() {
+    return request.listInputs().stream().map(input -> resolveLocation(input.location())).toList();
+  }
+
+  private static String resolveLocation(String location) {
+    return FileAccess.isS3Location(location)
+        ? location
+        : Path.of(location).toAbsolutePath().toString();
+  }
+}

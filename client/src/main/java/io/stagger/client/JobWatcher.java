@@ -1,0 +1,92 @@
+package io.stagger.client;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.client.model.JobStatus;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Follows a job that is known to exist, through elections and outages. */
+final class JobWatcher {
+  /** The interval between progress reports. The leader answers at once when the job ends. */
+  private static final int PROGRESS_INTERVAL_MILLIS = 200;
+
+  private static final int BLOCKED_EXPORT_SECONDS = 5;
+
+  private final LeaderConnection leader;
+  private final Duration outageTimeout;
+
+  JobWatcher(LeaderConnection leader, Duration outageTimeout) {
+    this.leader = leader;
+    this.outageTimeout = outageTimeout;
+  }
+
+  /** Returns the first status in which {@code job} has ended or meets {@code condition}. */
+  JobStatus waitUntil(
+      JobStatus job, Predicate<JobStatus> condition, Consumer<JobStatus> onProgress) {
+    return pollJob(job, job, condition, onProgress);
+  }
+
+  /** Returns once {@code export}, an export of {@code job}, has ended or has long been blocked. */
+  JobStatus waitForExport(JobStatus job, JobStatus export) {
+    return pollJob(
+        job,
+        export,
+        status -> status.waitReason() != null && status.seconds().total() > BLOCKED_EXPORT_SECONDS,
+        _ -> {});
+  }
+
+  private JobStatus pollJob(
+      JobStatus reportedJob,
+      JobStatus job,
+      Predicate<JobStatus> condition,
+      Consumer<JobStatus> onProgress) {
+    ApiRequest poll =
+        ApiRequest.of("GET", "/v1/jobs/%s?waitMillis=%s", job.id(), PROGRESS_INTERVAL_MILLIS);
+    JobStatus current = job;
+    onProgress.accept(current);
+    while (!current.state().hasEnded() && !condition.test(current)) {
+      if (Thread.interrupted()) {
+        throw Backoff.convertInterrupt();
+      }
+      current = retryThroughOutage(reportedJob, () -> leader.sendRequest(poll, JobStatus.class));
+      onProgress.accept(current);
+    }
+    return current;
+  }
+
+  /**
+   * Repeats {@code operation} while the cluster is unreachable. The job exists, so the final
+   * failure is {@code OUTCOME_UNKNOWN} and never {@code UNAVAILABLE}.
+   */
+  <T> T retryThroughOutage(JobStatus job, Supplier<T> operation) {
+    return retryThroughOutage(job.id(), job.idempotencyKey(), operation);
+  }
+
+  <T> T retryThroughOutage(String jobId, String idempotencyKey, Supplier<T> operation) {
+    var backoff = new Backoff();
+    while (true) {
+      try {
+        return operation.get();
+      } catch (StaggerException e) {
+        if (!LeaderConnection.isContactFailure(e)) {
+          throw e;
+        }
+        if (!backoff.waitBeforeRetry(outageTimeout)) {
+          throw describeUnknownOutcome("job " + jobId, idempotencyKey, e);
+        }
+      }
+    }
+  }
+
+  static StaggerException describeUnknownOutcome(
+      String subject, String key, StaggerException cause) {
+    return new StaggerException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "the outcome of %s is unknown: %s. Retry with the idempotency key %s"
+            .formatted(subject, cause.getMessage(), key),
+        cause);
+  }
+}

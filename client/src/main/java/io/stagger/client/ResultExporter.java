@@ -1,0 +1,135 @@
+package io.stagger.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.client.model.ErrorDetail;
+import io.stagger.client.model.ExportSubmission;
+import io.stagger.client.model.JobState;
+import io.stagger.client.model.JobStatus;
+import io.stagger.client.model.Json;
+import io.stagger.client.model.OpenResult;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.output.OutputFormat;
+import io.stagger.formats.output.ResultWriter;
+import io.stagger.formats.output.StagedOutput;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+
+/** One export of one job. Each attempt writes to a staging location of its own. */
+final class ResultExporter {
+  private final long startNanos = System.nanoTime();
+  private final LeaderConnection leader;
+  private final JobWatcher watcher;
+  private final JobStatus job;
+  private final JobOutput output;
+
+  ResultExporter(LeaderConnection leader, JobWatcher watcher, JobStatus job, JobOutput output) {
+    this.leader = leader;
+    this.watcher = watcher;
+    this.job = job;
+    this.output = output;
+  }
+
+  JobStatus exportResult() {
+    if (job.state() != JobState.COMPLETE) {
+      ErrorDetail error = job.error();
+      throw new StaggerException(
+          job.state().hasEnded() ? ErrorCode.JOB_FAILED : ErrorCode.CONFLICT,
+          "job %s has no final result, because it is %s%s"
+              .formatted(job.id(), job.state(), error == null ? "" : ": " + error.message()));
+    }
+    return exportThroughWorkers().orElseGet(() -> downloadRound("final"));
+  }
+
+  /** A running job's round is downloaded, since only a lease ties {@code job.json} to one round. */
+  JobStatus exportLatestRound() {
+    return job.state() == JobState.COMPLETE ? exportResult() : downloadRound("latest");
+  }
+
+  /**
+   * Returns nothing if the workers cannot write the output. Whatever the cause, a download may
+   * still succeed, because it needs only one copy of each block; if not, it reports the cause
+   * itself.
+   */
+  private Optional<JobStatus> exportThroughWorkers() {
+    try (StagedOutput staged = StagedOutput.create(output.location(), output.overwrite())) {
+      ApiRequest request =
+          ApiRequest.of("POST", "/v1/jobs/%s/exports", job.id())
+              .withJson(
+                  new ExportSubmission(
+                      UUID.randomUUID().toString(), staged.getStagingLocation(), output.options()));
+      JobStatus export =
+          watcher.retryThroughOutage(job, () -> leader.sendRequest(request, JobStatus.class));
+      export = watcher.waitForExport(job, export);
+      if (!export.state().hasEnded()) {
+        leader.trySendRequest(ApiRequest.of("POST", "/v1/jobs/%s/cancel", export.id()));
+      }
+      return export.state() == JobState.COMPLETE
+          ? Optional.of(publishOutput(staged, job))
+          : Optional.empty();
+    } catch (StaggerException e) {
+      if (e.getCode() == ErrorCode.REFUSED) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private JobStatus downloadRound(String round) {
+    ApiRequest request = ApiRequest.of("POST", "/v1/jobs/%s/results?round=%s", job.id(), round);
+    return watcher.retryThroughOutage(
+        job, () -> downloadResult(leader.sendRequest(request, OpenResult.class)));
+  }
+
+  private JobStatus downloadResult(OpenResult result) {
+    try (StagedOutput staged = StagedOutput.create(output.location(), output.overwrite())) {
+      if (result.blockIndexes().isEmpty() && result.job().state() != JobState.COMPLETE) {
+        throw new StaggerException(
+            ErrorCode.NOT_FOUND,
+            "job %s has not committed a round with a result".formatted(job.id()));
+      }
+      var writer =
+          new ResultWriter(
+              FileAccess.createUnrestricted(),
+              staged.getStagingLocation(),
+              OutputFormat.parse(output.options()),
+              result.resultScale());
+      ParallelTransfer.transferAll(
+          result.blockIndexes(),
+          index -> {
+            writer.writeBlock(index, readBlock(result, index));
+            return index;
+          });
+      writer.finish();
+      return publishOutput(staged, result.job());
+    } finally {
+      leader.trySendRequest(ApiRequest.of("DELETE", "/v1/leases/%s", result.leaseId()));
+    }
+  }
+
+  private MemorySegment readBlock(OpenResult result, int index) {
+    try {
+      return MemorySegment.ofArray(
+          leader.sendRequest(
+              ApiRequest.of("GET", "/v1/leases/%s/blocks/%s", result.leaseId(), index)
+                  .asBlockTransfer()));
+    } catch (StaggerException e) {
+      // The lease has expired. The download starts again, so it never mixes two rounds.
+      throw e.getCode() == ErrorCode.NOT_FOUND
+          ? new StaggerException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()), e)
+          : e;
+    }
+  }
+
+  private JobStatus publishOutput(StagedOutput staged, JobStatus exportedRound) {
+    JobStatus status =
+        exportedRound.withExportSeconds(
+            Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1e3);
+    staged.publish((Json.formatIndented(status) + "\n").getBytes(UTF_8));
+    return status;
+  }
+}

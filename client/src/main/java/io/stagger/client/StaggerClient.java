@@ -1,0 +1,198 @@
+package io.stagger.client;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.client.model.ClusterStatus;
+import io.stagger.client.model.CoordinatorStatus;
+import io.stagger.client.model.DatasetStatus;
+import io.stagger.client.model.JobStatus;
+import io.stagger.formats.output.OutputFormat;
+import io.stagger.formats.output.StagedOutput;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/**
+ * The client of one cluster. Thread-safe, and holds nothing that needs closing.
+ *
+ * <p>Every method blocks, and reports a failure as a {@link StaggerException}. The codes {@code
+ * REFUSED} and {@code UNAVAILABLE} mean that the request certainly had no effect. {@code
+ * OUTCOME_UNKNOWN} means that it may have. A job that fails is not an exception: its status has the
+ * error.
+ */
+public final class StaggerClient {
+  private static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration DEFAULT_OUTAGE_TIMEOUT = Duration.ofMinutes(5);
+
+  private final ClientConfig config;
+  private final LeaderConnection leader;
+  private final JobWatcher watcher;
+
+  /** The idempotency keys of the jobs that this client has submitted or waited for. */
+  private final Map<String, String> keyByJobId = new ConcurrentHashMap<>();
+
+  public StaggerClient(ClientConfig config) {
+    this(config, DEFAULT_LEADER_TIMEOUT);
+  }
+
+  public StaggerClient(ClientConfig config, Duration leaderTimeout) {
+    this(config, leaderTimeout, DEFAULT_OUTAGE_TIMEOUT);
+  }
+
+  /**
+   * Creates a client without connecting.
+   *
+   * @param leaderTimeout how long a request is retried while no leader answers
+   * @param outageTimeout how long a wait or an export continues without contact to a leader
+   */
+  public StaggerClient(ClientConfig config, Duration leaderTimeout, Duration outageTimeout) {
+    this.config = config;
+    leader = new LeaderConnection(config, leaderTimeout);
+    watcher = new JobWatcher(leader, outageTimeout);
+  }
+
+  /** Returns once the job is accepted, or has ended without being accepted. */
+  public JobStatus submitJob(JobRequest request, Consumer<JobStatus> onProgress) {
+    return rememberJob(new JobSubmitter(leader, watcher, request).submitJob(onProgress));
+  }
+
+  /** Submits a job and returns once it has ended. */
+  public JobStatus runJob(JobRequest request, Consumer<JobStatus> onProgress) {
+    return waitUntilEnded(submitJob(request, onProgress), onProgress);
+  }
+
+  /** Returns once the job has ended. {@code onProgress} gets about five reports a second. */
+  public JobStatus waitForJob(String jobId, Consumer<JobStatus> onProgress) {
+    return waitUntilEnded(getKnownJob(jobId), onProgress);
+  }
+
+  public JobStatus getJob(String jobId) {
+    return leader.sendRequest(ApiRequest.of("GET", "/v1/jobs/%s", jobId), JobStatus.class);
+  }
+
+  public List<JobStatus> listJobs() {
+    return List.of(leader.sendRequest(ApiRequest.of("GET", "/v1/jobs"), JobStatus[].class));
+  }
+
+  public JobStatus cancelJob(String jobId) {
+    return leader.sendRequest(
+        ApiRequest.of("POST", "/v1/jobs/%s/cancel", jobId).asStateChange(), JobStatus.class);
+  }
+
+  /** Deletes a job that has ended, with its result, and frees its idempotency key. */
+  public void deleteJob(String jobId) {
+    leader.sendRequest(ApiRequest.of("DELETE", "/v1/jobs/%s", jobId).asStateChange());
+    keyByJobId.remove(jobId);
+  }
+
+  /** Throws if a result could not be exported to {@code output}. Call it before a long job. */
+  public static void checkOutput(JobOutput output) {
+    OutputFormat.parse(output.options());
+    StagedOutput.checkTarget(output.location(), output.overwrite());
+  }
+
+  /**
+   * Writes the result of a complete job and its {@code job.json}. The output appears whole or not
+   * at all, and a failure leaves an earlier output intact.
+   */
+  public JobStatus exportResult(String jobId, JobOutput output) {
+    checkOutput(output);
+    return new ResultExporter(leader, watcher, getKnownJob(jobId), output).exportResult();
+  }
+
+  /** Like {@link #exportResult}, for the last committed global round of a job in any state. */
+  public JobStatus exportLatestRound(String jobId, JobOutput output) {
+    checkOutput(output);
+    return new ResultExporter(leader, watcher, getKnownJob(jobId), output).exportLatestRound();
+  }
+
+  /** Returns the job's trace as JSON that Perfetto opens. */
+  public byte[] getTrace(String jobId) {
+    return leader.sendRequest(ApiRequest.of("GET", "/v1/jobs/%s/trace", jobId).asBlockTransfer());
+  }
+
+  public List<DatasetStatus> listDatasets() {
+    return List.of(leader.sendRequest(ApiRequest.of("GET", "/v1/datasets"), DatasetStatus[].class));
+  }
+
+  public void deleteDataset(String name) {
+    leader.sendRequest(ApiRequest.of("DELETE", "/v1/datasets/%s", name).asStateChange());
+  }
+
+  public ClusterStatus getCluster() {
+    return leader.sendRequest(ApiRequest.of("GET", "/v1/cluster"), ClusterStatus.class);
+  }
+
+  /** Returns the state of each configured coordinator. Needs no leader. */
+  public List<CoordinatorStatus> getCoordinators() {
+    return leader.getCoordinators();
+  }
+
+  /**
+   * Waits for a cluster that is starting, until it has a leader and {@code workerCount} workers.
+   */
+  public ClusterStatus waitForWorkers(int workerCount, Duration timeout) {
+    var connection = new LeaderConnection(config, Duration.ZERO);
+    var backoff = new Backoff();
+    String state;
+    do {
+      try {
+        ClusterStatus cluster =
+            connection.sendRequest(ApiRequest.of("GET", "/v1/cluster"), ClusterStatus.class);
+        long upCount =
+            cluster.workers().stream().filter(worker -> !worker.state().equals("DOWN")).count();
+        if (upCount >= workerCount) {
+          return cluster;
+        }
+        state = "%d of %d workers are up".formatted(upCount, workerCount);
+      } catch (StaggerException e) {
+        if (!LeaderConnection.isContactFailure(e)) {
+          throw e;
+        }
+        state = e.getMessage();
+      }
+    } while (backoff.waitBeforeRetry(timeout));
+    throw new StaggerException(
+        ErrorCode.UNAVAILABLE,
+        "the cluster is not ready after %d ms: %s".formatted(timeout.toMillis(), state));
+  }
+
+  /** Excludes a worker from new stages and copies its blocks away. It then shows as DRAINED. */
+  public void drainWorker(String workerId) {
+    leader.sendRequest(ApiRequest.of("POST", "/v1/workers/%s/drain", workerId).asStateChange());
+  }
+
+  /** Declares a worker that is down or drained gone for good, with its disk. */
+  public void removeWorker(String workerId) {
+    leader.sendRequest(ApiRequest.of("DELETE", "/v1/workers/%s", workerId).asStateChange());
+  }
+
+  /** Returns a link that signs in to the leader's dashboard. It contains the API token. */
+  public URI getDashboardUrl() {
+    return URI.create(
+        config.coordinators().get(getCluster().leader()) + "/#token=" + config.token());
+  }
+
+  private JobStatus waitUntilEnded(JobStatus job, Consumer<JobStatus> onProgress) {
+    return rememberJob(watcher.waitUntil(job, _ -> false, onProgress));
+  }
+
+  private JobStatus rememberJob(JobStatus job) {
+    keyByJobId.put(job.id(), job.idempotencyKey());
+    return job;
+  }
+
+  /**
+   * Reads a job. For one that is known to exist, an outage must not be reported as {@code
+   * UNAVAILABLE}, which the caller would take for "not accepted".
+   */
+  private JobStatus getKnownJob(String jobId) {
+    String key = keyByJobId.get(jobId);
+    return key == null
+        ? getJob(jobId)
+        : watcher.retryThroughOutage(jobId, key, () -> getJob(jobId));
+  }
+}

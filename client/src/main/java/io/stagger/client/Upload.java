@@ -1,0 +1,91 @@
+package io.stagger.client;
+
+import io.stagger.api.StaggerException;
+import io.stagger.client.model.JobSubmission.UploadedFile;
+import io.stagger.client.model.UploadLease;
+import io.stagger.client.model.UploadedBlock;
+import io.stagger.formats.file.ByteSource;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.InputFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The blocks that one submission stores in the cluster. The first of them opens the lease. */
+final class Upload implements AutoCloseable {
+  private static final int FILE_BLOCK_BYTES = 8 << 20;
+
+  private record FileBlock(InputFile file, long offset) {}
+
+  private final LeaderConnection leader;
+  private @Nullable String leaseId;
+
+  Upload(LeaderConnection leader) {
+    this.leader = leader;
+  }
+
+  String uploadAttachment(String name, byte[] content) {
+    if (content.length > UploadedBlock.MAX_BYTES) {
+      throw StaggerException.invalidInput(
+          "attachment '%s' has %d bytes, and the limit is %d"
+              .formatted(name, content.length, UploadedBlock.MAX_BYTES));
+    }
+    return uploadBlock(content);
+  }
+
+  List<UploadedFile> uploadFiles(List<InputFile> files) {
+    List<FileBlock> blocks = new ArrayList<>();
+    for (InputFile file : files) {
+      for (long offset = 0; offset < file.size(); offset += FILE_BLOCK_BYTES) {
+        blocks.add(new FileBlock(file, offset));
+      }
+    }
+    List<String> handles =
+        ParallelTransfer.transferAll(blocks, block -> uploadBlock(readBlock(block)));
+    List<UploadedFile> uploaded = new ArrayList<>();
+    int firstBlock = 0;
+    for (InputFile file : files) {
+      int blockCount = (int) Math.ceilDiv(file.size(), FILE_BLOCK_BYTES);
+      uploaded.add(
+          new UploadedFile(file.name(), handles.subList(firstBlock, firstBlock + blockCount)));
+      firstBlock += blockCount;
+    }
+    return uploaded;
+  }
+
+  /** Frees the blocks that no job names. A lease that stays open expires. */
+  @Override
+  public synchronized void close() {
+    if (leaseId != null) {
+      leader.trySendRequest(ApiRequest.of("DELETE", "/v1/leases/%s", leaseId));
+    }
+  }
+
+  private String uploadBlock(byte[] content) {
+    ApiRequest request = ApiRequest.of("POST", "/v1/leases/%s/blocks", getLeaseId());
+    return leader
+        .sendRequest(request.withBody(content).asBlockTransfer(), UploadedBlock.class)
+        .handle();
+  }
+
+  private synchronized String getLeaseId() {
+    if (leaseId == null) {
+      leaseId =
+          leader.sendRequest(ApiRequest.of("POST", "/v1/uploads"), UploadLease.class).leaseId();
+    }
+    return leaseId;
+  }
+
+  private static byte[] readBlock(FileBlock block) {
+    byte[] content =
+        new byte[(int) Math.min(FILE_BLOCK_BYTES, block.file().size() - block.offset())];
+    try (ByteSource source = block.file().opener().open()) {
+      source.read(block.offset(), ByteBuffer.wrap(content));
+    } catch (IOException e) {
+      throw FileAccess.createReadError(block.file().name(), e);
+    }
+    return content;
+  }
+}

@@ -1,0 +1,157 @@
+package io.stagger.coordinator.http;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.core.ClusterService;
+import io.stagger.transport.security.ClusterCredentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP port of a coordinator: authentication, error responses and redirects to the leader. */
+public final class ApiServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+  private static final String BEARER_PREFIX = "Bearer ";
+  private static final int WRITE_CHUNK_BYTES = 64 << 10;
+
+  static {
+    // The JDK server takes these settings only as system properties.
+    System.getProperties().putIfAbsent("sun.net.httpserver.nodelay", "true");
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "120");
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqHeaderSize", "32768");
+    System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "4096");
+  }
+
+  private final Router router = new Router();
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final ClusterCredentials credentials;
+  private final LocalCoordinator coordinator;
+  private final HttpServer server;
+
+  /** Starts serving on {@code bindAddress}, with TLS if the coordinator's URL is {@code https}. */
+  public ApiServer(
+      InetSocketAddress bindAddress,
+      ClusterCredentials credentials,
+      LocalCoordinator coordinator,
+      ClusterService service)
+      throws IOException {
+    this.credentials = credentials;
+    this.coordinator = coordinator;
+    new JobRoutes(service).addTo(router);
+    new TransferRoutes(service).addTo(router);
+    new ClusterRoutes(service, coordinator).addTo(router);
+    if (coordinator.getUrl().getScheme().equals("https")) {
+      HttpsServer secureServer = HttpsServer.create();
+      secureServer.setHttpsConfigurator(new HttpsConfigurator(credentials.createSslContext()));
+      server = secureServer;
+    } else if (!bindAddress.isUnresolved() && bindAddress.getAddress().isLoopbackAddress()) {
+      server = HttpServer.create();
+    } else {
+      throw StaggerException.invalidInput(
+          "%s has no TLS, so it must listen on loopback, not on %s"
+              .formatted(coordinator.getUrl(), bindAddress.getHostString()));
+    }
+    try {
+      server.bind(bindAddress, 1024);
+    } catch (IOException e) {
+      server.stop(0);
+      throw new IOException("cannot listen on %s: %s".formatted(bindAddress, e.getMessage()), e);
+    }
+    server.createContext("/", this::handleExchange);
+    server.setExecutor(executor);
+    server.start();
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Response response = createResponse(exchange);
+      Headers headers = exchange.getResponseHeaders();
+      headers.set("Content-Type", response.contentType());
+      headers.set("Cache-Control", "no-store");
+      headers.set("X-Content-Type-Options", "nosniff");
+      headers.set(
+          "Content-Security-Policy",
+          "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'");
+      if (response.status() == 401) {
+        headers.set("WWW-Authenticate", "Bearer");
+      }
+      byte[] body = exchange.getRequestMethod().equals("HEAD") ? new byte[0] : response.body();
+      exchange.sendResponseHeaders(response.status(), body.length == 0 ? -1 : body.length);
+      // The server keeps a buffer for each connection that is twice as large as its largest write.
+      for (int offset = 0; offset < body.length; offset += WRITE_CHUNK_BYTES) {
+        exchange
+            .getResponseBody()
+            .write(body, offset, Math.min(WRITE_CHUNK_BYTES, body.length - offset));
+      }
+      // Closing would first wait for the rest of a refused request body.
+      exchange.getResponseBody().flush();
+    }
+  }
+
+  private Response createResponse(HttpExchange exchange) throws IOException {
+    boolean authenticated = isAuthenticated(exchange);
+    Optional<Response> dashboardFile = DashboardFiles.findFile(exchange, authenticated);
+    if (dashboardFile.isPresent()) {
+      return dashboardFile.get();
+    }
+    if (!authenticated) {
+      return Response.ofError(
+          new StaggerException(
+              ErrorCode.UNAUTHENTICATED,
+              "the bearer token is missing or belongs to another cluster"));
+    }
+    try {
+      return router.dispatchRequest(exchange);
+    } catch (Request.BodyTooLargeException e) {
+      return Response.ofError(StaggerException.invalidInput(String.valueOf(e.getMessage())))
+          .withStatus(413);
+    } catch (RuntimeException e) {
+      if (e instanceof StaggerException failure) {
+        return createErrorResponse(exchange, failure);
+      }
+      LOG.error("{} {} failed", exchange.getRequestMethod(), exchange.getRequestURI(), e);
+      return Response.ofError(
+              new StaggerException(ErrorCode.OUTCOME_UNKNOWN, "internal error: " + e))
+          .withStatus(500);
+    }
+  }
+
+  private boolean isAuthenticated(HttpExchange exchange) {
+    String header = exchange.getRequestHeaders().getFirst("Authorization");
+    return header != null
+        && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+        && credentials
+            .getClientCredentials()
+            .matchesApiToken(header.substring(BEARER_PREFIX.length()));
+  }
+
+  private Response createErrorResponse(HttpExchange exchange, StaggerException failure) {
+    Response response = Response.ofError(failure);
+    URI leaderUrl = coordinator.getStatus().leaderUrl();
+    if (failure.getCode() != ErrorCode.UNAVAILABLE
+        || leaderUrl == null
+        || leaderUrl.equals(coordinator.getUrl())) {
+      return response;
+    }
+    URI target = exchange.getRequestURI();
+    String query = target.getRawQuery() == null ? "" : "?" + target.getRawQuery();
+    exchange.getResponseHeaders().set("Location", leaderUrl + target.getRawPath() + query);
+    return response.withStatus(307);
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    executor.shutdownNow();
+  }
+}

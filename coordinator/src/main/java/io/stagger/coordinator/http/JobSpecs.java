@@ -1,0 +1,117 @@
+package io.stagger.coordinator.http;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.client.model.ExportSubmission;
+import io.stagger.client.model.JobSubmission;
+import io.stagger.client.model.Sync;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.DatasetKind;
+import io.stagger.transport.proto.ExportSpec;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.SyncMode;
+import io.stagger.transport.proto.UploadedFile;
+import java.util.Base64;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Converts submitted JSON documents to job specifications. */
+final class JobSpecs {
+  private static final int MAX_KEY_LENGTH = 256;
+  private static final long MAX_DEADLINE_SECONDS = 1_000_000_000;
+
+  private JobSpecs() {}
+
+  static JobSpec convertJob(JobSubmission job) {
+    if (!(job.deadlineSeconds() >= 0 && job.deadlineSeconds() <= MAX_DEADLINE_SECONDS)) {
+      throw StaggerException.invalidInput(
+          "deadlineSeconds must be from 0 to %d, but is %s"
+              .formatted(MAX_DEADLINE_SECONDS, job.deadlineSeconds()));
+    }
+    JobSpec.Builder spec =
+        JobSpec.newBuilder()
+            .setIdempotencyKey(resolveKey(job.idempotencyKey()))
+            .setAlgorithm(Objects.requireNonNullElse(job.algorithm(), ""))
+            .setDatasetName(Objects.requireNonNullElse(job.dataset(), ""))
+            .setDatasetKind(
+                switch (requireField("kind", job.kind())) {
+                  case GRAPH -> DatasetKind.DATASET_KIND_GRAPH;
+                  case POINTS -> DatasetKind.DATASET_KIND_POINTS;
+                })
+            .putAllParameters(job.parameters())
+            .putAllTuning(job.tuning())
+            .setSyncMode(
+                job.sync() == Sync.BARRIER
+                    ? SyncMode.SYNC_MODE_BARRIER
+                    : SyncMode.SYNC_MODE_PARTIAL)
+            .setDeadlineMillis((long) Math.ceil(job.deadlineSeconds() * 1e3));
+    if (job.input() != null) {
+      spec.setInput(convertInput(job.input()));
+    }
+    if (job.vertexList() != null) {
+      spec.setVertexList(convertInput(job.vertexList()));
+    }
+    job.attachments().forEach((name, handle) -> spec.putAttachments(name, decodeHandle(handle)));
+    job.vertexValues().forEach((name, input) -> spec.putVertexValues(name, convertInput(input)));
+    return spec.build();
+  }
+
+  static JobSpec convertExport(String jobId, ExportSubmission export) {
+    return JobSpec.newBuilder()
+        .setIdempotencyKey(resolveKey(export.idempotencyKey()))
+        .setExport(
+            ExportSpec.newBuilder()
+                .setSourceJobId(jobId)
+                .setLocation(requireField("location", export.location()))
+                .putAllOptions(export.options()))
+        .build();
+  }
+
+  static String encodeHandle(BlockRef block) {
+    return Base64.getUrlEncoder().encodeToString(block.toByteArray());
+  }
+
+  private static BlockRef decodeHandle(String handle) {
+    try {
+      return BlockRef.parseFrom(Base64.getUrlDecoder().decode(handle));
+    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+      throw new StaggerException(
+          ErrorCode.INVALID_INPUT,
+          "'%.100s' is not the handle of an uploaded block".formatted(handle),
+          e);
+    }
+  }
+
+  private static InputSpec convertInput(JobSubmission.Input input) {
+    InputSpec.Builder spec =
+        InputSpec.newBuilder()
+            .setLocation(requireField("location", input.location()))
+            .putAllOptions(input.options());
+    for (JobSubmission.UploadedFile file : input.uploadedFiles()) {
+      spec.addUploadedFiles(
+          UploadedFile.newBuilder()
+              .setName(requireField("name", file.name()))
+              .addAllBlocks(file.blocks().stream().map(JobSpecs::decodeHandle).toList()));
+    }
+    return spec.build();
+  }
+
+  private static String resolveKey(@Nullable String key) {
+    if (key != null && (key.isEmpty() || key.length() > MAX_KEY_LENGTH)) {
+      throw StaggerException.invalidInput(
+          "idempotencyKey must have 1 to %d characters, but has %d"
+              .formatted(MAX_KEY_LENGTH, key.length()));
+    }
+    return key == null ? UUID.randomUUID().toString() : key;
+  }
+
+  private static <T> T requireField(String name, @Nullable T value) {
+    if (value == null) {
+      throw StaggerException.invalidInput("the field '%s' is required".formatted(name));
+    }
+    return value;
+  }
+}

@@ -1,0 +1,80 @@
+package io.stagger.coordinator.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.sun.net.httpserver.HttpExchange;
+import io.stagger.api.StaggerException;
+import io.stagger.client.model.Json;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * An authenticated HTTP request.
+ *
+ * @param pathParameters the decoded path segments that the route's wildcards matched
+ */
+record Request(HttpExchange exchange, List<String> pathParameters) {
+  private static final int MAX_JSON_BYTES = 8 << 20;
+
+  /** The body exceeds the limit of its route. */
+  static final class BodyTooLargeException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    BodyTooLargeException(int maxBytes) {
+      super("the request body exceeds the limit of %d bytes".formatted(maxBytes));
+    }
+  }
+
+  String getPathParameter(int index) {
+    return pathParameters.get(index);
+  }
+
+  Optional<String> findQueryParameter(String name) {
+    String query = Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "");
+    return Arrays.stream(query.split("&", -1))
+        .filter(pair -> pair.startsWith(name + "="))
+        .map(pair -> pair.substring(name.length() + 1))
+        .findFirst();
+  }
+
+  static long parseInteger(String name, String value, long min, long max) {
+    String message =
+        "%s must be an integer from %d to %d, but is '%s'".formatted(name, min, max, value);
+    try {
+      long number = Long.parseLong(value);
+      if (number < min || number > max) {
+        throw StaggerException.invalidInput(message);
+      }
+      return number;
+    } catch (NumberFormatException e) {
+      throw StaggerException.invalidInput(message);
+    }
+  }
+
+  byte[] readBody(int maxBytes) throws IOException {
+    String declaredLength = exchange.getRequestHeaders().getFirst("Content-Length");
+    if (declaredLength != null && Long.parseLong(declaredLength) > maxBytes) {
+      throw new BodyTooLargeException(maxBytes);
+    }
+    byte[] body = exchange.getRequestBody().readNBytes(maxBytes + 1);
+    if (body.length > maxBytes) {
+      throw new BodyTooLargeException(maxBytes);
+    }
+    return body;
+  }
+
+  <T> T readJson(Class<T> type) throws IOException {
+    byte[] body = readBody(MAX_JSON_BYTES);
+    try {
+      return Json.parseStrictly(body, type);
+    } catch (IOException e) {
+      throw StaggerException.invalidInput(
+          "invalid request body: "
+              + (e instanceof JsonProcessingException json
+                  ? json.getOriginalMessage()
+                  : e.getMessage()));
+    }
+  }
+}

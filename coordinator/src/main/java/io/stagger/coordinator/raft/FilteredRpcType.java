@@ -1,0 +1,154 @@
+package io.stagger.coordinator.raft;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Objects;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcFactory;
+import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+
+/**
+ * The transport between members: Ratis's gRPC with mutual TLS, behind a {@link PeerRequestFilter}.
+ * Ratis instantiates this class by name.
+ */
+public final class FilteredRpcType implements RpcType {
+  private static final String SETTINGS_KEY = "stagger.settings";
+  private static final String FILTER_KEY = "stagger.filter";
+
+  static Parameters createParameters(RaftSettings settings, PeerRequestFilter filter) {
+    var parameters = new Parameters();
+    parameters.put(SETTINGS_KEY, settings, RaftSettings.class);
+    parameters.put(FILTER_KEY, filter, PeerRequestFilter.class);
+    return parameters;
+  }
+
+  @Override
+  public String name() {
+    return FilteredRpcType.class.getName();
+  }
+
+  @Override
+  public RpcFactory newFactory(Parameters parameters) {
+    return new Factory(
+        parameters.getNonNull(SETTINGS_KEY, RaftSettings.class),
+        parameters.getNonNull(FILTER_KEY, PeerRequestFilter.class));
+  }
+
+  private record Factory(RaftSettings settings, PeerRequestFilter filter) implements ServerFactory {
+    @Override
+    public RpcType getRpcType() {
+      return new FilteredRpcType();
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+      if (settings.isSoleMember()) {
+        return new UnconnectedRpc();
+      }
+      var grpc = new GrpcFactory(RatisProperties.createTlsParameters(settings));
+      return new FilteredRpc(
+          (GrpcServicesImpl) grpc.newRaftServerRpc(filter.filterIncoming(server)),
+          settings,
+          filter);
+    }
+
+    @Override
+    public LogAppender newLogAppender(
+        RaftServer.Division division, LeaderState state, FollowerInfo follower) {
+      GrpcServicesImpl grpc = ((FilteredRpc) division.getRaftServer().getServerRpc()).grpc;
+      return new GrpcLogAppender(division, state, follower) {
+        @Override
+        public GrpcServicesImpl getServerRpc() {
+          return grpc;
+        }
+
+        // Ratis never goes back past acknowledged entries, which an old disk has lost.
+        @Override
+        protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
+          return replyNextIndex == requestFirstIndex
+              ? Math.max(0, replyNextIndex - 1)
+              : replyNextIndex;
+        }
+      };
+    }
+  }
+
+  private static final class FilteredRpc extends UnconnectedRpc {
+    private final GrpcServicesImpl grpc;
+    private final RaftSettings settings;
+    private final PeerRequestFilter filter;
+
+    FilteredRpc(GrpcServicesImpl grpc, RaftSettings settings, PeerRequestFilter filter) {
+      this.grpc = grpc;
+      this.settings = settings;
+      this.filter = filter;
+    }
+
+    @Override
+    public void start() throws IOException {
+      super.start();
+      grpc.start();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+      return grpc.getInetSocketAddress();
+    }
+
+    /**
+     * A founding member is reached at its configured address, so a whole cluster can move. A
+     * replacement is reached at the address with which it joined, which may not be configured yet.
+     */
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {
+      for (RaftPeer peer : peers) {
+        String address =
+            Objects.requireNonNullElse(
+                settings.addresses().get(peer.getId().toString()), peer.getAddress());
+        grpc.addRaftPeers(RaftPeer.newBuilder(peer).setAddress(address).build());
+      }
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+      filter.checkOutgoing(request);
+      return grpc.requestVote(request);
+    }
+
+    @Override
+    public RaftServerAsynchronousProtocol async() {
+      return grpc.async();
+    }
+
+    @Override
+    public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {
+      grpc.handleException(peerId, exception, reconnect);
+    }
+
+    @Override
+    public void notifyNotLeader(RaftGroupId groupId) {
+      grpc.notifyNotLeader(groupId);
+    }
+
+    @Override
+    public void close() throws IOException {
+      grpc.close();
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.stagger.coordinator.raft;
+
+import io.stagger.coordinator.raft.proto.PeerStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a member that has just started into the group: it compares logs with the peers, and joins
+ * in place of its predecessor if the leader's configuration lacks it.
+ */
+final class MemberRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberRecovery.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
+
+  /** The election timeouts for which even a forced member waits for its peers. */
+  private static final int FORCE_DELAY_TIMEOUTS = 5;
+
+  private final RaftSettings settings;
+  private final RaftDirectory directory;
+  private final RaftMember member;
+
+  /** Any status read since this start is recent enough for the guard, so they accumulate. */
+  private final Map<String, PeerStatus> statusByNodeId = new TreeMap<>();
+
+  MemberRecovery(RaftSettings settings, RaftDirectory directory, RaftMember member) {
+    this.settings = settings;
+    this.directory = directory;
+    this.member = member;
+  }
+
+  /** Blocks until the member has caught up and is in a leader's configuration. */
+  void recover() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    long forceDelayNanos = settings.electionTimeout().toNanos() * FORCE_DELAY_TIMEOUTS;
+    long warningCount = 0;
+    try (var peers = new PeerClient(settings)) {
+      while (member.isAlive()) {
+        List<PeerStatus> statuses = peers.readStatuses();
+        long elapsedNanos = System.nanoTime() - startNanos;
+        statuses.forEach(
+            peer -> statusByNodeId.put(new PeerIdentity(peer.getPeerId()).getNodeId(), peer));
+        member
+            .getGuard()
+            .compareLogs(
+                statusByNodeId.values(), settings.forceVote() && elapsedNanos > forceDelayNanos);
+        Optional<PeerStatus> leader = statuses.stream().filter(PeerStatus::getLeader).findAny();
+        boolean confirmed =
+            member.getLeaderTerm() != 0
+                || (leader.isPresent() && confirmMembership(peers, leader.get()));
+        if (confirmed && member.isVoting()) {
+          directory.deleteStorageExcept(member.getIdentity());
+          LOG.info("Coordinator {} has caught up", member.getIdentity().value());
+          return;
+        }
+        if (elapsedNanos / WARNING_INTERVAL.toNanos() > warningCount) {
+          warningCount++;
+          logWaitReason();
+        }
+        Thread.sleep(warningCount == 0 ? POLL_INTERVAL : POLL_INTERVAL.multipliedBy(10));
+      }
+    }
+  }
+
+  /** Returns whether {@code leader} lists this member, and otherwise asks it to. */
+  private boolean confirmMembership(PeerClient peers, PeerStatus leader) throws IOException {
+    PeerIdentity identity = member.getIdentity();
+    if (leader.getMemberIdsList().contains(identity.value())) {
+      return true;
+    }
+    if (member.getGuard().hasComparedLogs()) {
+      // A leader holds every committed entry, so a damaged local log is no longer needed.
+      directory.writeIdentity(identity);
+      try {
+        peers.replaceMember(leader, identity);
+      } catch (IOException e) {
+        LOG.warn("Joining through {} failed and is retried: {}", leader.getPeerId(), e.toString());
+      }
+    }
+    return false;
+  }
+
+  private void logWaitReason() {
+    if (!member.getGuard().hasComparedLogs()) {
+      var silentNodes = new TreeSet<>(settings.addresses().keySet());
+      silentNodes.remove(settings.nodeId());
+      silentNodes.removeAll(statusByNodeId.keySet());
+      LOG.warn(
+          "Waiting to compare logs with {}. If they are gone for good, start replacements,"
+              + " or restart this coordinator with --force-vote",
+          silentNodes);
+    } else if (!member.isInConfiguration()) {
+      LOG.warn(
+          "{} holds no usable log. Waiting for a leader, to join as a replacement."
+              + " The coordinators of a new cluster must be formatted first",
+          settings.directory());
+    } else {
+      LOG.warn("Waiting for a leader");
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.stagger.coordinator.raft;
+
+import io.stagger.coordinator.raft.proto.PeerStatus;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.client.RaftClient;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.retry.RetryPolicies;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Blocking requests to the other members, addressed by node id. It never retries. */
+final class PeerClient implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerClient.class);
+
+  private final RaftSettings settings;
+  private final RaftClient statusClient;
+
+  PeerClient(RaftSettings settings) {
+    this.settings = settings;
+    statusClient = createClient(List.copyOf(settings.addresses().keySet()));
+  }
+
+  /** Returns the status of every other member that answers. */
+  List<PeerStatus> readStatuses() {
+    List<CompletableFuture<Optional<PeerStatus>>> replies =
+        settings.addresses().keySet().stream()
+            .filter(nodeId -> !nodeId.equals(settings.nodeId()))
+            .map(nodeId ->
+                CompletableFuture.supplyAsync(() -> readStatus(nodeId), Thread::startVirtualThread))
+            .toList();
+    return replies.stream().flatMap(reply -> reply.join().stream()).toList();
+  }
+
+  /** Asks {@code leader} to put {@code identity} in place of the member with the same node id. */
+  void replaceMember(PeerStatus leader, PeerIdentity identity) throws IOException {
+    String leaderNodeId = new PeerIdentity(leader.getPeerId()).getNodeId();
+    try (RaftClient client = createClient(List.of(leaderNodeId))) {
+      List<RaftPeer> currentMembers =
+          List.copyOf(
+              client
+                  .getGroupManagementApi(RaftPeerId.valueOf(leaderNodeId))
+                  .info(RatisProperties.GROUP_ID)
+                  .getGroup()
+                  .getPeers());
+      List<RaftPeer> newMembers = new ArrayList<>(currentMembers);
+      newMembers.removeIf(
+          peer -> PeerIdentity.of(peer.getId()).getNodeId().equals(identity.getNodeId()));
+      if (newMembers.size() == currentMembers.size()) {
+        throw new IOException(
+            "%s replaces none of the members %s".formatted(identity.getNodeId(), currentMembers));
+      }
+      newMembers.add(RatisProperties.createPeer(settings, identity));
+      RaftClientReply reply =
+          client
+              .admin()
+              .setConfiguration(
+                  SetConfigurationRequest.Arguments.newBuilder()
+                      .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                      .setServersInCurrentConf(currentMembers)
+                      .setServersInNewConf(newMembers)
+                      .build());
+      if (!reply.isSuccess()) {
+        throw new IOException("setConfiguration failed", reply.getException());
+      }
+    }
+  }
+
+  private Optional<PeerStatus> readStatus(String nodeId) {
+    RaftPeerId peerId = RaftPeerId.valueOf(nodeId);
+    try {
+      RaftClientReply reply = statusClient.io().sendStaleRead(Message.EMPTY, -1, peerId);
+      return Optional.of(PeerStatus.parseFrom(reply.getMessage().getContent().toByteArray()))
+          .filter(status -> new PeerIdentity(status.getPeerId()).getNodeId().equals(nodeId));
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("Coordinator {} does not answer", nodeId, e);
+      // A new channel has no reconnection backoff.
+      statusClient.getClientRpc().handleException(peerId, e, true);
+      return Optional.empty();
+    }
+  }
+
+  private RaftClient createClient(List<String> nodeIds) {
+    return RaftClient.newBuilder()
+        .setRaftGroup(RatisProperties.createGroup(settings, nodeIds))
+        .setProperties(new RaftProperties())
+        .setParameters(RatisProperties.createTlsParameters(settings))
+        .setRetryPolicy(RetryPolicies.noRetry())
+        .build();
+  }
+
+  @Override
+  public void close() throws IOException {
+    statusClient.close();
+  }
+}

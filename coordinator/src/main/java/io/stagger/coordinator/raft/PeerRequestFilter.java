@@ -1,0 +1,150 @@
+package io.stagger.coordinator.raft;
+
+import io.stagger.coordinator.raft.proto.PeerStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the {@link VoteGuard} to the requests between peers, and syncs the log directory before a
+ * vote or an acknowledgement leaves this member.
+ */
+final class PeerRequestFilter {
+  private final PeerIdentity identity;
+  private final VoteGuard guard;
+  private final LogDirectorySync directorySync;
+
+  private final Supplier<PeerStatus> status;
+
+  PeerRequestFilter(
+      PeerIdentity identity,
+      VoteGuard guard,
+      LogDirectorySync directorySync,
+      Supplier<PeerStatus> status) {
+    this.status = status;
+    this.identity = identity;
+    this.guard = guard;
+    this.directorySync = directorySync;
+  }
+
+  /** Returns a view of {@code server} that filters requests from peers and delegates the rest. */
+  RaftServer filterIncoming(RaftServer server) {
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            switch (arguments == null ? null : arguments[0]) {
+              case RequestVoteRequestProto request -> handleVote(server, request);
+              case AppendEntriesRequestProto request -> handleAppend(server, request);
+              case InstallSnapshotRequestProto request -> {
+                checkLeader(request.getServerRequest(), request.getLeaderTerm());
+                yield server.installSnapshot(request);
+              }
+              case RaftClientRequest request
+                  when request.is(RaftProtos.RaftClientRequestProto.TypeCase.STALEREAD) ->
+                  handleStatusRequest(request);
+              case null, default -> invokeDelegate(server, method, arguments);
+            };
+    return (RaftServer)
+        Proxy.newProxyInstance(
+            RaftServer.class.getClassLoader(), new Class<?>[] {RaftServer.class}, handler);
+  }
+
+  /** A request for votes carries this member's vote for itself. */
+  void checkOutgoing(RequestVoteRequestProto request) throws IOException {
+    checkCandidate(request);
+    if (!request.getPreVote()) {
+      directorySync.syncNow();
+    }
+  }
+
+  private RequestVoteReplyProto handleVote(RaftServer server, RequestVoteRequestProto request)
+      throws IOException {
+    checkRecipient(request.getServerRequest());
+    checkCandidate(request);
+    RequestVoteReplyProto reply = server.requestVote(request);
+    if (!request.getPreVote()) {
+      directorySync.syncNow();
+    }
+    // A candidate discards a vote that shows an empty log. The guard is the stricter test, and
+    // recovery from a lost majority needs such votes.
+    return reply.toBuilder().clearLastEntry().build();
+  }
+
+  /** The gRPC transport calls only the asynchronous form. */
+  private CompletableFuture<AppendEntriesReplyProto> handleAppend(
+      RaftServer server, AppendEntriesRequestProto request) throws IOException {
+    checkLeader(request.getServerRequest(), request.getLeaderTerm());
+    return server
+        .appendEntriesAsync(request)
+        .thenApply(reply -> {
+          try {
+            directorySync.syncIfChanged(reply.getTerm());
+            return reply;
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  /** Ratis itself answers no request until the member has joined. */
+  private CompletableFuture<RaftClientReply> handleStatusRequest(RaftClientRequest request) {
+    var message = Message.valueOf(ByteString.copyFrom(status.get().toByteArray()));
+    return CompletableFuture.completedFuture(
+        RaftClientReply.newBuilder().setRequest(request).setSuccess().setMessage(message).build());
+  }
+
+  private void checkCandidate(RequestVoteRequestProto request) throws IOException {
+    TermIndex lastEntry =
+        request.hasCandidateLastEntry()
+            ? TermIndex.valueOf(request.getCandidateLastEntry())
+            : VoteGuard.EMPTY_LOG;
+    if (!guard.allowsVote(request.getCandidateTerm(), lastEntry, request.getPreVote())) {
+      throw new IOException(
+          "%s has restarted and cannot vote for term %d with last entry %s"
+              .formatted(identity.value(), request.getCandidateTerm(), lastEntry));
+    }
+  }
+
+  private void checkLeader(RaftRpcRequestProto header, long leaderTerm) throws IOException {
+    checkRecipient(header);
+    if (!guard.allowsLeader(leaderTerm)) {
+      throw new IOException(
+          "%s has restarted and cannot follow term %d".formatted(identity.value(), leaderTerm));
+    }
+  }
+
+  /** Ratis would answer for whichever peer had this address before. */
+  private void checkRecipient(RaftRpcRequestProto header) throws IOException {
+    String recipient = header.getReplyId().toStringUtf8();
+    if (!recipient.equals(identity.value())) {
+      throw new IOException("%s has replaced %s".formatted(identity.value(), recipient));
+    }
+  }
+
+  private static @Nullable Object invokeDelegate(
+      RaftServer server, Method method, Object @Nullable [] arguments) throws Throwable {
+    try {
+      return method.invoke(server, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getTargetException();
+    }
+  }
+}

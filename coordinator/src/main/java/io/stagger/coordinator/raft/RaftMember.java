@@ -1,0 +1,188 @@
+package io.stagger.coordinator.raft;
+
+import io.stagger.coordinator.core.ReplicatedLog;
+import io.stagger.coordinator.raft.proto.PeerStatus;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+
+/** One Ratis server under one identity. Thread-safe. */
+final class RaftMember implements StateMachineAdapter.Listener, Closeable {
+  private final ClientId clientId = ClientId.randomId();
+  private final PeerIdentity identity;
+  private final VoteGuard guard;
+  private final LogDirectorySync directorySync;
+  private final Runnable roleListener;
+  private final Consumer<Throwable> failureListener;
+  private final RaftServer server;
+
+  /**
+   * Creates a member that is not yet started.
+   *
+   * @param initialMembers the configuration until the log holds one; empty for a replacement
+   */
+  RaftMember(
+      RaftSettings settings,
+      PeerIdentity identity,
+      List<String> initialMembers,
+      Path storageDirectory,
+      ReplicatedLog.StateMachine stateMachine,
+      Executor eventLoop,
+      Runnable roleListener,
+      Consumer<Throwable> failureListener)
+      throws IOException {
+    this.identity = identity;
+    this.roleListener = roleListener;
+    this.failureListener = failureListener;
+    guard = new VoteGuard(settings.addresses().size());
+    guard.compareLogs(List.of(), false);
+    directorySync =
+        new LogDirectorySync(
+            storageDirectory.resolve(RatisProperties.GROUP_ID.getUuid().toString(), "current"));
+    var filter = new PeerRequestFilter(identity, guard, directorySync, this::getPeerStatus);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(identity.toPeerId())
+            .setGroup(RatisProperties.createGroup(settings, initialMembers))
+            .setProperties(RatisProperties.createForServer(settings, storageDirectory))
+            .setParameters(FilteredRpcType.createParameters(settings, filter))
+            // RECOVER formats empty storage, which the guard treats as the oldest possible disk.
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(new StateMachineAdapter(stateMachine, eventLoop, this))
+            .build();
+  }
+
+  void start() throws IOException {
+    server.start();
+  }
+
+  /** After a failed {@link #start}, tells a damaged log from a port that is in use. */
+  boolean hasLoadedLog() {
+    return ((UnconnectedRpc) server.getServerRpc()).isStarted();
+  }
+
+  PeerIdentity getIdentity() {
+    return identity;
+  }
+
+  VoteGuard getGuard() {
+    return guard;
+  }
+
+  boolean isAlive() {
+    return !server.getLifeCycleState().isClosingOrClosed() && getDivision().getInfo().isAlive();
+  }
+
+  boolean isInConfiguration() {
+    return getDivision().getRaftConf().getPeer(identity.toPeerId()) != null;
+  }
+
+  boolean isVoting() {
+    return isInConfiguration() && guard.isCaughtUp(getLastEntry());
+  }
+
+  /** Returns the term in which this member leads and has applied all earlier entries, or 0. */
+  long getLeaderTerm() {
+    DivisionInfo info = getDivision().getInfo();
+    long term = info.getCurrentTerm();
+    return info.isLeaderReady() && info.getCurrentTerm() == term ? term : 0;
+  }
+
+  RaftStatus getStatus(boolean leader) {
+    DivisionInfo info = getDivision().getInfo();
+    RaftPeerId leaderId = info.getLeaderId();
+    return new RaftStatus(
+        isVoting(),
+        leader,
+        leaderId == null ? null : PeerIdentity.of(leaderId).getNodeId(),
+        info.getCurrentTerm(),
+        info.getLastAppliedIndex());
+  }
+
+  /** Submits a request to the local server directly: no connection, and no retry. */
+  CompletableFuture<RaftClientReply> submitRequest(RaftClientRequest.Type type, byte[] content) {
+    try {
+      return server.submitClientRequestAsync(
+          RaftClientRequest.newBuilder()
+              .setClientId(clientId)
+              .setServerId(identity.toPeerId())
+              .setGroupId(RatisProperties.GROUP_ID)
+              .setCallId(CallId.getAndIncrement())
+              .setType(type)
+              .setMessage(Message.valueOf(ByteString.copyFrom(content)))
+              .build());
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public void onRoleChanged() {
+    roleListener.run();
+  }
+
+  @Override
+  public void onFailure(Throwable cause) {
+    if (hasLoadedLog()) {
+      failureListener.accept(cause);
+    }
+  }
+
+  private PeerStatus getPeerStatus() {
+    TermIndex lastEntry = getLastEntry();
+    return PeerStatus.newBuilder()
+        .setPeerId(identity.value())
+        .setTerm(getDivision().getInfo().getCurrentTerm())
+        .setLastEntryTerm(lastEntry.getTerm())
+        .setLastEntryIndex(lastEntry.getIndex())
+        .setLeader(getLeaderTerm() != 0)
+        .setCaughtUp(isVoting())
+        .addAllMemberIds(
+            getDivision().getRaftConf().getCurrentPeers().stream()
+                .map(peer -> peer.getId().toString())
+                .toList())
+        .build();
+  }
+
+  @Override
+  public void syncLogDirectory() throws IOException {
+    directorySync.syncIfChanged(getDivision().getInfo().getCurrentTerm());
+  }
+
+  private TermIndex getLastEntry() {
+    TermIndex lastEntry = getDivision().getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = getDivision().getStateMachine().getLatestSnapshot();
+    TermIndex snapshotEntry = snapshot == null ? VoteGuard.EMPTY_LOG : snapshot.getTermIndex();
+    return lastEntry != null && lastEntry.compareTo(snapshotEntry) > 0 ? lastEntry : snapshotEntry;
+  }
+
+  private RaftServer.Division getDivision() {
+    try {
+      return server.getDivision(RatisProperties.GROUP_ID);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+}

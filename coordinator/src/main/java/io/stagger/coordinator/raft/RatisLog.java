@@ -1,0 +1,308 @@
+package io.stagger.coordinator.raft;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.core.ReplicatedLog;
+import io.stagger.coordinator.raft.proto.PeerStatus;
+import io.stagger.transport.runtime.EventLoop;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicated log of one coordinator. Start and close it outside the event loop. */
+public final class RatisLog implements ReplicatedLog, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(500);
+
+  private final RaftSettings settings;
+  private final EventLoop eventLoop;
+  private final RaftDirectory directory;
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private volatile @Nullable StateMachine stateMachine;
+  private volatile @Nullable RaftMember member;
+
+  /** The term in which the state machine was told that it leads, or 0. Set on the event loop. */
+  private volatile long announcedTerm;
+
+  /** Locks the data directory. */
+  public RatisLog(RaftSettings settings, EventLoop eventLoop) throws IOException {
+    this.settings = settings;
+    this.eventLoop = eventLoop;
+    directory = new RaftDirectory(settings.directory());
+  }
+
+  /** Marks {@code dataDirectory} as a founding member of a new cluster. */
+  public static void format(Path dataDirectory, String nodeId) throws IOException {
+    try (var directory = new RaftDirectory(dataDirectory)) {
+      if (directory.readIdentity().isPresent()) {
+        throw new StaggerException(
+            ErrorCode.CONFLICT, "data directory %s is already formatted".formatted(dataDirectory));
+      }
+      directory.writeIdentity(new PeerIdentity(nodeId));
+    }
+  }
+
+  /** Loads the log and opens the port. Catching up and elections continue in the background. */
+  public void start(StateMachine stateMachine) throws IOException {
+    this.stateMachine = stateMachine;
+    RaftMember started = selectAndStartMember(stateMachine);
+    member = started;
+    eventLoop.execute(this::checkHealth);
+    if (!settings.isSoleMember()) {
+      Thread.ofPlatform().daemon().name("raft-recovery").start(() -> recoverMember(started));
+    }
+  }
+
+  /** Completes after {@link #close}, or exceptionally once this member can no longer take part. */
+  public CompletableFuture<@Nullable Void> getTermination() {
+    return termination;
+  }
+
+  /** Thread-safe. */
+  public RaftStatus getStatus() {
+    RaftMember current = member;
+    return current == null || termination.isDone() || !current.isAlive()
+        ? new RaftStatus(false, false, null, 0, 0)
+        : current.getStatus(announcedTerm != 0);
+  }
+
+  @Override
+  public void appendEntry(byte[] entry, Consumer<byte[]> onApplied, Consumer<Throwable> onFailure) {
+    if (entry.length > RatisProperties.MAX_ENTRY_BYTES) {
+      rejectRequest(
+          "a log entry of %d bytes exceeds the limit of %d"
+              .formatted(entry.length, RatisProperties.MAX_ENTRY_BYTES),
+          onFailure);
+      return;
+    }
+    // A deposed leader fails its pending entries, although its successor may still commit them.
+    submitRequest(
+        RaftClientRequest.writeRequestType(),
+        entry,
+        ErrorCode.OUTCOME_UNKNOWN,
+        onApplied,
+        onFailure);
+  }
+
+  @Override
+  public void awaitCurrentState(Runnable onCurrent, Consumer<Throwable> onFailure) {
+    submitRequest(
+        RaftClientRequest.readRequestType(),
+        new byte[0],
+        ErrorCode.UNAVAILABLE,
+        _ -> onCurrent.run(),
+        onFailure);
+  }
+
+  private void submitRequest(
+      RaftClientRequest.Type type,
+      byte[] content,
+      ErrorCode failureCode,
+      Consumer<byte[]> onReply,
+      Consumer<Throwable> onFailure) {
+    RaftMember current = member;
+    if (current == null || announcedTerm == 0 || getLeaderTerm() != announcedTerm) {
+      rejectRequest("coordinator %s is not the leader".formatted(settings.nodeId()), onFailure);
+      return;
+    }
+    var _ =
+        current
+            .submitRequest(type, content)
+            .orTimeout(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .whenComplete((reply, failure) -> {
+              if (failure == null && reply.isSuccess()) {
+                eventLoop.execute(
+                    () -> onReply.accept(reply.getMessage().getContent().toByteArray()));
+                return;
+              }
+              var exception =
+                  new StaggerException(
+                      failureCode,
+                      "coordinator %s lost its majority".formatted(settings.nodeId()),
+                      failure == null ? reply.getException() : failure);
+              eventLoop.execute(() -> onFailure.accept(exception));
+            });
+  }
+
+  private void rejectRequest(String message, Consumer<Throwable> onFailure) {
+    eventLoop.execute(() -> onFailure.accept(new StaggerException(ErrorCode.UNAVAILABLE, message)));
+  }
+
+  private RaftMember selectAndStartMember(StateMachine machine) throws IOException {
+    Optional<PeerIdentity> stored = directory.readIdentity();
+    if (stored.isPresent() && directory.hasStorage(stored.get())) {
+      return restartMember(stored.get(), machine);
+    }
+    if (settings.isSoleMember()) {
+      throw StaggerException.invalidInput(
+          "data directory %s is not formatted, and there is no other coordinator to copy from"
+              .formatted(settings.directory()));
+    }
+    return settings.forceVote() ? startAsLostMember(machine) : startReplacement(machine);
+  }
+
+  private RaftMember restartMember(PeerIdentity identity, StateMachine machine) throws IOException {
+    if (!identity.getNodeId().equals(settings.nodeId())) {
+      throw StaggerException.invalidInput(
+          "data directory %s belongs to coordinator %s, not to %s"
+              .formatted(settings.directory(), identity.getNodeId(), settings.nodeId()));
+    }
+    List<String> initialMembers =
+        identity.isFounding() ? List.copyOf(settings.addresses().keySet()) : List.of();
+    if (settings.isSoleMember()) {
+      return startMember(identity, initialMembers, machine);
+    }
+    byte[] emptyState = CompletableFuture.supplyAsync(machine::takeSnapshot, eventLoop).join();
+    try {
+      return startMember(identity, initialMembers, machine);
+    } catch (UnreadableLogException e) {
+      LOG.warn("Starting as a replacement: {}", e.getMessage());
+      CompletableFuture.runAsync(() -> machine.restoreSnapshot(emptyState), eventLoop).join();
+      return startReplacement(machine);
+    }
+  }
+
+  private RaftMember startReplacement(StateMachine machine) throws IOException {
+    return startMember(PeerIdentity.createReplacement(settings.nodeId()), List.of(), machine);
+  }
+
+  /** Takes the identity of the lost disk, because a group without a majority can admit no other. */
+  private RaftMember startAsLostMember(StateMachine machine) throws IOException {
+    List<String> members;
+    try (var peers = new PeerClient(settings)) {
+      members =
+          peers.readStatuses().stream()
+              .max(Comparator.comparing(VoteGuard::getLastEntry))
+              .orElse(PeerStatus.getDefaultInstance())
+              .getMemberIdsList();
+    }
+    PeerIdentity identity =
+        members.stream()
+            .map(PeerIdentity::new)
+            .filter(candidate -> candidate.getNodeId().equals(settings.nodeId()))
+            .findAny()
+            .orElseThrow(() ->
+                new StaggerException(
+                    ErrorCode.UNAVAILABLE,
+                    "--force-vote on the empty data directory %s needs a running coordinator with a log"
+                        .formatted(settings.directory())));
+    directory.writeIdentity(identity);
+    return startMember(identity, members, machine);
+  }
+
+  private RaftMember startMember(
+      PeerIdentity identity, List<String> initialMembers, StateMachine machine) throws IOException {
+    var created =
+        new RaftMember(
+            settings,
+            identity,
+            initialMembers,
+            directory.getStorageDirectory(identity),
+            machine,
+            this::executeInCurrentRole,
+            () -> eventLoop.execute(this::announceRole),
+            termination::completeExceptionally);
+    try {
+      created.start();
+      return created;
+    } catch (IOException | RuntimeException e) {
+      created.close();
+      Throwable cause = Throwables.getRootCause(e);
+      throw created.hasLoadedLog()
+          ? new IOException(
+              "cannot listen on %s: %s"
+                  .formatted(settings.addresses().get(settings.nodeId()), cause),
+              e)
+          : new UnreadableLogException(
+              "cannot load the log in %s: %s".formatted(settings.directory(), cause), e);
+    }
+  }
+
+  private void recoverMember(RaftMember started) {
+    try {
+      new MemberRecovery(settings, directory, started).recover();
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      termination.completeExceptionally(e);
+    }
+  }
+
+  /** The state machine must learn that it was deposed before it sees its successor's entries. */
+  private void executeInCurrentRole(Runnable action) {
+    eventLoop.execute(() -> {
+      announceRole();
+      action.run();
+    });
+  }
+
+  /** Ratis reports role changes from several threads in no fixed order, so this reads the role. */
+  private void announceRole() {
+    StateMachine machine = stateMachine;
+    long term = getLeaderTerm();
+    if (machine == null || term == announcedTerm) {
+      return;
+    }
+    if (announcedTerm != 0) {
+      LOG.info("Coordinator {} no longer leads term {}", settings.nodeId(), announcedTerm);
+      announcedTerm = 0;
+      machine.onLeadershipLost();
+    }
+    if (term != 0) {
+      LOG.info("Coordinator {} leads term {}", settings.nodeId(), term);
+      announcedTerm = term;
+      machine.onLeadershipGained(term);
+    }
+  }
+
+  private long getLeaderTerm() {
+    RaftMember current = member;
+    return current == null || termination.isDone() || !current.isAlive()
+        ? 0
+        : current.getLeaderTerm();
+  }
+
+  /** Ratis closes a server after some errors without calling its state machine. */
+  private void checkHealth() {
+    RaftMember current = member;
+    if (current != null && !current.isAlive()) {
+      termination.completeExceptionally(
+          new IOException("the Raft server has stopped; see the log"));
+    }
+    announceRole();
+    if (!termination.isDone()) {
+      eventLoop.schedule(HEALTH_CHECK_INTERVAL, this::checkHealth);
+    }
+  }
+
+  /** Call it before the event loop stops. */
+  @Override
+  public void close() throws IOException {
+    termination.complete(null);
+    RaftMember current = member;
+    try (directory) {
+      if (current != null) {
+        current.close();
+      }
+    }
+  }
+
+  private static final class UnreadableLogException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnreadableLogException(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.stagger.coordinator.raft;
+
+import io.stagger.coordinator.core.ReplicatedLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
+/** Runs the state machine on the event loop for Ratis, and stores its snapshots. */
+final class StateMachineAdapter extends BaseStateMachine {
+  /** What the adapter needs from its member. Called on Ratis threads. */
+  interface Listener {
+    void onRoleChanged();
+
+    void onFailure(Throwable cause);
+
+    /** Makes the names of the log's files durable, before an entry takes effect. */
+    void syncLogDirectory() throws IOException;
+  }
+
+  private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+  private final ReplicatedLog.StateMachine stateMachine;
+  private final Executor eventLoop;
+  private final Listener listener;
+
+  StateMachineAdapter(
+      ReplicatedLog.StateMachine stateMachine, Executor eventLoop, Listener listener) {
+    this.stateMachine = stateMachine;
+    this.eventLoop = eventLoop;
+    this.listener = listener;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, groupId, storage);
+    snapshots.init(storage);
+    reinitialize();
+  }
+
+  @Override
+  public void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  /** Loads the latest snapshot: at start, and after the leader has installed one. */
+  @Override
+  public void reinitialize() throws IOException {
+    SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
+    if (snapshot != null) {
+      Path file = snapshot.getFile().getPath();
+      byte[] content = Files.readAllBytes(file);
+      if (!computeDigest(content).equals(snapshot.getFile().getFileDigest())) {
+        throw new IOException("snapshot %s does not match its checksum".formatted(file));
+      }
+      // Ratis syncs neither an installed snapshot nor the rename of its directory.
+      DurableFiles.sync(file);
+      DurableFiles.sync(file.resolveSibling("."));
+      DurableFiles.sync(file.resolveSibling(".."));
+      CompletableFuture.runAsync(() -> stateMachine.restoreSnapshot(content), eventLoop).join();
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    byte[] content = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    byte[] reply;
+    try {
+      listener.syncLogDirectory();
+      reply =
+          CompletableFuture.supplyAsync(() -> stateMachine.applyEntry(content), eventLoop).join();
+    } catch (IOException | RuntimeException e) {
+      // Ratis would skip the entry after a failed future. A thrown exception stops the member.
+      listener.onFailure(e);
+      throw new UncheckedIOException(new IOException("cannot apply entry " + entry.getIndex(), e));
+    }
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(reply)));
+  }
+
+  /** Runs on the thread that applies entries, so the state matches the applied index. */
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex applied = getLastAppliedTermIndex();
+    byte[] content = CompletableFuture.supplyAsync(stateMachine::takeSnapshot, eventLoop).join();
+    Path file = snapshots.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
+    MD5Hash digest = computeDigest(content);
+    // The checksum is durable first, so that a snapshot never exists without it.
+    MD5FileUtil.saveMD5File(file.toFile(), digest);
+    DurableFiles.sync(file.resolveSibling("."));
+    DurableFiles.writeAtomically(file, content);
+    snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, digest), applied));
+    return applied.getIndex();
+  }
+
+  private static MD5Hash computeDigest(byte[] content) {
+    return MD5Hash.newInstance(MD5FileUtil.newMD5().digest(content));
+  }
+
+  @Override
+  public CompletableFuture<Message> query(Message request) {
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    listener.onRoleChanged();
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+    listener.onRoleChanged();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+    listener.onFailure(cause);
+  }
+}

@@ -1,0 +1,164 @@
+package io.stagger.coordinator.server;
+
+import io.netty.util.NetUtil;
+import io.stagger.client.model.ClusterStatus;
+import io.stagger.client.model.CoordinatorStatus;
+import io.stagger.client.model.ExportSubmission;
+import io.stagger.client.model.JobStatus;
+import io.stagger.client.model.JobSubmission;
+import io.stagger.client.model.Json;
+import io.stagger.coordinator.core.Coordinator;
+import io.stagger.coordinator.core.CoordinatorSettings;
+import io.stagger.coordinator.http.ApiServer;
+import io.stagger.coordinator.http.LocalCoordinator;
+import io.stagger.coordinator.raft.RaftSettings;
+import io.stagger.coordinator.raft.RatisLog;
+import io.stagger.storage.replication.RemoteBlockClient;
+import io.stagger.transport.Network;
+import io.stagger.transport.netty.NettyEventLoop;
+import io.stagger.transport.netty.NettyNetwork;
+import io.stagger.transport.runtime.ThreadTaskPool;
+import io.stagger.transport.security.ClusterCredentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running coordinator. */
+public final class CoordinatorServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorServer.class);
+
+  static {
+    // At INFO, Ratis logs each of its settings and every step of an election.
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.ratis", "warn");
+  }
+
+  private final Deque<AutoCloseable> resources;
+  private final RatisLog log;
+
+  private CoordinatorServer(CoordinatorConfig config, Deque<AutoCloseable> resources)
+      throws IOException {
+    this.resources = resources;
+    CoordinatorAddress address = config.getLocalAddress();
+    ClusterCredentials credentials = ClusterCredentials.load(config.credentialsDirectory());
+    var loop = new NettyEventLoop("coordinator-loop");
+    resources.push(loop);
+    var ioPool = new ThreadTaskPool("coordinator-io", 2, loop);
+    resources.push(ioPool);
+    var ratisLog = new RatisLog(createRaftSettings(config, credentials), loop);
+    log = ratisLog;
+    resources.push(log);
+    Network network =
+        NettyNetwork.bind(
+            loop,
+            credentials,
+            new InetSocketAddress(config.getBindHost(), address.workerPort()),
+            address.host(),
+            address.workerPort());
+    Coordinator core =
+        CompletableFuture.supplyAsync(
+                () ->
+                    new Coordinator(
+                        loop,
+                        network,
+                        new RemoteBlockClient(loop, ioPool, network),
+                        ratisLog,
+                        new SplittableRandom(network.getLocalPeer().incarnation()),
+                        CoordinatorSettings.DEFAULT),
+                loop)
+            .join();
+    log.start(core);
+    var coordinator =
+        new LocalCoordinator(
+            config.nodeId(), mapByNodeId(config, CoordinatorAddress::toUrl), log::getStatus);
+    resources.push(
+        new ApiServer(
+            new InetSocketAddress(config.getBindHost(), address.httpPort()),
+            credentials,
+            coordinator,
+            core.getService()));
+    LOG.info("Coordinator {} serves {}", config.nodeId(), address.toUrl());
+  }
+
+  /**
+   * Makes the data directory a founding member of a new cluster. Call it once, when the cluster is
+   * created. A coordinator that starts on an unformatted directory joins as a replacement.
+   */
+  public static void format(CoordinatorConfig config) throws IOException {
+    RatisLog.format(config.dataDirectory(), config.nodeId());
+  }
+
+  /** Returns once the ports are open. Catching up and elections continue in the background. */
+  public static CoordinatorServer start(CoordinatorConfig config) throws IOException {
+    Thread.ofPlatform().daemon().name("json-preload").start(CoordinatorServer::preloadJsonCodecs);
+    Deque<AutoCloseable> resources = new ArrayDeque<>();
+    try {
+      return new CoordinatorServer(config, resources);
+    } catch (IOException | RuntimeException e) {
+      closeResources(resources);
+      throw e;
+    }
+  }
+
+  /** Blocks until {@link #close}, or throws once the log fails, as it does on a full disk. */
+  public void awaitTermination() throws IOException, InterruptedException {
+    try {
+      log.getTermination().get();
+    } catch (ExecutionException e) {
+      throw new IOException("the replicated log has failed: " + e.getCause(), e);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closeResources(resources);
+  }
+
+  private static void closeResources(Deque<AutoCloseable> resources) {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        LOG.warn("A component failed to close", e);
+      }
+    }
+  }
+
+  private static void preloadJsonCodecs() {
+    Json.preloadCodecs(
+        CoordinatorStatus.class,
+        ClusterStatus.class,
+        JobSubmission.class,
+        JobStatus.class,
+        ExportSubmission.class);
+  }
+
+  private static RaftSettings createRaftSettings(
+      CoordinatorConfig config, ClusterCredentials credentials) {
+    return new RaftSettings(
+        config.nodeId(),
+        mapByNodeId(
+            config, address -> NetUtil.toSocketAddressString(address.host(), address.raftPort())),
+        config.getBindHost(),
+        config.dataDirectory(),
+        credentials.createKeyManager(),
+        credentials.createTrustManager(),
+        config.forceVote(),
+        RaftSettings.DEFAULT_ELECTION_TIMEOUT,
+        RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
+  }
+
+  private static <T> Map<String, T> mapByNodeId(
+      CoordinatorConfig config, Function<CoordinatorAddress, T> mapping) {
+    return config.coordinators().stream()
+        .collect(Collectors.toUnmodifiableMap(CoordinatorAddress::id, mapping));
+  }
+}

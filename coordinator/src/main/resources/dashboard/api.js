@@ -1,0 +1,64 @@
+// Authenticated requests to the coordinator that served the page.
+
+const TOKEN_KEY = "stagger-token";
+
+export class SignInRequiredError extends Error {}
+
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY);
+}
+
+export function setToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, token.trim());
+}
+
+export function clearToken() {
+  sessionStorage.removeItem(TOKEN_KEY);
+}
+
+export function getFragment() {
+  return new URLSearchParams(location.hash.slice(1));
+}
+
+/** Moves a token from the URL fragment to session storage, so that a copied link lacks it. */
+export function takeTokenFromUrl() {
+  const fragment = getFragment();
+  if (fragment.has("token")) {
+    setToken(fragment.get("token"));
+    fragment.delete("token");
+    history.replaceState(null, "", `#${fragment}`);
+  }
+}
+
+export async function fetchResponse(path) {
+  const response = await fetch(path, {
+    headers: { Authorization: `Bearer ${getToken()}` },
+    redirect: "error",
+    signal: AbortSignal.timeout(30_000),
+  });
+  if (response.status === 401) {
+    throw new SignInRequiredError("The cluster rejects this token.");
+  }
+  if (!response.ok) {
+    throw new Error((await response.json()).error.message);
+  }
+  return response;
+}
+
+export async function fetchJson(path) {
+  return (await fetchResponse(path)).json();
+}
+
+/** Throws unless this coordinator leads, and opens the leader's page if there is another. */
+export async function requireLeader() {
+  const coordinator = await fetchJson("/v1/coordinator");
+  if (coordinator.leader) {
+    return;
+  }
+  if (coordinator.leaderUrl && coordinator.leaderUrl !== coordinator.url) {
+    const fragment = getFragment();
+    fragment.set("token", getToken());
+    location.replace(`${coordinator.leaderUrl}/#${fragment}`);
+  }
+  throw new Error(`${coordinator.id} is waiting for a leader`);
+}

@@ -1,0 +1,181 @@
+// The per-worker timeline. In a large cluster, stragglers keep rows of their own and the other
+// workers are averaged in bands.
+
+import { compareNames, createElement, formatSeconds } from "./rendering.js";
+
+const MAX_ROW_COUNT = 40;
+const MAX_STRAGGLER_ROW_COUNT = 24;
+const ROW_HEIGHT = 15;
+const LABEL_WIDTH = 130;
+const RIGHT_MARGIN = 30;
+const AXIS_HEIGHT = 20;
+const TICK_COUNT = 8;
+
+/** Busy percentages at which a worker counts as blocking: it computes while the median waits. */
+const BLOCKING_MIN_PERCENT = 85;
+const BLOCKING_MAX_MEDIAN_PERCENT = 50;
+
+const COLORS = {
+  computing: "#8db2d9",
+  waiting: "#f4f6f9",
+  blocking: "#d62f2f",
+  relieved: "#f5a623",
+  gaveUp: "#5b2a00",
+  tookOver: "#0b6b3a",
+};
+
+export function renderLegend(list) {
+  const labels = {
+    computing: "computing",
+    waiting: "waiting",
+    blocking: "straggler: computing while most wait",
+    relieved: "straggler: peers run its partitions",
+    gaveUp: "gave up a partition",
+    tookOver: "took over a partition",
+  };
+  for (const [name, label] of Object.entries(labels)) {
+    const swatch = createElement("span", {});
+    swatch.style.background = COLORS[name];
+    list.append(createElement("li", {}, swatch, label));
+  }
+}
+
+/** Returns a row for each worker, with a straggler color or undefined for each interval. */
+function createWorkerRows({ workers, reassignments, seconds }) {
+  const intervalCount = workers[0].busyPercent.length;
+  const medians = workers[0].busyPercent.map((_, index) => {
+    const sorted = Uint8Array.from(workers, (worker) => worker.busyPercent[index]).sort();
+    return sorted[(sorted.length - 1) >> 1];
+  });
+  const movesFrom = Map.groupBy(reassignments, (move) => move.from);
+  const movesTo = Map.groupBy(reassignments, (move) => move.to);
+  return workers.map((worker) => {
+    const gaveUp = movesFrom.get(worker.id) ?? [];
+    const tookOver = movesTo.get(worker.id) ?? [];
+    const highlights = worker.busyPercent.map((busy, index) => {
+      const hasHappened = (move) => move.seconds <= ((index + 1) * seconds) / intervalCount;
+      if (busy >= BLOCKING_MIN_PERCENT && medians[index] <= BLOCKING_MAX_MEDIAN_PERCENT) {
+        return COLORS.blocking;
+      }
+      const relieved = gaveUp.filter(hasHappened).length > tookOver.filter(hasHappened).length;
+      return relieved ? COLORS.relieved : undefined;
+    });
+    return { ...worker, label: worker.id, description: worker.id, gaveUp, tookOver, highlights };
+  });
+}
+
+function mergeRows(rows) {
+  const getMean = (getValue) => rows.reduce((sum, row) => sum + getValue(row), 0) / rows.length;
+  return {
+    label: rows.length > 1 ? `${rows[0].id} +${rows.length - 1}` : rows[0].id,
+    description: `Mean of ${rows.length} workers, ${rows[0].id} to ${rows.at(-1).id}`,
+    isBand: true,
+    busyPercent: rows[0].busyPercent.map((_, index) => getMean((row) => row.busyPercent[index])),
+    highlights: rows[0].highlights.map((_, index) =>
+      rows.map((row) => row.highlights[index]).find(Boolean),
+    ),
+    gaveUp: rows.flatMap((row) => row.gaveUp),
+    tookOver: rows.flatMap((row) => row.tookOver),
+    computeSeconds: getMean((row) => row.computeSeconds),
+    waitSeconds: getMean((row) => row.waitSeconds),
+    discardedSeconds: getMean((row) => row.discardedSeconds),
+  };
+}
+
+/** Returns the rows that straggle in more than 2% of the intervals, the worst first. */
+function findStragglers(rows) {
+  const countHighlights = (row) => row.highlights.filter(Boolean).length;
+  return rows
+    .filter((row) => countHighlights(row) > row.highlights.length * 0.02)
+    .sort((first, second) => countHighlights(second) - countHighlights(first));
+}
+
+function limitRows(rows, stragglers) {
+  if (rows.length <= MAX_ROW_COUNT) {
+    return rows;
+  }
+  const shown = stragglers.slice(0, MAX_STRAGGLER_ROW_COUNT);
+  const others = rows.filter((row) => !shown.includes(row));
+  const bandSize = Math.ceil(others.length / (MAX_ROW_COUNT - MAX_STRAGGLER_ROW_COUNT));
+  for (let start = 0; start < others.length; start += bandSize) {
+    shown.push(mergeRows(others.slice(start, start + bandSize)));
+  }
+  return shown;
+}
+
+function drawRow(context, row, top, getX, seconds) {
+  const height = ROW_HEIGHT - 2;
+  // In a band, thin marks keep one worker's event from looking like the whole band's.
+  const markHeight = row.isBand ? 4 : height;
+  context.fillStyle = row.isBand ? "#5c6878" : "#1c2430";
+  context.fillText(row.label, LABEL_WIDTH - 8, top + height - 2, LABEL_WIDTH - 8);
+  row.busyPercent.forEach((busy, index, { length }) => {
+    const [left, right] = [getX(index / length), getX((index + 1) / length)];
+    context.fillStyle = `color-mix(in srgb, ${COLORS.computing} ${busy}%, ${COLORS.waiting})`;
+    context.fillRect(left, top, right - left, height);
+    if (row.highlights[index]) {
+      context.fillStyle = row.highlights[index];
+      context.fillRect(left, top + height - markHeight, right - left, markHeight);
+    }
+  });
+  for (const kind of ["tookOver", "gaveUp"]) {
+    context.fillStyle = COLORS[kind];
+    row[kind].forEach((move) => context.fillRect(getX(move.seconds / seconds) - 1, top, 3, markHeight));
+  }
+}
+
+function drawRows(canvas, rows, seconds) {
+  const height = rows.length * ROW_HEIGHT + AXIS_HEIGHT;
+  canvas.style.height = `${height}px`;
+  const width = canvas.clientWidth;
+  canvas.width = width * devicePixelRatio;
+  canvas.height = height * devicePixelRatio;
+  const context = canvas.getContext("2d");
+  context.scale(devicePixelRatio, devicePixelRatio);
+  context.font = "11px system-ui, sans-serif";
+  context.textAlign = "right";
+  const getX = (fraction) => Math.round(LABEL_WIDTH + fraction * (width - LABEL_WIDTH - RIGHT_MARGIN));
+  rows.forEach((row, index) => drawRow(context, row, index * ROW_HEIGHT, getX, seconds));
+  context.fillStyle = "#5c6878";
+  context.textAlign = "center";
+  for (let tick = 0; tick <= TICK_COUNT; tick++) {
+    context.fillText(formatSeconds((seconds * tick) / TICK_COUNT), getX(tick / TICK_COUNT), height - 5);
+  }
+}
+
+function describeRow(row) {
+  return (
+    `${row.description}: iteration computed ${formatSeconds(row.computeSeconds)},` +
+    ` waited ${formatSeconds(row.waitSeconds)}, discarded ${formatSeconds(row.discardedSeconds)};` +
+    ` gave up ${row.gaveUp.length} and took over ${row.tookOver.length} partitions.`
+  );
+}
+
+function describeStragglers(workerCount, stragglers) {
+  const names = stragglers.slice(0, 8).map((row) => row.id).join(", ");
+  const summary = stragglers.length ? `${stragglers.length} straggled, worst first: ${names}` : "none straggled";
+  return `Of ${workerCount} workers, ${summary}.`;
+}
+
+/** Draws `timeline`. `caption` names the stragglers, or describes the row under the pointer. */
+export function renderTimeline(canvas, caption, timeline) {
+  canvas.hidden = !timeline.workers.length;
+  if (canvas.hidden) {
+    caption.textContent = "This leader has no trace of the job.";
+    return;
+  }
+  const workerRows = createWorkerRows(timeline).sort((a, b) => compareNames(a.id, b.id));
+  const stragglers = findStragglers(workerRows);
+  const rows = limitRows(workerRows, stragglers);
+  drawRows(canvas, rows, timeline.seconds);
+  const summary = describeStragglers(workerRows.length, stragglers);
+  canvas.ariaLabel = summary;
+  canvas.onpointermove = (event) => {
+    const row = rows[Math.floor(event.offsetY / ROW_HEIGHT)];
+    caption.textContent = row ? describeRow(row) : summary;
+  };
+  canvas.onpointerleave = () => (caption.textContent = summary);
+  if (!canvas.matches(":hover")) {
+    caption.textContent = summary;
+  }
+}

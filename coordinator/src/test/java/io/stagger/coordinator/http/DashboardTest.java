@@ -1,0 +1,202 @@
+package io.stagger.coordinator.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import io.stagger.coordinator.proto.ClusterView;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.JobTimeline;
+import io.stagger.coordinator.proto.JobView;
+import io.stagger.coordinator.proto.ProgressSample;
+import io.stagger.coordinator.proto.WorkerState;
+import io.stagger.coordinator.proto.WorkerTimeline;
+import io.stagger.coordinator.proto.WorkerView;
+import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.JobSummary;
+import io.stagger.transport.proto.TraceSpan;
+import io.stagger.transport.proto.WorkerInfo;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Drives the dashboard in headless Chromium. Screenshots go to {@code target/screenshots}. */
+class DashboardTest {
+  private static final int ROUND_COUNT = 40;
+  private static final long ROUND_MICROS = 100_000;
+
+  @AutoClose("quit")
+  static ChromeDriver browser;
+
+  @AutoClose ApiFixture api;
+
+  @BeforeAll
+  static void startBrowser() {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(findProgram("chromium"))
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--disable-dev-shm-usage",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                "--window-size=1300,1500");
+    if (System.getProperty("user.name").equals("root")) {
+      // Chromium does not start as root with its sandbox.
+      options.addArguments("--no-sandbox");
+    }
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(findProgram("chromedriver"))
+                .build(),
+            options);
+  }
+
+  private static File findProgram(String name) {
+    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
+        .map(directory -> new File(directory, name))
+        .filter(File::canExecute)
+        .findFirst()
+        .orElseGet(() -> abort(name + " is not on the PATH"));
+  }
+
+  @BeforeEach
+  void startServers(@TempDir Path directory) throws IOException {
+    api = new ApiFixture(directory, "http");
+  }
+
+  @Test
+  void showsNothingUntilTheRightTokenIsEntered() {
+    addJob("pagerank", "/data/links");
+    browser.get(api.leaderUrl.toString());
+    waitForText("#sign-in", "API token");
+    browser.findElement(By.id("token")).sendKeys("wrong", Keys.ENTER);
+    waitForText("#notice", "rejects this token");
+    assertThat(browser.getPageSource()).doesNotContain("/data/links");
+    browser.findElement(By.id("token")).sendKeys(api.config.token(), Keys.ENTER);
+    waitForText("#jobs", "/data/links");
+  }
+
+  @Test
+  void followsToTheLeaderAndKeepsUsersTextAsText() {
+    String markup = "<img src=x onerror=\"document.title='run'\">";
+    addJob(markup, markup);
+    api.service.jobs.replaceAll(job ->
+        job.toBuilder()
+            .setState(JobState.JOB_STATE_FAILED)
+            .setFailure(Failure.newBuilder().setMessage(markup))
+            .build());
+    addJob("kmeans", "/data/points");
+    browser.get(api.followerUrl + "/#token=" + api.config.token());
+    waitForText("#jobs", markup);
+    browser.findElement(By.linkText("job-0")).click();
+    waitForText("#job-problem", markup);
+    assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+    assertThat(browser.getCurrentUrl()).isEqualTo(api.leaderUrl + "/#job=job-0");
+  }
+
+  @Test
+  void singlesOutStragglersAmongAThousandWorkers() throws IOException {
+    addJob("pagerank", "/data/links");
+    var cluster =
+        ClusterView.newBuilder()
+            .setRequiredFailureDomains(2)
+            .setAnsweringFailureDomains(999)
+            .setBlockCount(16_000)
+            .setUnderReplicatedBlockCount(32);
+    var timeline = JobTimeline.newBuilder();
+    for (int index = 0; index < 1000; index++) {
+      cluster.addWorkers(
+          WorkerView.newBuilder()
+              .setState(index == 500 ? WorkerState.WORKER_STATE_DOWN : WorkerState.WORKER_STATE_UP)
+              .setInfo(WorkerInfo.newBuilder().setNodeId("worker-" + index)));
+      timeline.addWorkers(createWorkerTimeline(index));
+    }
+    for (int round = 1; round <= ROUND_COUNT; round++) {
+      timeline.addSamples(
+          ProgressSample.newBuilder()
+              .setSummary(
+                  JobSummary.newBuilder()
+                      .setRounds(round)
+                      .putMetrics("errorEstimate", Math.pow(0.7, round))));
+    }
+    api.service.cluster = cluster.build();
+    api.service.timeline = timeline.build();
+
+    browser.get(api.leaderUrl + "/#token=" + api.config.token());
+
+    waitForText(
+        "#timeline-detail", "Of 1000 workers, 2 straggled, worst first: worker-713, worker-42.");
+    waitForText("#health", "999 of 1000");
+    waitForText("#workers tr:nth-child(2)", "worker-500 DOWN");
+    assertThat(browser.findElement(By.id("timeline")).getSize().getHeight()).isLessThan(700);
+    assertThat(browser.findElements(By.cssSelector("#convergence circle"))).hasSize(ROUND_COUNT);
+    Path screenshots = Files.createDirectories(Path.of("target/screenshots"));
+    Files.write(
+        screenshots.resolve("thousand-workers.png"), browser.getScreenshotAs(OutputType.BYTES));
+  }
+
+  /** All wait for worker 42 in rounds 5 to 7, and worker 713 gives up partitions in round 20. */
+  private static WorkerTimeline createWorkerTimeline(int index) {
+    var worker = WorkerTimeline.newBuilder().setNodeId("worker-" + index);
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      if (index == 42 || round < 5 || round > 7) {
+        worker.addSpans(
+            TraceSpan.newBuilder()
+                .setName("sweep")
+                .setStartMicros(round * ROUND_MICROS)
+                .setDurationMicros(ROUND_MICROS - 1000));
+      }
+    }
+    if (index > 713 && index < 720) {
+      worker.addSpans(
+          TraceSpan.newBuilder()
+              .setName("reassign partition %d from worker-713".formatted(index))
+              .setStartMicros(20 * ROUND_MICROS));
+    }
+    return worker.build();
+  }
+
+  private void addJob(String algorithm, String input) {
+    api.service.jobs.add(
+        JobView.newBuilder()
+            .setId("job-" + api.service.jobs.size())
+            .setState(JobState.JOB_STATE_COMPLETE)
+            .setEndMillis(4000)
+            .setSpec(
+                JobSpec.newBuilder()
+                    .setAlgorithm(algorithm)
+                    .setInput(InputSpec.newBuilder().setLocation(input)))
+            .build());
+  }
+
+  private static void waitForText(String selector, String expected) {
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .ignoreExceptions()
+        .untilAsserted(() ->
+            assertThat(browser.findElement(By.cssSelector(selector)).getText()).contains(expected));
+  }
+}

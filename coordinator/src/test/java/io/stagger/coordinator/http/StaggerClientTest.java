@@ -1,0 +1,242 @@
+package io.stagger.coordinator.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.graph.VertexIds;
+import io.stagger.api.result.ResultCodec;
+import io.stagger.api.result.ResultPart;
+import io.stagger.api.result.ResultValues;
+import io.stagger.client.ClientConfig;
+import io.stagger.client.JobInput;
+import io.stagger.client.JobOutput;
+import io.stagger.client.JobRequest;
+import io.stagger.client.StaggerClient;
+import io.stagger.client.model.InputKind;
+import io.stagger.client.model.JobStatus;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.JobView;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.JobSummary;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.ValueLayout;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Java client against the real HTTP server. */
+class StaggerClientTest {
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(200);
+
+  private final JobRequest request =
+      JobRequest.forAlgorithm("pagerank", InputKind.GRAPH).setIdempotencyKey("nightly-7");
+  @TempDir Path directory;
+  @AutoClose ApiFixture api;
+  private StaggerClient client;
+
+  @BeforeEach
+  void startServers(@TempDir Path credentialsDirectory) throws IOException {
+    api = new ApiFixture(credentialsDirectory, "https");
+    client = new StaggerClient(api.config);
+    request.setInput(
+        JobInput.of(Files.writeString(directory.resolve("edges"), "1 2\n").toString()));
+  }
+
+  @Test
+  void retriesWithTheSameKeyThroughAnElection() {
+    api.service.planFailures(List.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE));
+    assertThat(submitJob().accepted()).isTrue();
+    assertThat(api.service.submissions)
+        .map(JobSpec::getIdempotencyKey)
+        .hasSize(3)
+        .containsOnly("nightly-7");
+  }
+
+  @Test
+  void reportsARefusalWithoutRetrying() {
+    api.service.planFailures(List.of(ErrorCode.REFUSED));
+    assertFailsWith(this::submitJob, ErrorCode.REFUSED);
+  }
+
+  @Test
+  void refusalAfterAnUnknownOutcomeStaysUnknown() {
+    client = new StaggerClient(api.config, SHORT_TIMEOUT);
+    api.service.planFailures(List.of(ErrorCode.OUTCOME_UNKNOWN));
+    api.service.planFailures(Collections.nCopies(1000, ErrorCode.REFUSED));
+    assertFailsWith(this::submitJob, ErrorCode.OUTCOME_UNKNOWN).hasMessageContaining("nightly-7");
+  }
+
+  @Test
+  void submissionAfterTheLeaderStoppedIsCertainlyNotAccepted() {
+    client = new StaggerClient(api.config, SHORT_TIMEOUT);
+    client.listJobs();
+    api.leader.close();
+    assertFailsWith(this::submitJob, ErrorCode.UNAVAILABLE)
+        .hasMessageContaining("1 of 2 coordinators answer");
+  }
+
+  @Test
+  void silentCoordinatorGetsNoSubmission() throws IOException {
+    try (var silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      var urls =
+          Map.of("a", URI.create("http://127.0.0.1:" + silent.getLocalPort()), "b", api.leaderUrl);
+      client =
+          new StaggerClient(
+              new ClientConfig(urls, api.config.token(), api.config.certificateAuthority()),
+              Duration.ZERO);
+      assertThat(submitJob().accepted()).isTrue();
+    }
+  }
+
+  @Test
+  void waitOutlastsTheLeaderTimeoutAndNeverReportsNotAccepted() {
+    client = new StaggerClient(api.config, Duration.ZERO);
+    String jobId = submitJob().id();
+    api.service.planFailures(Collections.nCopies(5, ErrorCode.UNAVAILABLE));
+    assertThat(client.waitForJob(jobId, _ -> {}).state().hasEnded()).isTrue();
+
+    client = new StaggerClient(api.config, Duration.ZERO, SHORT_TIMEOUT);
+    String secondJobId = submitJob().id();
+    api.leader.close();
+    assertFailsWith(() -> client.waitForJob(secondJobId, _ -> {}), ErrorCode.OUTCOME_UNKNOWN)
+        .hasMessageContaining("nightly-7");
+  }
+
+  @Test
+  void rejectsAnotherClustersTokenAndCertificate() throws IOException {
+    try (var other = new ApiFixture(directory.resolve("other"), "https")) {
+      var wrongToken =
+          new ClientConfig(
+              api.config.coordinators(), other.config.token(), api.config.certificateAuthority());
+      assertFailsWith(new StaggerClient(wrongToken)::listJobs, ErrorCode.UNAUTHENTICATED);
+      var wrongAuthority =
+          new ClientConfig(
+              api.config.coordinators(), api.config.token(), other.config.certificateAuthority());
+      assertFailsWith(
+              new StaggerClient(wrongAuthority, Duration.ZERO)::listJobs, ErrorCode.UNAVAILABLE)
+          .hasMessageContaining("PKIX");
+    }
+  }
+
+  @Test
+  void uploadsOnlyTheInputThatWorkersCannotSee() throws IOException {
+    byte[] content = new byte[(8 << 20) + 5];
+    new Random(1).nextBytes(content);
+    Path vertices = Files.createDirectory(directory.resolve("vertices"));
+    Files.write(vertices.resolve("part-0"), content);
+    Files.write(vertices.resolve("part-1"), new byte[0]);
+    Files.write(vertices.resolve("part-2"), new byte[] {7});
+    request.setVertexList(JobInput.of(vertices.toString())).putAttachment("jar", new byte[] {1, 2});
+    api.service.inputVisibility = spec -> spec.getVertexList().getUploadedFilesCount() > 0;
+    List<JobStatus> reports = new ArrayList<>();
+
+    client.submitJob(request, reports::add);
+
+    JobSpec spec = api.service.submissions.getLast();
+    assertThat(spec.getInput().getUploadedFilesList()).isEmpty();
+    assertThat(spec.getVertexList().getUploadedFilesList())
+        .map(file -> readBlocks(file.getBlocksList()))
+        .containsExactly(content, new byte[0], new byte[] {7});
+    assertThat(readBlocks(List.of(spec.getAttachmentsOrThrow("jar")))).containsExactly(1, 2);
+    assertThat(reports).isNotEmpty().allMatch(JobStatus::accepted);
+    assertThat(api.service.commands).endsWith("close 1");
+  }
+
+  @Test
+  void latestRoundIsDescribedByItsOwnFigures() {
+    addJobWithResult(JobState.JOB_STATE_RUNNING);
+    Path output = directory.resolve("output");
+    assertFailsWith(
+        () -> client.exportResult("job-0", JobOutput.of(output.toString())), ErrorCode.CONFLICT);
+    JobStatus exported = client.exportLatestRound("job-0", JobOutput.of(output.toString()));
+    assertThat(exported.findMetric("errorBound")).hasValue(0.25);
+    assertThat(output.resolve("job.json"))
+        .content()
+        .contains("\"rounds\" : 5", "\"errorBound\" : 0.25", "RUNNING");
+  }
+
+  @Test
+  void failedDownloadLeavesTheEarlierOutputIntact() throws IOException {
+    addJobWithResult(JobState.JOB_STATE_COMPLETE);
+    var output = new JobOutput(directory.resolve("output").toString(), Map.of(), true);
+    client.exportResult("job-0", output);
+    api.service.blockReadFailure = ErrorCode.DATA_LOST;
+
+    assertFailsWith(() -> client.exportResult("job-0", output), ErrorCode.DATA_LOST);
+
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrder("edges", "output");
+    try (var parts = Files.list(directory.resolve("output/ranks"))) {
+      assertThat(parts.sorted().toList())
+          .map(part -> Files.readString(part))
+          .containsExactly("0\t0.5\n", "1\t0.5\n");
+    }
+  }
+
+  @Test
+  void namesReachTheServiceUnchanged() {
+    String name = "a b+c/../%2F?é\r\n#";
+    client.deleteDataset(name);
+    client.drainWorker(name);
+    client.removeWorker(name);
+    assertThat(api.service.commands)
+        .containsExactly("delete dataset " + name, "drain " + name, "remove " + name);
+  }
+
+  @Test
+  void repeatedDeletionSucceedsOnlyAfterAnUnknownOutcome() {
+    api.service.planFailures(
+        List.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.NOT_FOUND, ErrorCode.NOT_FOUND));
+    client.deleteJob("job-0");
+    assertFailsWith(() -> client.deleteJob("job-0"), ErrorCode.NOT_FOUND);
+  }
+
+  private JobStatus submitJob() {
+    return client.submitJob(request, _ -> {});
+  }
+
+  private void addJobWithResult(JobState state) {
+    api.service.jobs.add(
+        JobView.newBuilder()
+            .setId("job-0")
+            .setState(state)
+            .setSummary(JobSummary.newBuilder().setRounds(9).putMetrics("errorBound", 0.01))
+            .setCommittedRound(JobSummary.newBuilder().setRounds(5).putMetrics("errorBound", 0.25))
+            .build());
+    for (long id = 0; id < 2; id++) {
+      var ranks =
+          new ResultPart.Table(
+              "ranks", new VertexIds.Numeric(new long[] {id}), ResultValues.of(new double[] {1}));
+      api.service.blocks.add(ResultCodec.encode(List.of(ranks)));
+    }
+  }
+
+  private byte[] readBlocks(List<BlockRef> blocks) {
+    var content = new ByteArrayOutputStream();
+    blocks.forEach(block ->
+        content.writeBytes(
+            api.service.blocks.get(block.getId().getIndex()).toArray(ValueLayout.JAVA_BYTE)));
+    return content.toByteArray();
+  }
+
+  private static AbstractThrowableAssert<?, ?> assertFailsWith(
+      ThrowingCallable call, ErrorCode expected) {
+    return assertThatThrownBy(call).hasFieldOrPropertyWithValue("code", expected);
+  }
+}

@@ -1,0 +1,234 @@
+package io.stagger.coordinator.raft;
+
+import static io.stagger.coordinator.raft.RaftCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stagger.api.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RatisLogTest {
+  @TempDir Path root;
+  @AutoClose RaftCluster cluster;
+
+  @Test
+  void soleMemberAppliesInSubmissionOrderAndSurvivesRestart() throws IOException {
+    cluster = new RaftCluster(root, 1);
+    RaftCluster.Member member = cluster.getMember(cluster.waitForLeader());
+    List<String> entries = IntStream.range(0, 100).mapToObj(index -> "entry-" + index).toList();
+    entries.stream().map(member::appendEntry).toList().forEach(CompletableFuture::join);
+    cluster.stopAll();
+    cluster.startAll();
+    assertThat(cluster.getMember(cluster.waitForLeader()).readEntries().join()).isEqualTo(entries);
+  }
+
+  @Test
+  void formatsOnlyOnRequestAndOnlyOnce() throws IOException {
+    cluster = new RaftCluster(root, 1);
+    cluster.stopAll();
+    assertThatThrownBy(() -> RatisLog.format(cluster.getDirectory(0), "node-0"))
+        .hasMessageContaining("already formatted");
+    cluster.wipeDisk(0);
+    assertThatThrownBy(cluster::startAll).hasMessageContaining("is not formatted");
+  }
+
+  @Test
+  void acceptsEntriesUpToTheLimit() throws IOException {
+    cluster = new RaftCluster(root, 1);
+    cluster.commitEntry("a" + " ".repeat(RatisProperties.MAX_ENTRY_BYTES - 1));
+    assertFailsWith(
+        cluster.getMember(0).appendEntry("b".repeat(RatisProperties.MAX_ENTRY_BYTES + 1)),
+        ErrorCode.UNAVAILABLE);
+    cluster.stopAll();
+    cluster.startAll();
+    cluster.waitUntilAllHold("a");
+  }
+
+  @Test
+  void leaderWithoutMajorityNeitherReadsNorClaimsFailure() throws IOException {
+    int leader = startWithFirstEntry();
+    assertFailsWith(cluster.getMember((leader + 1) % 3).appendEntry("x"), ErrorCode.UNAVAILABLE);
+    assertFailsWith(cluster.getMember((leader + 1) % 3).readEntries(), ErrorCode.UNAVAILABLE);
+    RaftCluster.Member member = cluster.getMember(leader);
+    // Entries are proposed continuously, so one is pending when the leader steps down.
+    CompletableFuture<?> proposals =
+        CompletableFuture.runAsync(() -> {
+          while (true) {
+            member.appendEntry("pending").join();
+          }
+        });
+    cluster.stopMember((leader + 1) % 3);
+    cluster.stopMember((leader + 2) % 3);
+    assertFailsWith(member.readEntries(), ErrorCode.UNAVAILABLE);
+    assertFailsWith(proposals, ErrorCode.OUTCOME_UNKNOWN);
+    waitUntil(() -> !member.leader);
+  }
+
+  @Test
+  void survivesLeaderLossAndFullRestartAtNewAddresses() throws IOException {
+    int leader = startWithFirstEntry();
+    cluster.stopMember(leader);
+    cluster.commitEntry("second");
+    cluster.stopAll();
+    IntStream.range(0, 3).forEach(cluster::assignNewAddress);
+    cluster.startAll();
+    cluster.waitUntilAllHold("first", "second");
+  }
+
+  @Test
+  void oldDiskAndLaggingPeerCannotElectALeaderThatLacksACommittedEntry() throws IOException {
+    startWithFirstEntry();
+    Path oldDisk = cluster.copyDisk(1);
+    cluster.stopMember(2);
+    cluster.commitEntry("second");
+    cluster.stopAll();
+    cluster.restoreDisk(1, oldDisk);
+    cluster.startMember(1);
+    cluster.startMember(2);
+    cluster.assertNoLeaderAppears();
+    cluster.startMember(0);
+    cluster.waitUntilAllHold("first", "second");
+  }
+
+  @Test
+  void oldDiskCatchesUpUnderTheSameLeader() throws IOException {
+    int follower = (startWithFirstEntry() + 1) % 3;
+    Path oldDisk = cluster.copyDisk(follower);
+    cluster.commitEntry("second");
+    cluster.commitEntry("third");
+    cluster.waitUntilAllHold("first", "second", "third");
+    cluster.stopMember(follower);
+    cluster.restoreDisk(follower, oldDisk);
+    cluster.startMember(follower);
+    cluster.waitUntilAllHold("first", "second", "third");
+    cluster.waitUntilAllVote();
+  }
+
+  @Test
+  void forcedVoteRestartsWithoutAnAbsentPeer() throws IOException {
+    startWithFirstEntry();
+    cluster.stopAll();
+    cluster.startWithForcedVote(0);
+    cluster.startWithForcedVote(1);
+    cluster.waitUntilAllHold("first");
+  }
+
+  @Test
+  void forcedVoteRebuildsALostMajorityFromTheLastDisk() throws IOException {
+    startWithFirstEntry();
+    for (int index = 0; index < 2; index++) {
+      cluster.stopMember(index);
+      cluster.wipeDisk(index);
+    }
+    waitUntil(() -> cluster.findLeader().isEmpty());
+    cluster.startMember(0);
+    cluster.startMember(1);
+    cluster.assertNoLeaderAppears();
+    cluster.stopMember(0);
+    cluster.startWithForcedVote(0);
+    cluster.waitUntilAllHold("first");
+    cluster.waitUntilAllVote();
+  }
+
+  @Test
+  void emptyDiskAtANewAddressJoinsFromASnapshotAndVotes() throws IOException {
+    int follower = (startWithFirstEntry() + 1) % 3;
+    int survivor = (follower + 1) % 3;
+    cluster.stopMember(follower);
+    cluster.wipeDisk(follower);
+    for (int index = 0; index < 4 * RaftCluster.SNAPSHOT_INTERVAL; index++) {
+      cluster.commitEntry("large" + " ".repeat(index % 16 == 0 ? 3 << 20 : 0));
+    }
+    RaftCluster.createWait()
+        .ignoreExceptions()
+        .untilAsserted(() -> {
+          assertThat(cluster.listFiles(survivor, "log_0-.*")).isEmpty();
+          assertThat(cluster.listFiles(survivor, "snapshot\\.\\d+_\\d+")).hasSize(2);
+        });
+    cluster.assignNewAddress(follower);
+    cluster.startMember(follower);
+    cluster.waitUntilAllVote();
+    cluster.commitEntry("joined");
+    cluster.waitUntilAllHold("first", "large", "joined");
+    assertThat(cluster.getDirectory(follower).resolve("identity")).content().contains("~");
+    cluster.stopMember(survivor);
+    cluster.commitEntry("last");
+    cluster.stopAll();
+    cluster.startAll();
+    cluster.waitUntilAllHold("first", "large", "joined", "last");
+  }
+
+  @Test
+  void corruptLogIsKeptUntilItsReplacementHasJoined() throws IOException {
+    startWithFirstEntry();
+    cluster.stopAll();
+    Path segment = cluster.listFiles(0, "log_.*").getFirst();
+    corruptByte(segment, 30);
+    cluster.startMember(0);
+    assertThat(segment).exists();
+    cluster.startMember(1);
+    cluster.startMember(2);
+    cluster.waitUntilAllHold("first");
+    cluster.waitUntilAllVote();
+    waitUntil(() -> Files.notExists(segment));
+  }
+
+  @Test
+  void soleMemberRefusesACorruptSnapshot() throws IOException {
+    cluster = new RaftCluster(root, 1);
+    for (int index = 0; index < RaftCluster.SNAPSHOT_INTERVAL + 2; index++) {
+      cluster.commitEntry("entry");
+    }
+    cluster.stopAll();
+    corruptByte(cluster.listFiles(0, "snapshot\\.\\d+_\\d+").getLast(), 0);
+    assertThatThrownBy(cluster::startAll).hasMessageContaining("does not match its checksum");
+  }
+
+  @Test
+  void memberStopsWhenItCannotWriteItsLog() throws IOException {
+    cluster = new RaftCluster(root, 1);
+    cluster.commitEntry("first");
+    cluster.wipeDisk(0);
+    RaftCluster.Member member = cluster.getMember(0);
+    assertFailsWith(member.appendEntry("second" + " ".repeat(5 << 20)), ErrorCode.OUTCOME_UNKNOWN);
+    waitUntil(() -> member.log.getTermination().isCompletedExceptionally() && !member.leader);
+    assertThat(member.entries).containsExactly("first");
+  }
+
+  @Test
+  void memberWithAnotherClustersCredentialsGetsNothing() throws IOException {
+    startWithFirstEntry();
+    cluster.stopMember(0);
+    cluster.startMember(0, true, cluster.generateCredentials("other"));
+    cluster.commitEntry("second");
+    RaftCluster.createWait()
+        .during(RaftCluster.ELECTION_TIMEOUT.multipliedBy(8))
+        .until(() -> !cluster.getMember(0).entries.contains("second"));
+  }
+
+  /** Starts three members, commits the entry {@code first}, and returns the leader's index. */
+  private int startWithFirstEntry() throws IOException {
+    cluster = new RaftCluster(root, 3);
+    cluster.commitEntry("first");
+    cluster.waitUntilAllHold("first");
+    return cluster.waitForLeader();
+  }
+
+  private static void corruptByte(Path file, int offset) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[offset] ^= 1;
+    Files.write(file, content);
+  }
+
+  private static void assertFailsWith(CompletableFuture<?> future, ErrorCode expected) {
+    assertThatThrownBy(future::join).cause().hasFieldOrPropertyWithValue("code", expected);
+  }
+}
