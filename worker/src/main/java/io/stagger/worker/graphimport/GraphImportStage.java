@@ -75,7 +75,8 @@ public final class GraphImportStage extends LaneStage {
             idType == IdType.STRING,
             edgeOptions.weighted(),
             Boolean.parseBoolean(spec.getInput().getOptionsOrDefault("undirected", "false")),
-            new JobParameters(spec.getTuningMap(), Map.of()).getInt("partitions-per-worker", 0)
+            new JobParameters(spec.getTuningMap(), Map.of())
+                    .getInt(InputListing.PARTITIONS_PER_WORKER, 0)
                 * lane.getGroup().getMemberCount());
     RowShape edgeShape = options.weighted() ? RowShape.WEIGHTED_EDGE : RowShape.EDGE;
     List<RowFormat> formats =
