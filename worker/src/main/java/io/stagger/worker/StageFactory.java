@@ -1,6 +1,13 @@
 package io.stagger.worker;
 
 import io.stagger.transport.proto.DatasetKind;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.worker.exact.ExactRoundStage;
+import io.stagger.worker.export.ExportStage;
+import io.stagger.worker.fixedpoint.FixedPointStage;
+import io.stagger.worker.graphimport.GraphImportStage;
+import io.stagger.worker.graphimport.VertexJoinStage;
+import io.stagger.worker.pointimport.PointImportStage;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 
@@ -9,23 +16,17 @@ public final class StageFactory {
   private StageFactory() {}
 
   public static Stage createStage(StageContext context) {
-    boolean graph =
-        context.getAssignment().getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
-    String className =
-        switch (context.getAssignment().getKind()) {
-          case STAGE_KIND_IMPORT ->
-              graph ? "graphimport.GraphImportStage" : "pointimport.PointImportStage";
-          case STAGE_KIND_JOIN -> "graphimport.VertexJoinStage";
-          case STAGE_KIND_ITERATE -> graph ? "fixedpoint.FixedPointStage" : "exact.ExactRoundStage";
-          default -> "export.ExportStage";
-        };
-    try {
-      return Class.forName("io.stagger.worker." + className)
-          .asSubclass(Stage.class)
-          .getConstructor(StageContext.class)
-          .newInstance(context);
-    } catch (ReflectiveOperationException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
-    }
+    StageAssignment assignment = context.getAssignment();
+    boolean graph = assignment.getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
+    return switch (assignment.getKind()) {
+      case STAGE_KIND_IMPORT ->
+          graph ? new GraphImportStage(context) : new PointImportStage(context);
+      case STAGE_KIND_JOIN -> new VertexJoinStage(context);
+      case STAGE_KIND_ITERATE ->
+          graph ? new FixedPointStage(context) : new ExactRoundStage(context);
+      case STAGE_KIND_EXPORT -> new ExportStage(context);
+      case STAGE_KIND_UNSPECIFIED, UNRECOGNIZED ->
+          throw new IllegalArgumentException("unknown stage kind " + assignment.getKindValue());
+    };
   }
 }

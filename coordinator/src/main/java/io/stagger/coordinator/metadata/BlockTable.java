@@ -185,8 +185,10 @@ public final class BlockTable {
   }
 
   void restoreHolders(BlockHolders stored) {
-    Set<String> holders = Objects.requireNonNull(blocks.get(stored.getId())).holders;
-    holders.clear();
-    holders.addAll(stored.getNodeIdsList());
+    // Reinsertion restores the order of the table too, so that all replicas write equal snapshots.
+    Block block = Objects.requireNonNull(blocks.remove(stored.getId()));
+    block.holders.clear();
+    block.holders.addAll(stored.getNodeIdsList());
+    blocks.put(stored.getId(), block);
   }
 }
