@@ -19,7 +19,8 @@ public interface EdgeReader extends AutoCloseable {
         content ->
             switch (content.getFormat()) {
               case TEXT -> new TextEdgeReader(content, shape, idType, options);
-              case PARQUET, NPY, FVECS ->
+              case PARQUET -> ParquetEdgeReader.create(content, shape, idType, options);
+              case NPY, FVECS ->
                   throw content.createError(
                       "a graph input must be delimited text or Parquet, but the format is "
                           + content.getFormat());

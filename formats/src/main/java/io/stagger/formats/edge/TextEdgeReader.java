@@ -24,7 +24,7 @@ final class TextEdgeReader implements EdgeReader {
     this.split = split;
     this.shape = shape;
     this.idType = idType;
-    layout = TextLayout.detect(split, options, shape.getColumnCount());
+    layout = TextLayout.detect(split, options, shape.getIdCount(), shape.getColumnCount());
     columns =
         EdgeColumns.resolveIndexes(
             split, shape, options, layout.columnNames(), layout.columnCount());

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -14,25 +15,41 @@ import java.util.regex.Pattern;
  * Thread-safe. Every method blocks, and reports a failure as a {@link StaggerException}.
  */
 public final class FileAccess {
-  private static final String S3_SCHEME = "s3://";
+
   private static final Pattern GLOB_COMPONENT = Pattern.compile("(?<![^/])[^/]*[*?\\[{]");
 
   private final FileStore localStore;
+  private final FileStore s3Store;
 
   /** Allows the directories and {@code s3://bucket/prefix} URIs in {@code allowedRoots}. */
   public FileAccess(List<String> allowedRoots) {
+    this(allowedRoots, List.of());
+  }
+
+  /** Also excludes {@code protectedDirectories}, such as a node's credentials, from the roots. */
+  public FileAccess(List<String> allowedRoots, List<Path> protectedDirectories) {
+    this(allowedRoots, protectedDirectories, System.getenv());
+  }
+
+  FileAccess(
+      List<String> allowedRoots, List<Path> protectedDirectories, Map<String, String> environment) {
     localStore =
         new LocalFileStore(
-            allowedRoots.stream().filter(root -> !isS3Location(root)).map(Path::of).toList());
+            allowedRoots.stream().filter(root -> !isS3Location(root)).map(Path::of).toList(),
+            List.copyOf(protectedDirectories));
+    s3Store =
+        new S3FileStore(
+            allowedRoots.stream().filter(FileAccess::isS3Location).map(S3Location::parse).toList(),
+            environment);
   }
 
   /** Allows whatever the process may access, as a client does for its own user. */
   public static FileAccess createUnrestricted() {
-    return new FileAccess(List.of("/", S3_SCHEME));
+    return new FileAccess(List.of("/", S3Location.SCHEME));
   }
 
   public static boolean isS3Location(String location) {
-    return location.startsWith(S3_SCHEME);
+    return location.startsWith(S3Location.SCHEME);
   }
 
   /** Returns whether {@code location}, or the directory that its glob starts in, can be listed. */
@@ -71,7 +88,8 @@ public final class FileAccess {
 
   /** Returns a file that another process has listed. Does not block. */
   public InputFile getFile(String name, long size, int fingerprint) {
-    return new InputFile(name, size, fingerprint, () -> getStore(name).openFile(name, size));
+    return new InputFile(
+        name, size, fingerprint, () -> getStore(name).openFile(name, size, fingerprint));
   }
 
   /** Returns whether this process can add files to the location of a {@link StagingArea}. */
@@ -106,9 +124,6 @@ public final class FileAccess {
   }
 
   private FileStore getStore(String location) {
-    if (isS3Location(location)) {
-      throw StaggerException.invalidInput("unsupported location " + location);
-    }
-    return localStore;
+    return isS3Location(location) ? s3Store : localStore;
   }
 }

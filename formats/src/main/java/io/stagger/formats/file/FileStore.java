@@ -11,7 +11,8 @@ interface FileStore {
   /** Returns the file {@code location}, or the files below it that {@code filter} accepts. */
   List<InputFile> listFiles(String location, NameFilter filter) throws IOException;
 
-  ByteSource openFile(String location, long expectedSize) throws IOException;
+  /** Opens a listed file. Opening or reading it fails if it has changed. */
+  ByteSource openFile(String location, long size, int fingerprint) throws IOException;
 
   boolean isWritable(String stagingLocation) throws IOException;
 

@@ -22,7 +22,10 @@ final class LocalFileStore implements FileStore {
 
   private final List<Path> allowedRoots;
 
-  LocalFileStore(List<Path> allowedRoots) {
+  private final List<Path> protectedDirectories;
+
+  LocalFileStore(List<Path> allowedRoots, List<Path> protectedDirectories) {
+    this.protectedDirectories = protectedDirectories;
     this.allowedRoots = allowedRoots;
   }
 
@@ -67,20 +70,38 @@ final class LocalFileStore implements FileStore {
     }
     String name = path.toString();
     long size = Files.size(path);
+    try (ByteSource source = openChannel(name, size)) {
+      int fingerprint = computeFingerprint(source, size);
+      return new InputFile(name, size, fingerprint, () -> openFile(name, size, fingerprint));
+    }
+  }
+
+  private static int computeFingerprint(ByteSource source, long size) throws IOException {
     CRC32C checksum = new CRC32C();
     ByteBuffer sample = ByteBuffer.allocate(FINGERPRINT_SAMPLE_BYTES);
-    try (ByteSource source = openFile(name, size)) {
-      for (long position : new long[] {0, size / 2, Math.max(0, size - sample.capacity())}) {
-        source.read(position, sample.clear());
-        checksum.update(sample.flip());
-      }
+    for (long position : new long[] {0, size / 2, Math.max(0, size - sample.capacity())}) {
+      source.read(position, sample.clear());
+      checksum.update(sample.flip());
     }
-    return new InputFile(name, size, (int) checksum.getValue(), () -> openFile(name, size));
+    return (int) checksum.getValue();
   }
 
   @Override
-  public ByteSource openFile(String location, long expectedSize) throws IOException {
-    return new ChannelSource(FileChannel.open(resolveAllowedPath(Path.of(location))), expectedSize);
+  public ByteSource openFile(String location, long size, int fingerprint) throws IOException {
+    ByteSource source = openChannel(location, size);
+    try {
+      if (computeFingerprint(source, size) != fingerprint) {
+        throw new IOException("its content changed during the import");
+      }
+      return source;
+    } catch (IOException e) {
+      source.close();
+      throw e;
+    }
+  }
+
+  private ByteSource openChannel(String location, long size) throws IOException {
+    return new ChannelSource(FileChannel.open(resolveAllowedPath(Path.of(location))), size);
   }
 
   @Override
@@ -127,13 +148,18 @@ final class LocalFileStore implements FileStore {
     }
     if (!isAllowed(realPath)) {
       throw StaggerException.invalidInput(
-          "%s resolves to a path outside the allowed roots %s".formatted(path, allowedRoots));
+          "%s resolves to a path outside the allowed roots %s, or in a node's own directory"
+              .formatted(path, allowedRoots));
     }
     return realPath;
   }
 
   private boolean isAllowed(Path realPath) throws IOException {
-    for (Path root : allowedRoots) {
+    return isBelowAny(realPath, allowedRoots) && !isBelowAny(realPath, protectedDirectories);
+  }
+
+  private static boolean isBelowAny(Path realPath, List<Path> roots) throws IOException {
+    for (Path root : roots) {
       if (Files.exists(root) && realPath.startsWith(root.toRealPath())) {
         return true;
       }

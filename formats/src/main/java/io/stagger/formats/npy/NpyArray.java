@@ -18,7 +18,8 @@ import java.nio.file.Path;
 /** A whole row-major array of less than 2 GiB in its own element type, such as a job's result. */
 public record NpyArray(long[] shape, ResultValues values) {
   public static NpyArray read(Path path) throws IOException {
-    InputFile file = FileAccess.createUnrestricted().getFile(path.toString(), Files.size(path), 0);
+    InputFile file =
+        FileAccess.createUnrestricted().listFiles(path.toRealPath().toString()).getFirst();
     try (OpenSplit content = OpenSplit.openReader(FileSplit.of(file), split -> split)) {
       NpyHeader header = NpyHeader.read(content);
       for (ElementType type : ElementType.values()) {

@@ -66,8 +66,11 @@ public final class ResultWriter {
                     entry.getKey(),
                     fileIndex,
                     format.getExtension()));
-        TsvWriter.writeTable(
-            file.getTemporaryPath(), selectRows(entry.getValue(), chunk, chunkCount));
+        List<TableRows> rows = selectRows(entry.getValue(), chunk, chunkCount);
+        switch (format) {
+          case TSV -> TsvWriter.writeTable(file.getTemporaryPath(), rows);
+          case PARQUET -> ParquetTableWriter.writeTable(file.getTemporaryPath(), rows);
+        }
         written.add(file);
       }
     } catch (IOException e) {

@@ -21,7 +21,7 @@ public final class PointReader implements AutoCloseable {
         switch (split.getFormat()) {
           case TEXT -> new TextRowDecoder(split, options);
           case NPY, FVECS -> new BinaryRowDecoder(split, options);
-          case PARQUET -> throw split.createError("unsupported format");
+          case PARQUET -> ParquetRowDecoder.create(split, options);
         };
   }
 

@@ -13,7 +13,7 @@ final class TextRowDecoder implements RowDecoder {
   private final RowCursor rows;
 
   TextRowDecoder(OpenSplit split, ReadOptions options) {
-    TextLayout layout = TextLayout.detect(split, options, 2);
+    TextLayout layout = TextLayout.detect(split, options, 0, 2);
     if (options.columns().isEmpty() || layout.columnCount() == 0) {
       RowDecoder.checkNoKeyColumn(split, layout.columnNames());
       columns = IntStream.range(0, layout.columnCount()).toArray();

@@ -1,10 +1,12 @@
 package io.stagger.formats.text;
 
+import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Decides whether the first row of a file holds column names, and refuses to guess when in doubt.
@@ -14,39 +16,60 @@ final class HeaderDetector {
       Pattern.compile(
           "(?i)(?=.)(source|src|from|target|dst|dest|destination|to)?[ _.-]?"
               + "(node|vertex|page|url|host|domain|user)?[ _.-]?(id|name)?");
+  private static final Pattern IDENTIFIER = Pattern.compile("[\\p{L}_].*");
   private static final Pattern WORDS = Pattern.compile("[\\p{L}_ ]+");
 
   private HeaderDetector() {}
 
-  static boolean hasHeader(OpenSplit file, List<Fields> rows, ReadOptions options) {
+  /** {@code idCount} is the number of leading columns that may hold strings. */
+  static boolean hasHeader(OpenSplit file, List<Fields> rows, ReadOptions options, int idCount) {
     if (options.hasHeader() != null) {
       return options.hasHeader();
     }
     Fields first = rows.getFirst();
     List<Fields> others = rows.subList(1, rows.size());
     int columnCount = first.getTrimmedCount();
-    if (!matchesAll(columnCount, column -> !first.isNumeric(column))) {
-      // pandas names the columns of a matrix 0, 1, 2 and so on.
-      if (columnCount > 1
-          && matchesAll(columnCount, column -> first.parseId(column) == column)
-          && !others.isEmpty()
-          && others.stream().allMatch(row -> row.parseId(0) < 0 && row.isNumeric(0))) {
-        throw createAmbiguityError(file, first);
-      }
+    if (isNumberedHeader(first, others)) {
+      throw createAmbiguityError(file, first);
+    }
+    if (IntStream.range(0, columnCount).anyMatch(first::isNumeric)
+        || (!others.isEmpty()
+            && others.stream()
+                .allMatch(
+                    row -> row.getTrimmedCount() > columnCount || row.getCount() < columnCount))) {
       return false;
     }
     if (matchesAll(Math.min(2, columnCount), column -> matches(ID_COLUMN_NAME, first, column))
-        || !matchesAll(columnCount, column -> !options.columns().contains(first.getText(column)))
-        || !matchesAll(columnCount, column -> !isMostlyNumeric(others, column))) {
+        || IntStream.range(0, columnCount)
+            .mapToObj(first::getText)
+            .anyMatch(options.columns()::contains)
+        || IntStream.range(idCount, columnCount)
+            .anyMatch(column ->
+                others.isEmpty()
+                    ? matches(IDENTIFIER, first, column)
+                    : isMostlyNumeric(others, column))) {
       return true;
     }
-    if (matchesAll(columnCount, column -> matches(WORDS, first, column))
-        && !others.isEmpty()
-        && others.stream()
-            .allMatch(row -> matchesAll(row.getCount(), column -> !matches(WORDS, row, column)))) {
+    boolean hasNumericIds = matchesAll(columnCount, column -> isMostlyNumeric(others, column));
+    if (hasNumericIds ? options.idType() == IdType.STRING : isOnlyRowOfWords(first, others)) {
       throw createAmbiguityError(file, first);
     }
-    return false;
+    return hasNumericIds;
+  }
+
+  /** pandas names the columns of a matrix 0, 1, 2 and so on. */
+  private static boolean isNumberedHeader(Fields first, List<Fields> others) {
+    return first.getTrimmedCount() > 1
+        && matchesAll(first.getTrimmedCount(), column -> first.parseId(column) == column)
+        && !others.isEmpty()
+        && others.stream().allMatch(row -> row.isNumeric(0) && row.getText(0).matches(".*[.eE].*"));
+  }
+
+  private static boolean isOnlyRowOfWords(Fields first, List<Fields> others) {
+    return matchesAll(first.getTrimmedCount(), column -> matches(WORDS, first, column))
+        && !others.isEmpty()
+        && others.stream()
+            .allMatch(row -> matchesAll(row.getCount(), column -> !matches(WORDS, row, column)));
   }
 
   private static boolean isMostlyNumeric(List<Fields> rows, int column) {

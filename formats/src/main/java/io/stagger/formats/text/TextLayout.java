@@ -23,16 +23,18 @@ public record TextLayout(
     List<Fields> sampleRows) {
 
   /**
-   * Detects what {@code options} leave open, for rows of {@code minColumnCount} or more columns.
+   * Detects what {@code options} leave open, for rows that start with {@code idCount} ids and
+   * probably have {@code minColumnCount} or more columns.
    */
-  public static TextLayout detect(OpenSplit file, ReadOptions options, int minColumnCount) {
+  public static TextLayout detect(
+      OpenSplit file, ReadOptions options, int idCount, int minColumnCount) {
     TextSample sample = new TextSample(file);
     Delimiter delimiter =
         options.delimiter() != null ? options.delimiter() : sample.detectDelimiter(minColumnCount);
     List<TextSample.Row> rows = sample.splitRows(delimiter);
     List<Fields> fields = rows.stream().map(TextSample.Row::fields).toList();
     int columnCount = rows.isEmpty() ? 0 : fields.getFirst().getTrimmedCount();
-    if (rows.isEmpty() || !HeaderDetector.hasHeader(file, fields, options)) {
+    if (rows.isEmpty() || !HeaderDetector.hasHeader(file, fields, options, idCount)) {
       return new TextLayout(delimiter, sample.getTextStart(), List.of(), columnCount, fields);
     }
     return new TextLayout(

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The first lines of a text file that are neither blank nor comments. */
 final class TextSample {
@@ -85,7 +86,8 @@ final class TextSample {
     for (Delimiter candidate : Delimiter.values()) {
       int splitCount = 0;
       for (Row row : bestCount < lines.size() ? splitRows(candidate) : List.<Row>of()) {
-        splitCount += row.fields().getTrimmedCount() > 1 ? 1 : 0;
+        boolean isInsideUrl = candidate != Delimiter.TAB && hasUrlAndSpace(row.fields());
+        splitCount += row.fields().getTrimmedCount() > 1 && !isInsideUrl ? 1 : 0;
       }
       if (splitCount > bestCount) {
         best = candidate;
@@ -93,5 +95,14 @@ final class TextSample {
       }
     }
     return best;
+  }
+
+  /**
+   * A URL has no space, so a space that remains in a field of a row of URLs is the real delimiter.
+   */
+  private static boolean hasUrlAndSpace(Fields row) {
+    return row.getText(0).contains("://")
+        && IntStream.range(0, row.getCount())
+            .anyMatch(field -> row.getText(field).matches(".* (\\w+://.*|[0-9.eE+-]+)"));
   }
 }

@@ -1,0 +1,176 @@
+package io.stagger.formats.file;
+
+import io.stagger.api.StaggerException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * The S3 operations that Stagger uses, and the only class that loads the AWS SDK.
+ *
+ * <p>The endpoint, region and credentials are all explicit, so the SDK contacts no other address,
+ * such as an instance metadata service.
+ */
+final class S3Objects {
+  /** An object. {@code fingerprint} changes with its content. */
+  record Entry(S3Location location, long size, int fingerprint) {}
+
+  private final S3Client client;
+
+  S3Objects(Map<String, String> environment) {
+    client = createClient(environment);
+  }
+
+  static S3Client createClient(Map<String, String> environment) {
+    String endpoint =
+        environment.getOrDefault(
+            "AWS_ENDPOINT_URL_S3", environment.getOrDefault("AWS_ENDPOINT_URL", ""));
+    if (!endpoint.matches("https?://.+")) {
+      throw StaggerException.invalidInput(
+          "s3:// needs an HTTP(S) URL in the environment variable AWS_ENDPOINT_URL of the client and of each worker,"
+              + " such as https://s3.us-east-1.amazonaws.com");
+    }
+    return S3Client.builder()
+        .httpClientBuilder(UrlConnectionHttpClient.builder())
+        .defaultsMode(DefaultsMode.STANDARD)
+        .overrideConfiguration(
+            overrides -> overrides.defaultProfileFile(ProfileFile.aggregator().build()))
+        .endpointOverride(URI.create(endpoint))
+        .forcePathStyle(true)
+        .region(Region.of(environment.getOrDefault("AWS_REGION", "us-east-1")))
+        .credentialsProvider(createCredentials(environment))
+        // Many S3-compatible servers reject the SDK's optional checksum trailers.
+        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+        .build();
+  }
+
+  private static AwsCredentialsProvider createCredentials(Map<String, String> environment) {
+    String keyId = environment.get("AWS_ACCESS_KEY_ID");
+    String secret = environment.get("AWS_SECRET_ACCESS_KEY");
+    String token = environment.get("AWS_SESSION_TOKEN");
+    if (keyId == null || secret == null) {
+      return AnonymousCredentialsProvider.create();
+    }
+    return StaticCredentialsProvider.create(
+        token == null
+            ? AwsBasicCredentials.create(keyId, secret)
+            : AwsSessionCredentials.create(keyId, secret, token));
+  }
+
+  /** Returns the object with exactly the key of {@code location}. */
+  Optional<Entry> findObject(S3Location location) throws IOException {
+    return findFirst(location.bucket(), location.key())
+        .filter(entry -> entry.location().equals(location));
+  }
+
+  boolean hasObjectsBelow(S3Location directory) throws IOException {
+    return findFirst(directory.bucket(), directory.getPrefix()).isPresent();
+  }
+
+  private Optional<Entry> findFirst(String bucket, String prefix) throws IOException {
+    return translateErrors(() ->
+        client
+            .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix).maxKeys(1))
+            .contents()
+            .stream()
+            .findFirst()
+            .map(object -> createEntry(bucket, object)));
+  }
+
+  /** Lists the objects at any depth, without the markers of directories. */
+  List<Entry> listObjectsBelow(S3Location directory) throws IOException {
+    return translateErrors(() ->
+        client
+            .listObjectsV2Paginator(
+                request -> request.bucket(directory.bucket()).prefix(directory.getPrefix()))
+            .contents()
+            .stream()
+            .filter(object -> !object.key().endsWith("/"))
+            .map(object -> createEntry(directory.bucket(), object))
+            .toList());
+  }
+
+  private static Entry createEntry(String bucket, S3Object object) {
+    return new Entry(
+        new S3Location(bucket, object.key()), object.size(), computeFingerprint(object.eTag()));
+  }
+
+  private static int computeFingerprint(String entityTag) {
+    return entityTag.replace("\"", "").hashCode();
+  }
+
+  /** Reads the non-empty range from {@code start} inclusive to {@code end} exclusive. */
+  ByteBuffer readRange(Entry object, long start, long end) throws IOException {
+    S3Location location = object.location();
+    ResponseBytes<GetObjectResponse> response =
+        translateErrors(() ->
+            client.getObjectAsBytes(request ->
+                request
+                    .bucket(location.bucket())
+                    .key(location.key())
+                    .range("bytes=" + start + "-" + (end - 1))));
+    if (computeFingerprint(response.response().eTag()) != object.fingerprint()
+        || response.asByteBuffer().remaining() != end - start) {
+      throw new IOException("the object changed during the import");
+    }
+    return response.asByteBuffer();
+  }
+
+  void putObject(S3Location location, Path content) throws IOException {
+    translateErrors(() ->
+        client.putObject(
+            request -> request.bucket(location.bucket()).key(location.key()), content));
+  }
+
+  void putEmptyObject(S3Location location) throws IOException {
+    translateErrors(() ->
+        client.putObject(
+            request -> request.bucket(location.bucket()).key(location.key()), RequestBody.empty()));
+  }
+
+  void copyObject(S3Location source, S3Location target) throws IOException {
+    translateErrors(() ->
+        client.copyObject(request ->
+            request
+                .sourceBucket(source.bucket())
+                .sourceKey(source.key())
+                .destinationBucket(target.bucket())
+                .destinationKey(target.key())));
+  }
+
+  void deleteObject(S3Location location) throws IOException {
+    translateErrors(() ->
+        client.deleteObject(request -> request.bucket(location.bucket()).key(location.key())));
+  }
+
+  private static <T> T translateErrors(Supplier<T> request) throws IOException {
+    try {
+      return request.get();
+    } catch (SdkException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.stagger.formats.file;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.Gatherers;
+
+/**
+ * A hidden prefix inside the target. S3 has no rename, so publication copies the objects on the
+ * server. The marker file is deleted first and copied last.
+ */
+final class S3StagingArea implements StagingArea {
+  private static final String STAGING_PREFIX = "_stagger-staging-";
+  private static final int MAX_REQUEST_COUNT = 16;
+
+  /** Exists during publication. It lets a later export replace what an interrupted one left. */
+  private static final String INCOMPLETE_NAME = "_INCOMPLETE";
+
+  private interface Request {
+    void send(String name) throws IOException;
+  }
+
+  private final S3Objects objects;
+  private final S3Location target;
+  private final S3Location directory;
+
+  S3StagingArea(S3Objects objects, S3Location target, String token) {
+    this.objects = objects;
+    this.target = target;
+    directory = target.resolveName(STAGING_PREFIX + token);
+  }
+
+  @Override
+  public String getLocation() {
+    return directory.toString();
+  }
+
+  @Override
+  public List<String> listTargetNames() throws IOException {
+    List<String> names = listNames(target);
+    return names.contains(INCOMPLETE_NAME) ? List.of() : names;
+  }
+
+  @Override
+  public void create() throws IOException {
+    objects.putEmptyObject(directory.resolveName("created"));
+  }
+
+  @Override
+  public void replaceTarget(String markerName) throws IOException {
+    S3Location content = directory.resolveName(CONTENT_DIRECTORY);
+    Request copy = name -> objects.copyObject(content.resolveName(name), target.resolveName(name));
+    Request delete = name -> objects.deleteObject(target.resolveName(name));
+    objects.putEmptyObject(target.resolveName(INCOMPLETE_NAME));
+    delete.send(markerName);
+    sendConcurrently(listNames(target), INCOMPLETE_NAME, delete);
+    sendConcurrently(listNames(content), markerName, copy);
+    copy.send(markerName);
+    delete.send(INCOMPLETE_NAME);
+  }
+
+  @Override
+  public void delete() throws IOException {
+    sendConcurrently(
+        listNames(directory), "", name -> objects.deleteObject(directory.resolveName(name)));
+  }
+
+  private List<String> listNames(S3Location parent) throws IOException {
+    return objects.listObjectsBelow(parent).stream()
+        .map(entry -> entry.location().key().substring(parent.getPrefix().length()))
+        .filter(name -> !name.startsWith(STAGING_PREFIX))
+        .toList();
+  }
+
+  private static void sendConcurrently(List<String> names, String excludedName, Request request)
+      throws IOException {
+    try {
+      names.stream()
+          .filter(name -> !name.equals(excludedName))
+          .gather(Gatherers.mapConcurrent(MAX_REQUEST_COUNT, name -> sendUnchecked(request, name)))
+          .forEach(_ -> {});
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private static String sendUnchecked(Request request, String name) {
+    try {
+      request.send(name);
+      return name;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.stagger.formats.parquet;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.formats.file.OpenSplit;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnPath;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
+
+/** The row groups of a Parquet file whose midpoints lie in a split. */
+public final class ParquetTable {
+  private static final List<String> SPARK_VECTOR_FIELDS =
+      List.of("type", "size", "indices", "values");
+  private static final String SPARK_DENSE_TYPE = "1";
+
+  private final OpenSplit split;
+  private final ParquetFileReader file;
+  private final MessageType schema;
+  private List<ParquetColumn> columns = List.of();
+  private int nextGroup;
+  private long rowIndex = -1;
+  private long remainingGroupRowCount;
+
+  /** Reads the footer. Call this and every other method inside {@link #translateErrors}. */
+  public ParquetTable(OpenSplit split) {
+    if (split.isCompressed()) {
+      throw split.createError("a Parquet file must not be compressed as a whole");
+    }
+    this.split = split;
+    ParquetReadOptions options =
+        ParquetReadOptions.builder(new PlainParquetConfiguration())
+            .withRange(split.getStart(), split.getEnd())
+            .withCodecFactory(new PageCodecs())
+            .usePageChecksumVerification()
+            .build();
+    try {
+      file = ParquetFileReader.open(new SplitInputFile(split), options);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    schema = file.getFileMetaData().getSchema();
+  }
+
+  /**
+   * Reports the many exception types that a corrupt file causes in parquet-java as input errors.
+   */
+  public static <T> T translateErrors(OpenSplit split, Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (StaggerException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      Throwable cause = e;
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      throw new StaggerException(
+          ErrorCode.INVALID_INPUT,
+          "%s: the Parquet file is truncated, corrupt or unsupported: %s"
+              .formatted(split.getName(), cause.getMessage()),
+          e);
+    }
+  }
+
+  public List<String> listColumnNames() {
+    return schema.getFields().stream().map(Type::getName).toList();
+  }
+
+  /** Returns the number of rows in the split. */
+  public long getRowCount() {
+    return file.getRecordCount();
+  }
+
+  /** Returns the cursors of the top-level columns at {@code indexes}. No other column is read. */
+  public List<ParquetColumn> selectColumns(int[] indexes) {
+    columns = IntStream.of(indexes).mapToObj(index -> new ParquetColumn(findLeaf(index))).toList();
+    List<Type> fields = IntStream.of(indexes).distinct().mapToObj(schema::getType).toList();
+    file.setRequestedSchema(new MessageType(schema.getName(), fields));
+    return columns;
+  }
+
+  private ColumnDescriptor findLeaf(int index) {
+    String name = schema.getFieldName(index);
+    List<ColumnDescriptor> leaves =
+        schema.getColumns().stream().filter(leaf -> leaf.getPath()[0].equals(name)).toList();
+    if (leaves.size() == 1 && leaves.getFirst().getMaxRepetitionLevel() <= 1) {
+      return leaves.getFirst();
+    }
+    if (!leaves.stream().map(leaf -> leaf.getPath()[1]).toList().equals(SPARK_VECTOR_FIELDS)) {
+      throw split.createError(
+          "column '%s' is nested, but must be a primitive or a list of numbers".formatted(name));
+    }
+    for (BlockMetaData group : file.getRowGroups()) {
+      if (!SPARK_DENSE_TYPE.equals(
+          findChunk(group, leaves.getFirst()).getStatistics().minAsString())) {
+        throw split.createError(
+            "column '%s' has sparse Spark vectors; convert it with vector_to_array"
+                .formatted(name));
+      }
+    }
+    return leaves.getLast();
+  }
+
+  private static ColumnChunkMetaData findChunk(BlockMetaData group, ColumnDescriptor leaf) {
+    ColumnPath path = ColumnPath.get(leaf.getPath());
+    return group.getColumns().stream()
+        .filter(chunk -> chunk.getPath().equals(path))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the rounded mean number of values that a row of the split has in {@code column}. */
+  public long getValuesPerRow(ParquetColumn column) {
+    if (!column.isList()) {
+      return 1;
+    }
+    long valueCount =
+        file.getRowGroups().stream()
+            .mapToLong(group -> findChunk(group, column.getDescriptor()).getValueCount())
+            .sum();
+    return Math.round((double) valueCount / Math.max(1, getRowCount()));
+  }
+
+  /** Starts the next row, once all values of the previous one have been consumed. */
+  public boolean startRow() {
+    if (remainingGroupRowCount == 0 && !startRowGroup()) {
+      return false;
+    }
+    remainingGroupRowCount--;
+    rowIndex++;
+    return true;
+  }
+
+  private boolean startRowGroup() {
+    try {
+      List<BlockMetaData> groups = file.getRowGroups();
+      // Arrow writes empty row groups, which parquet-java refuses to read.
+      while (nextGroup < groups.size() && groups.get(nextGroup++).getRowCount() == 0) {
+        file.skipNextRowGroup();
+      }
+      PageReadStore pages = file.readNextRowGroup();
+      if (pages == null) {
+        return false;
+      }
+      columns.forEach(column -> column.startRowGroup(pages));
+      remainingGroupRowCount = pages.getRowCount();
+      rowIndex = pages.getRowIndexOffset().orElse(rowIndex + 1) - 1;
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns an input error for a value of the current row that is not {@code expected}. */
+  public StaggerException createValueError(ParquetColumn column, Object value, String expected) {
+    return split.createError(
+        "row index %d, column '%s' is %s, but must be %s"
+            .formatted(rowIndex, column.getName(), value, expected));
+  }
+
+  /** Returns an input error for a column whose type is not {@code expected}. */
+  public StaggerException createTypeError(ParquetColumn column, String expected) {
+    return split.createError(
+        "column '%s' has type %s, but must hold %s; select columns of %s with --columns"
+            .formatted(
+                column.getName(),
+                column.describeType(),
+                expected,
+                listColumnNames().stream().limit(20).toList()));
+  }
+}

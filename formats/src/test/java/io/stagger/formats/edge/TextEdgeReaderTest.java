@@ -1,0 +1,162 @@
+package io.stagger.formats.edge;
+
+import static io.stagger.formats.TestFiles.compressGzip;
+import static io.stagger.formats.TestFiles.createFile;
+import static io.stagger.formats.TestFiles.readEdges;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import io.stagger.formats.file.InputFile;
+import io.stagger.formats.text.LineBuffer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TextEdgeReaderTest {
+  private static final int WHOLE_FILE = Integer.MAX_VALUE;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1 2\n30 4\n",
+        "1\t2\n30 \t 4",
+        "\uFEFF1,2\r\n30,4\r\n",
+        "1;2\r30;4\r",
+        "# FromNodeId\tToNodeId\n\n  1  2  \n#\n30 4\n\n",
+        "\uFEFFpage,link\r\n1, 2\r\n,\r\n30, 4,\r\n",
+        "\"source\";\"target\"\n\"1\";\"2\"\n\"30\";\"4\"\n",
+        "dst,src\n2,1\n4,30\n",
+        "from page\tto page\n1\t2\n30\t4\n",
+        "0000000000000000000000001|2\n30|4\n"
+      })
+  void readsEveryDialectThroughAnySplitSize(String text) {
+    for (int splitBytes = 1; splitBytes < text.length() + 4; splitBytes++) {
+      assertThat(readEdges(createFile(text), RowShape.EDGE, Map.of(), splitBytes))
+          .containsExactly("1|2", "30|4");
+    }
+  }
+
+  @Test
+  void parsesIdsOfEveryLength() {
+    Random random = new Random(1);
+    List<String> expected = new ArrayList<>(List.of("0|" + Long.MAX_VALUE));
+    for (int row = 0; row < 50_000; row++) {
+      expected.add(
+          (random.nextLong() >>> random.nextInt(1, 64))
+              + "|"
+              + (random.nextLong() >>> random.nextInt(1, 64)));
+    }
+    for (String terminator : List.of("\n", "\r\n")) {
+      InputFile file = createFile(String.join(terminator, expected).replace('|', '\t'));
+      for (int splitBytes : new int[] {9_973, 65_536, WHOLE_FILE}) {
+        assertThat(readEdges(file, RowShape.EDGE, Map.of(), splitBytes)).isEqualTo(expected);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "3 x|column 2 is 'x', but must be an integer",
+        "-3 4|column 1 is '-3'",
+        "3 4.0|column 2 is '4.0'",
+        "3 9223372036854775808|column 2 is '9223372036854775808'",
+        "18446744073709551617 3|column 1 is '18446744073709551617'",
+        "3|expected 2 space-separated columns, but found 1",
+        "3 4 5|expected 2 space-separated columns, but found 3",
+        "\"3 4|a quoted field must end"
+      })
+  void namesTheLineOfAMalformedRow(String line, String expectedMessage) {
+    for (int precedingCount : new int[] {0, 1, 30_000}) {
+      InputFile file = createFile("1 2\r\n".repeat(precedingCount) + line + "\r\n5 6\r\n");
+      assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 40_000))
+          .hasMessageContaining("input, line %d: %s", precedingCount + 1, expectedMessage);
+    }
+  }
+
+  @Test
+  void returnsStringIdsAsGiven() {
+    assertThat(readText("http://a/x,y http://b/\u00e9#top\nhttp://b/, 007\n", RowShape.EDGE))
+        .containsExactly("http://a/x,y|http://b/\u00e9#top", "http://b/,|007");
+    assertThat(readText("src,dst\n\"a,\"\"b\"\"\",New York\n", RowShape.EDGE))
+        .containsExactly("a,\"b\"|New York");
+    assertThat(readText("http://a/x,y\nhttp://b\n", RowShape.VERTEX))
+        .containsExactly("http://a/x,y", "http://b");
+  }
+
+  @Test
+  void asksWhetherAnUnknownFirstRowIsAHeader() {
+    InputFile file = createFile("origin,link\na.io,b.io\n");
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 5))
+        .hasMessageContaining("--header");
+    assertThat(readEdges(file, RowShape.EDGE, Map.of("header", "true"), 5))
+        .containsExactly("a.io|b.io");
+    assertThat(readEdges(file, RowShape.EDGE, Map.of("header", "false"), 5)).hasSize(2);
+  }
+
+  @Test
+  void readsAThirdColumnOnlyWhenTold() {
+    String text = "a,b,w\n1,2,0.5\n";
+
+    assertThatThrownBy(() -> readText(text, RowShape.EDGE)).hasMessageContaining("--weighted");
+    assertThat(readText(text, RowShape.WEIGHTED_EDGE)).containsExactly("1|2|0.5");
+    assertThat(readEdges(createFile(text), RowShape.EDGE, Map.of("columns", "b,1"), 4))
+        .containsExactly("2|1");
+    assertThatThrownBy(() -> readText("1 2 -1\n", RowShape.WEIGHTED_EDGE))
+        .hasMessageContaining("non-negative weight");
+    assertThat(readText("1\tInfinity\n2\t1.0E-7\n", RowShape.VERTEX_VALUE))
+        .containsExactly("1|Infinity", "2|1.0E-7");
+  }
+
+  @Test
+  void readsConcatenatedCompressedStreamsAndRejectsTruncatedOnes() throws IOException {
+    byte[] text = "1 2\n3 4\n".getBytes(UTF_8);
+    for (byte[] stream : List.of(compressGzip(text), Zstd.compress(text))) {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      bytes.writeBytes(stream);
+      bytes.writeBytes(stream);
+
+      assertThat(readEdges(createFile("input", bytes.toByteArray()), RowShape.EDGE, Map.of(), 7))
+          .containsExactly("1|2", "3|4", "1|2", "3|4");
+      InputFile truncated =
+          createFile("input", Arrays.copyOf(bytes.toByteArray(), bytes.size() - 3));
+      assertThatThrownBy(() -> readEdges(truncated, RowShape.EDGE, Map.of(), WHOLE_FILE))
+          .hasMessageContaining("cannot read input");
+    }
+  }
+
+  @Test
+  void enforcesTheLineLimitExactly() {
+    String longest = "a " + "b".repeat(LineBuffer.MAX_LINE_BYTES - 2);
+
+    assertThat(readText(longest + "\nc d\n" + longest, RowShape.EDGE)).hasSize(3);
+    assertThatThrownBy(() -> readText("c d\n" + longest + "b\n", RowShape.EDGE))
+        .hasMessageContaining("line 2: the line exceeds the limit");
+  }
+
+  @Test
+  void rejectsUtf16() {
+    InputFile file = createFile("input", "1 2\n".getBytes(UTF_16));
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), WHOLE_FILE))
+        .hasMessageContaining("convert it to UTF-8");
+  }
+
+  private static List<String> readText(String text, RowShape shape) {
+    return readEdges(createFile(text), shape, Map.of(), WHOLE_FILE);
+  }
+}

@@ -1,0 +1,83 @@
+package io.stagger.formats.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileAccessTest {
+  @TempDir Path directory;
+  private Path root;
+  private FileAccess files;
+
+  @BeforeEach
+  void createFiles() throws IOException {
+    root = directory.resolve("root");
+    files = new FileAccess(List.of(root.toString()), List.of(root.resolve("node")));
+    for (String name :
+        List.of(
+            "in/b.txt",
+            "in/a.csv",
+            "in/_SUCCESS",
+            "in/.a.crc",
+            "in/_temporary/c.txt",
+            "in/day=1/d.txt",
+            "node/key",
+            "odd[1].txt",
+            "../root-sibling/secret")) {
+      Path path = root.resolve(name).normalize();
+      Files.createDirectories(path.getParent());
+      Files.writeString(path, name);
+    }
+  }
+
+  @Test
+  void listsDirectoriesAndGlobsWithoutHiddenFiles() {
+    assertThat(listNames("in")).containsExactly("in/a.csv", "in/b.txt", "in/day=1/d.txt");
+    assertThat(listNames("in/*.txt")).containsExactly("in/b.txt");
+    assertThat(listNames("i?/day={1,2}")).containsExactly("in/day=1/d.txt");
+    assertThat(listNames("odd[1].txt")).containsExactly("odd[1].txt");
+    assertThat(listNames("in/*.npy")).isEmpty();
+  }
+
+  @Test
+  void hidesLocationsOutsideTheRootsAndInProtectedDirectories() throws IOException {
+    Files.createSymbolicLink(root.resolve("in/link"), directory.resolve("root-sibling"));
+
+    for (String name :
+        List.of(
+            "../root-sibling/secret",
+            "in/link/secret",
+            "in/link/../root-sibling/secret",
+            "node/key")) {
+      String location = root + "/" + name;
+      assertThat(files.isVisible(location)).isFalse();
+      assertThatThrownBy(() -> files.getFile(location, 1, 0).opener().open())
+          .hasMessageContaining("outside the allowed roots");
+      assertThatThrownBy(() -> files.getStagingArea(location + "-new/out", "token"))
+          .hasMessageContaining("outside the allowed roots");
+    }
+    assertThatThrownBy(() -> listNames("in")).hasMessageContaining("outside the allowed roots");
+    assertThat(files.isVisible("s3://bucket/key")).isFalse();
+  }
+
+  @Test
+  void rejectsAFileThatChangedAfterTheListing() throws IOException {
+    InputFile file = files.listFiles(root + "/in/b.txt").getFirst();
+    Files.writeString(root.resolve("in/b.txt"), "in/x.txt");
+
+    assertThatThrownBy(() -> file.opener().open()).hasMessageContaining("changed");
+  }
+
+  private List<String> listNames(String location) {
+    return files.listFiles(root + "/" + location).stream()
+        .map(file -> root.relativize(Path.of(file.name())).toString())
+        .toList();
+  }
+}

@@ -1,0 +1,165 @@
+package io.stagger.formats.parquet;
+
+import static io.stagger.formats.TestFiles.createFile;
+import static io.stagger.formats.TestFiles.findFile;
+import static io.stagger.formats.TestFiles.readEdges;
+import static io.stagger.formats.TestFiles.readPoints;
+import static io.stagger.formats.TestFiles.readResource;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stagger.api.graph.VertexIds;
+import io.stagger.api.result.ResultCodec;
+import io.stagger.api.result.ResultPart;
+import io.stagger.api.result.ResultValues;
+import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.InputFile;
+import io.stagger.formats.output.OutputFormat;
+import io.stagger.formats.output.ResultWriter;
+import io.stagger.formats.output.StagedOutput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ParquetCompatibilityTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"uncompressed, V1", "snappy, V1", "gzip, V2", "zstd, V2", "lz4_raw, V1"})
+  void readsEachRowGroupOfDuckDbOnce(String codec, String version) throws SQLException {
+    InputFile file =
+        writeQuery(
+            "SELECT range * 1000000007 AS src, (4294967295 - range % 7)::UINTEGER AS dst, 1.25 AS weight FROM range(9000)",
+            ", ROW_GROUP_SIZE 2048, COMPRESSION %s, PARQUET_VERSION %s".formatted(codec, version));
+
+    assertThat(readEdges(file, RowShape.WEIGHTED_EDGE, Map.of(), (int) file.size() / 7))
+        .isEqualTo(
+            LongStream.range(0, 9000)
+                .mapToObj(row -> row * 1000000007 + "|" + (4294967295L - row % 7) + "|1.25")
+                .toList());
+  }
+
+  @Test
+  void readsListsAndScalarColumnsAsPoints() throws SQLException {
+    InputFile file =
+        writeQuery(
+            "SELECT range AS id, [range, 0.5]::FLOAT[2] AS embedding, 7::DOUBLE AS z FROM range(2)",
+            "");
+
+    assertThatThrownBy(() -> readPoints(file, Map.of(), 100)).hasMessageContaining("--columns");
+    assertThat(readPoints(file, Map.of("columns", "embedding,z"), 100))
+        .containsExactly("[0.0, 0.5, 7.0]", "[1.0, 0.5, 7.0]");
+  }
+
+  @Test
+  void namesTheRowOfANullOrARaggedList() throws SQLException {
+    InputFile edges =
+        writeQuery(
+            "SELECT 1 AS a, nullif(range, 5000) AS b FROM range(9000)", ", ROW_GROUP_SIZE 2048");
+    assertThatThrownBy(() -> readEdges(edges, RowShape.EDGE, Map.of(), 5000))
+        .hasMessageContaining("row index 5000, column 'b' is null");
+
+    InputFile points =
+        writeQuery("SELECT if(range = 7, [1, 2, 3], [1, 2]) AS v FROM range(20)", "");
+    assertThatThrownBy(() -> readPoints(points, Map.of(), 5000))
+        .hasMessageContaining("row index 7, column 'v' is a list of length 3");
+  }
+
+  @Test
+  void readsFilesOfSparkAndArrow() throws IOException {
+    assertThat(
+            readEdges(
+                createFile("edges", readResource("spark-edges.parquet")),
+                RowShape.WEIGHTED_EDGE,
+                Map.of(),
+                100))
+        .containsExactly("a.io|b.io|0.5", "b.io|\u00e9.io|2.0");
+    assertThat(
+            readEdges(
+                createFile("edges", readResource("arrow-empty-row-group.parquet")),
+                RowShape.EDGE,
+                Map.of(),
+                10_000))
+        .containsExactly("1|2");
+    InputFile sparse = createFile("points", readResource("spark-sparse-vectors.parquet"));
+    assertThatThrownBy(() -> readPoints(sparse, Map.of(), 100))
+        .hasMessageContaining("sparse Spark vectors");
+  }
+
+  @Test
+  void rejectsATruncatedFile() throws IOException {
+    InputFile file = createFile("edges", Arrays.copyOf(readResource("spark-edges.parquet"), 300));
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 100))
+        .hasMessageContaining("edges: the Parquet file is truncated");
+  }
+
+  @Test
+  void duckDbReadsTheOutput() throws SQLException {
+    try (StagedOutput output = StagedOutput.create(directory + "/out", false)) {
+      new ResultWriter(
+              FileAccess.createUnrestricted(),
+              output.getStagingLocation(),
+              OutputFormat.PARQUET,
+              0.5)
+          .writeBlock(
+              0,
+              ResultCodec.encode(
+                  List.of(
+                      new ResultPart.Table(
+                          "ranks",
+                          new VertexIds.Text("a\u00e9".getBytes(UTF_8), new int[] {0, 1, 3}),
+                          ResultValues.of(new double[] {0.2, 3})),
+                      new ResultPart.Table(
+                          "labels",
+                          new VertexIds.Numeric(new long[] {Long.MAX_VALUE}),
+                          ResultValues.of(new long[] {4})))));
+      output.publish(new byte[0]);
+    }
+
+    assertThat(queryTable("ranks")).isEqualTo("a=0.1,\u00e9=1.5");
+    assertThat(queryTable("labels")).isEqualTo(Long.MAX_VALUE + "=4");
+  }
+
+  private String queryTable(String name) throws SQLException {
+    try (Connection connection = openDatabase();
+        Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT string_agg(id || '=' || value) FROM '%s/out/%s/*.parquet'"
+                    .formatted(directory, name))) {
+      rows.next();
+      return rows.getString(1);
+    }
+  }
+
+  private InputFile writeQuery(String query, String options) throws SQLException {
+    Path path = directory.resolve("table.parquet");
+    try (Connection connection = openDatabase();
+        Statement statement = connection.createStatement()) {
+      statement.execute("COPY (%s) TO '%s' (FORMAT parquet%s)".formatted(query, path, options));
+    }
+    return findFile(path);
+  }
+
+  private static Connection openDatabase() throws SQLException {
+    Properties settings = new Properties();
+    settings.setProperty("autoinstall_known_extensions", "false");
+    return DriverManager.getConnection("jdbc:duckdb:", settings);
+  }
+}

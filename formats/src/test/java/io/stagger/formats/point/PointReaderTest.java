@@ -1,0 +1,100 @@
+package io.stagger.formats.point;
+
+import static io.stagger.formats.TestFiles.compressGzip;
+import static io.stagger.formats.TestFiles.createFile;
+import static io.stagger.formats.TestFiles.readPoints;
+import static io.stagger.formats.TestFiles.readResource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stagger.api.points.PointDataset;
+import io.stagger.api.result.ElementType;
+import io.stagger.formats.file.InputFile;
+import io.stagger.formats.npy.NpyHeader;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PointReaderTest {
+  private static final List<String> EXPECTED_ROWS =
+      List.of("[1.0, 2.0]", "[3.0, 200.0]", "[0.0, 6.0]");
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "float16.npy",
+        "float32.npy",
+        "float64.npy",
+        "uint8.npy",
+        "int64.npy",
+        "big-endian.npy",
+        "fortran.npy",
+        "version3.npy",
+        "points.fvecs",
+        "points.txt",
+        "arrow-float16.parquet",
+        "spark-vectors.parquet"
+      })
+  void readsEveryFormatThroughAnySplitSize(String name) throws IOException {
+    for (int splitBytes : new int[] {7, 13, 10_000}) {
+      assertThat(readPoints(createFile(name, readResource(name)), Map.of(), splitBytes))
+          .isEqualTo(EXPECTED_ROWS);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"float32.npy", "points.fvecs"})
+  void detectsTruncationWithAndWithoutCompression(String name) throws IOException {
+    byte[] bytes = readResource(name);
+    assertThat(readPoints(createFile(name + ".gz", compressGzip(bytes)), Map.of(), 9))
+        .isEqualTo(EXPECTED_ROWS);
+    for (int length : new int[] {9, 20, bytes.length - 8, bytes.length - 1}) {
+      byte[] truncated = Arrays.copyOf(bytes, length);
+      for (byte[] content : List.of(truncated, compressGzip(truncated))) {
+        assertThatThrownBy(() -> readPoints(createFile(name, content), Map.of(), 9))
+            .hasMessageContaining(name + ": the file is truncated");
+      }
+    }
+  }
+
+  @Test
+  void writesTheSameHeaderAsNumPy() throws IOException {
+    assertThat(readResource("float32.npy")).startsWith(NpyHeader.encode(ElementType.FLOAT32, 3, 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "1,2/3,nan|line 2: column 2 is 'nan'",
+        "1,2/1e39,4|line 2: column 1 is '1e39'",
+        "1,2/3|line 2: expected 2 comma-separated columns, but found 1",
+        "1,5;2,5|line 1: column 1 is '1,5'",
+        "id,x/1,0.5|column 'id' does not look like a coordinate",
+        "0,1/0.5,0.25|--header"
+      })
+  void rejectsBadText(String lines, String expectedMessage) {
+    assertThatThrownBy(() -> readPoints(createFile(lines.replace('/', '\n')), Map.of(), 100))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void selectsColumnRanges() {
+    assertThat(readPoints(createFile("name,x,y\na,1,2\n"), Map.of("columns", "2-3"), 3))
+        .containsExactly("[1.0, 2.0]");
+  }
+
+  @Test
+  void rejectsTooManyDimensions() {
+    InputFile file = createFile("1 ".repeat(PointDataset.MAX_DIMENSION_COUNT + 1));
+
+    assertThatThrownBy(() -> readPoints(file, Map.of(), 100))
+        .hasMessageContaining("16385 dimensions");
+  }
+}
