@@ -35,7 +35,7 @@ public final class ClusterSimulation {
   private ClusterSimulation(long seed) {
     simulator = new Simulator(seed);
     random = simulator.createRandom();
-    cluster = new SimulatedCluster(simulator, this::onLogEntry);
+    cluster = new SimulatedCluster(simulator, SimulatedCluster.Shape::drawShape, this::onLogEntry);
     invariants = new LogInvariants(cluster);
     faults = new FaultInjector(simulator, cluster);
     client = new SimulatedClient(simulator, cluster);

@@ -8,7 +8,6 @@ import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,7 +152,7 @@ final class FaultInjector {
     return switch (fault) {
       case EMPTY_DISK -> {
         worker.losePower();
-        worker.damageDisk(_ -> new SimulatedDisk());
+        worker.replaceDisk(new SimulatedDisk());
         yield worker::startIfStopped;
       }
       case OLD_DISK -> {
@@ -161,13 +160,12 @@ final class FaultInjector {
         backup.setCapacityBytes(1L << 40);
         yield () -> {
           worker.losePower();
-          worker.damageDisk(_ -> backup);
+          worker.replaceDisk(backup);
           worker.startIfStopped();
         };
       }
       case CORRUPT_FILE -> {
-        worker.damageDisk(UnaryOperator.identity());
-        disk.corruptRandomFile(random);
+        worker.corruptFile(random);
         yield () -> {};
       }
       default -> {

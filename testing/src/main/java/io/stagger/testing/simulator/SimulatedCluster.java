@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,24 +40,39 @@ final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final SimulatedConsensus consensus;
   private final RandomGenerator random;
-  private final CoordinatorSettings settings;
+  private final Shape shape;
   private final List<CoordinatorSlot> coordinators = new ArrayList<>();
   private final List<WorkerSlot> workers = new ArrayList<>();
 
-  SimulatedCluster(Simulator simulator, Consumer<byte[]> onCommit) {
+  /** Workers are spread over the failure domains in turn. */
+  record Shape(
+      CoordinatorSettings settings, int domainCount, int workerCount, long workerMemoryBytes) {
+    static Shape drawShape(RandomGenerator random) {
+      CoordinatorSettings settings =
+          new CoordinatorSettings(Duration.ofSeconds(random.nextInt(2, 11)), random.nextInt(1, 4));
+      int domainCount = random.nextInt(2, 8);
+      return new Shape(
+          settings,
+          domainCount,
+          domainCount + (random.nextBoolean() ? 0 : random.nextInt(5)),
+          3L << 30);
+    }
+  }
+
+  SimulatedCluster(
+      Simulator simulator,
+      Function<RandomGenerator, Shape> chooseShape,
+      Consumer<byte[]> onCommit) {
     this.simulator = simulator;
     network = new SimulatedNetwork(simulator);
     consensus = new SimulatedConsensus(simulator, network, onCommit);
     random = simulator.createRandom();
-    settings =
-        new CoordinatorSettings(Duration.ofSeconds(random.nextInt(2, 11)), random.nextInt(1, 4));
+    shape = chooseShape.apply(random);
     for (int index = 0; index < COORDINATOR_COUNT; index++) {
       coordinators.add(new CoordinatorSlot("coordinator-" + index));
     }
-    int domainCount = random.nextInt(2, 8);
-    int workerCount = domainCount + (random.nextBoolean() ? 0 : random.nextInt(5));
-    for (int index = 0; index < workerCount; index++) {
-      workers.add(new WorkerSlot("host-" + index % domainCount, index));
+    for (int index = 0; index < shape.workerCount(); index++) {
+      workers.add(new WorkerSlot("host-" + index % shape.domainCount(), index));
     }
   }
 
@@ -143,14 +158,15 @@ final class SimulatedCluster {
       replica = consensus.createReplica(getHost(), loop);
       BlockClient blockClient = new RemoteBlockClient(loop, loop.createTaskPool(2), endpoint);
       coordinator =
-          new Coordinator(loop, endpoint, blockClient, replica, simulator.createRandom(), settings);
+          new Coordinator(
+              loop, endpoint, blockClient, replica, simulator.createRandom(), shape.settings());
       replica.start(coordinator);
     }
   }
 
   final class WorkerSlot extends NodeSlot {
     private final String nodeId;
-    private final Set<String> filesBeforeDamage = new HashSet<>();
+    private final Set<String> damagedFiles = new HashSet<>();
     private SimulatedDisk disk = new SimulatedDisk();
 
     WorkerSlot(String host, int index) {
@@ -162,9 +178,18 @@ final class SimulatedCluster {
       return disk;
     }
 
-    void damageDisk(UnaryOperator<SimulatedDisk> damage) {
-      filesBeforeDamage.addAll(listSyncedFiles());
-      disk = damage.apply(disk);
+    void replaceDisk(SimulatedDisk replacement) {
+      damagedFiles.addAll(listSyncedFiles());
+      disk = replacement;
+    }
+
+    void corruptFile(RandomGenerator chooser) {
+      List<String> names = listNonEmptyFiles(disk);
+      if (!names.isEmpty()) {
+        String name = names.get(chooser.nextInt(names.size()));
+        damagedFiles.add(name);
+        disk.corruptFile(name, 0);
+      }
     }
 
     /**
@@ -172,11 +197,16 @@ final class SimulatedCluster {
      * destroyed.
      */
     Set<String> listSyncedFiles() {
-      Set<String> files = new HashSet<>(filesBeforeDamage);
-      SimulatedDisk synced = disk.copy();
+      Set<String> files = new HashSet<>(damagedFiles);
+      files.addAll(listNonEmptyFiles(disk.copy()));
+      return files;
+    }
+
+    private static List<String> listNonEmptyFiles(SimulatedDisk disk) {
+      List<String> files = new ArrayList<>();
       try {
-        for (String name : synced.listFiles()) {
-          if (synced.getFileSize(name) > 0) {
+        for (String name : disk.listFiles()) {
+          if (disk.getFileSize(name) > 0) {
             files.add(name);
           }
         }
@@ -212,7 +242,7 @@ final class SimulatedCluster {
               .toList();
       new WorkerNode(
               environment,
-              new WorkerSettings(nodeId, getHost(), 3L << 30, addresses),
+              new WorkerSettings(nodeId, getHost(), shape.workerMemoryBytes(), addresses),
               StageFactory::createStage,
               _ -> loop.kill())
           .start();

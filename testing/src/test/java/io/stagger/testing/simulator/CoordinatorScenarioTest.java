@@ -1,0 +1,219 @@
+package io.stagger.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stagger.coordinator.core.ClusterService;
+import io.stagger.coordinator.core.CoordinatorSettings;
+import io.stagger.coordinator.proto.ClusterView;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.JobView;
+import io.stagger.coordinator.proto.WorkerState;
+import io.stagger.coordinator.proto.WorkerView;
+import io.stagger.simulation.Simulator;
+import io.stagger.testing.disk.SimulatedDisk;
+import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
+import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
+import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.JobSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CoordinatorScenarioTest {
+  private final Simulator simulator = new Simulator(7);
+  private SimulatedCluster cluster;
+  private SimulatedClient client;
+  private PageRankWorkload workload;
+
+  @BeforeEach
+  void createWorkload(@TempDir Path directory) throws IOException {
+    workload = new PageRankWorkload(directory, simulator.createRandom());
+  }
+
+  @Test
+  void refusesWithinSecondsAndCountsTheFailureDomainsThatAnswer() {
+    startCluster(3, 1L << 32);
+    cluster.listWorkers().stream().skip(1).forEach(worker -> worker.getProcess().pause());
+
+    CompletableFuture<JobView> reply =
+        cluster.findLeader().getService().submitJob(workload.createSpec().build());
+    simulator.runUntil(reply::isDone, Duration.ofSeconds(4));
+
+    assertThat(reply.exceptionNow()).hasMessageContaining("needs 2 failure domains, but 1 answer");
+    assertThat(client.call(ClusterService::listJobs)).isEmpty();
+  }
+
+  @Test
+  void refusesAJobThatCannotFitWithTheNumbers() {
+    startCluster(2, 100);
+
+    JobView job = awaitEnd(submitJob(workload.createSpec()));
+
+    assertThat(job.getAccepted()).isFalse();
+    assertThat(job.getFailure().getKind()).isEqualTo(FailureKind.FAILURE_KIND_REFUSED);
+    assertThat(job.getFailure().getMessage())
+        .containsPattern("needs about \\S+ MiB of memory, but its 2 workers have");
+  }
+
+  @Test
+  void anAcceptedJobWaitsOutAnOutage() {
+    startCluster(4, 1L << 32);
+    String jobId = submitOnDataset();
+    cluster.listWorkers().forEach(NodeSlot::losePower);
+    simulator.runFor(Duration.ofMinutes(2));
+    assertThat(client.call(service -> service.getJob(jobId)).getWaitReason())
+        .contains("but 0 answer");
+
+    cluster.listWorkers().forEach(NodeSlot::startIfStopped);
+
+    assertCompletesCorrectly(jobId);
+  }
+
+  @Test
+  void aJobFailsAndNamesTheBlockWhoseCopiesAreAllGone() {
+    startCluster(2, 1L << 32);
+    String jobId = submitOnDataset();
+    for (WorkerSlot worker : cluster.listWorkers()) {
+      worker.losePower();
+      worker.replaceDisk(new SimulatedDisk());
+      worker.startIfStopped();
+    }
+
+    Failure failure = awaitEnd(jobId).getFailure();
+
+    assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_DATA_LOST);
+    assertThat(failure.getMessage()).containsPattern("every copy of block [0-9_]+ is lost");
+  }
+
+  @Test
+  void drainedWorkersLeaveWithoutLosingData() {
+    startCluster(5, 1L << 32);
+    String jobId = submitOnDataset();
+    assertThatThrownBy(() -> client.call(service -> service.removeWorker("worker-0")))
+        .hasMessageContaining("not drained");
+
+    for (int index = 0; index < 3; index++) {
+      String nodeId = "worker-" + index;
+      client.call(service -> service.drainWorker(nodeId));
+      while (client.call(ClusterService::getCluster).getWorkers(0).getState()
+          != WorkerState.WORKER_STATE_DRAINED) {
+        client.sleep(Duration.ofMillis(200), () -> "draining " + nodeId);
+      }
+      cluster.listWorkers().get(index).losePower();
+      client.call(service -> service.removeWorker(nodeId));
+    }
+
+    assertCompletesCorrectly(jobId);
+    assertThat(client.call(ClusterService::getCluster).getUnderReplicatedBlockCount()).isZero();
+  }
+
+  @Test
+  void aResultGetsAThirdCopyAndDeletionFreesEveryDisk() {
+    startCluster(4, 1L << 32);
+    String jobId = submitJob(workload.createSpec());
+    awaitEnd(jobId);
+    simulator.runFor(Duration.ofSeconds(10));
+    ClusterView view = client.call(ClusterService::getCluster);
+    assertThat(view.getWorkersList().stream().mapToLong(WorkerView::getBlockCount).sum())
+        .isEqualTo(3 * view.getBlockCount())
+        .isPositive();
+
+    client.call(service -> service.deleteJob(jobId));
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(
+            cluster.listWorkers().stream().flatMap(worker -> worker.getDisk().listFiles().stream()))
+        .noneMatch(name -> name.endsWith(".block"));
+  }
+
+  @Test
+  void retentionDropsOnlyResultsThatWereExported() {
+    startCluster(2, 1L << 32);
+    String unexportedId = submitJob(workload.createSpec());
+    List<String> exportedIds = new ArrayList<>();
+    for (int index = 0; index < 22; index++) {
+      exportedIds.add(submitJob(workload.createSpec()));
+      assertCompletesCorrectly(exportedIds.getLast());
+    }
+
+    assertThatThrownBy(() -> client.readRound(exportedIds.getFirst(), false))
+        .hasMessageContaining("expired");
+    assertCompletesCorrectly(exportedIds.get(2));
+    assertCompletesCorrectly(unexportedId);
+  }
+
+  @Test
+  void aKeyAttachesToItsJobAndRejectsOtherParameters() {
+    startCluster(2, 1L << 32);
+    JobSpec.Builder spec = workload.createSpec().setIdempotencyKey("nightly");
+    String jobId = submitJob(spec);
+
+    assertThat(submitJob(spec)).isEqualTo(jobId);
+    assertThatThrownBy(() -> submitJob(spec.putParameters("damping", "0.5")))
+        .hasMessageContaining("other inputs or parameters");
+  }
+
+  @Test
+  void aDeadlineOrACancellationEndsTheJobAndKeepsNoBlock() {
+    startCluster(2, 1L << 32);
+    cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(1_000));
+    String lateId = submitJob(workload.createSpec().setDeadlineMillis(2_000));
+    String cancelledId = submitJob(workload.createSpec());
+
+    assertThat(client.call(service -> service.cancelJob(cancelledId)).getState())
+        .isEqualTo(JobState.JOB_STATE_CANCELLED);
+    assertThat(awaitEnd(lateId).getFailure().getKind())
+        .isEqualTo(FailureKind.FAILURE_KIND_DEADLINE_EXCEEDED);
+    assertThat(client.call(ClusterService::getCluster).getBlockCount()).isZero();
+  }
+
+  private void startCluster(int workerCount, long memoryBytes) {
+    cluster =
+        new SimulatedCluster(
+            simulator,
+            _ ->
+                new SimulatedCluster.Shape(
+                    CoordinatorSettings.DEFAULT, workerCount, workerCount, memoryBytes),
+            _ -> {});
+    client = new SimulatedClient(simulator, cluster);
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(1));
+  }
+
+  private String submitJob(JobSpec.Builder spec) {
+    if (spec.getIdempotencyKey().isEmpty()) {
+      spec.setIdempotencyKey("key-" + simulator.getEventCount());
+    }
+    return client
+        .call(service -> service.submitJob(spec.putTuning("partitions-per-worker", "2").build()))
+        .getId();
+  }
+
+  private String submitOnDataset() {
+    awaitEnd(submitJob(workload.createSpec().clearAlgorithm().setDatasetName("links")));
+    return submitJob(workload.createSpec().clearInput().setDatasetName("links"));
+  }
+
+  private JobView awaitEnd(String jobId) {
+    while (true) {
+      JobView job = client.call(service -> service.awaitJob(jobId, Duration.ofSeconds(1)));
+      if (job.getEndMillis() > 0) {
+        return job;
+      }
+      client.sleep(Duration.ofMillis(10), job::toString);
+    }
+  }
+
+  private void assertCompletesCorrectly(String jobId) {
+    assertThat(awaitEnd(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    workload.checkFinalResult(client.readRound(jobId, false));
+  }
+}
