@@ -62,3 +62,14 @@ build_module() {
     ./mvnw -B -q -T 1C -Dlint.skip -Dmaven.test.skip -pl "$1" -am package </dev/null 9>&-
   ) >&2 9>"$STAGGER_HOME/target/build.lock"
 }
+
+# run_java ARGUMENT...: replaces this process with a JVM that has the common options.
+run_java() {
+  local terminal=false
+  if [[ -t 2 && ${TERM:-dumb} != dumb ]]; then terminal=true; fi
+  # In the C locale, as under cron, Java cannot open files with non-ASCII names.
+  case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in C | POSIX) export LC_ALL=C.UTF-8 ;; esac
+  # STAGGER_JAVA_OPTIONS is split into words.
+  exec "$JAVA_HOME/bin/java" "@$STAGGER_HOME/bin/lib/jvm.options" -Dstagger.home="$STAGGER_HOME" \
+    -Dstagger.terminal=$terminal -Djava.io.tmpdir="${TMPDIR:-/tmp}" ${STAGGER_JAVA_OPTIONS:-} "$@"
+}

@@ -3,15 +3,9 @@ package io.stagger.generator.graph;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.stagger.api.StaggerException;
+import io.stagger.generator.PartFiles;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.Iterator;
-import java.util.Locale;
-import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
 
 /**
  * Writes a graph as {@code source<TAB>target} lines. The concatenated part files depend only on the
@@ -38,33 +32,8 @@ public final class GraphGenerator {
   /** Writes the files of shard {@code shardIndex}: a contiguous range of the part files. */
   public void writeShard(Path directory, int partCount, int shardIndex, int shardCount)
       throws IOException {
-    Files.createDirectories(directory);
-    long endPart = partCount * (shardIndex + 1L) / shardCount;
-    for (long part = (long) partCount * shardIndex / shardCount; part < endPart; part++) {
-      writeEdges(
-          directory.resolve(String.format(Locale.ROOT, "part-%05d.tsv", part)),
-          edgeCount * part / partCount,
-          edgeCount * (part + 1) / partCount);
-    }
-  }
-
-  private void writeEdges(Path file, long firstLine, long endLine) throws IOException {
-    // Readers skip hidden files, so an interrupted run leaves no truncated part.
-    Path temporaryFile = file.resolveSibling("." + file.getFileName());
-    Iterator<byte[]> chunks =
-        LongStream.iterate(firstLine, line -> line < endLine, line -> line + CHUNK_EDGE_COUNT)
-            .boxed()
-            .gather(
-                Gatherers.mapConcurrent(
-                    2 * Runtime.getRuntime().availableProcessors(),
-                    line -> formatLines(line, Math.min(endLine, line + CHUNK_EDGE_COUNT))))
-            .iterator();
-    try (OutputStream output = Files.newOutputStream(temporaryFile)) {
-      while (chunks.hasNext()) {
-        output.write(chunks.next());
-      }
-    }
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    new PartFiles("tsv", edgeCount, CHUNK_EDGE_COUNT, _ -> new byte[0], this::formatLines)
+        .writeShard(directory, partCount, shardIndex, shardCount);
   }
 
   private byte[] formatLines(long firstLine, long endLine) {

@@ -1,0 +1,19 @@
+package io.stagger.benchmarks;
+
+import io.stagger.benchmarks.machines.StragglersCommand;
+import io.stagger.benchmarks.nightly.NightlyCommand;
+import io.stagger.cli.console.CommandRunner;
+import java.util.Locale;
+import picocli.CommandLine;
+
+/** The entry point of {@code bin/benchmark}. */
+public final class BenchmarkMain {
+  private BenchmarkMain() {}
+
+  public static void main(String[] arguments) {
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
+    CommandLine parser =
+        new CommandLine(new NightlyCommand()).addSubcommand(new StragglersCommand());
+    System.exit(CommandRunner.runCommand(parser, arguments));
+  }
+}

@@ -1,0 +1,224 @@
+package io.stagger.benchmarks.nightly;
+
+import io.stagger.api.StaggerException;
+import io.stagger.cli.console.BaseCommand;
+import io.stagger.cli.console.NamedOptions;
+import io.stagger.cli.console.TextFormat;
+import io.stagger.cli.launcher.TemporaryDirectory;
+import io.stagger.cli.straggler.StragglerSchedule;
+import io.stagger.client.model.JobStatus;
+import io.stagger.client.model.Sync;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** Times every combination of sync mode, straggler schedule and tuning in turn. */
+@Command(
+    name = "benchmark",
+    description =
+        "Run and verify the nightly in each configuration in turn, and print the times last.",
+    footer = {
+      "%nExamples:",
+      "  taskset -c 0-15 bin/benchmark --workload peer",
+      "  bin/benchmark --workload box --sync partial,barrier --stragglers none,rotating",
+      "  bin/benchmark --workload graph --edges 100m --worker-cpus 12-19 --stragglers persistent \\",
+      "      --tuning default --tuning max-staleness=0 --tuning reassignment=false"
+    })
+public final class NightlyCommand extends BaseCommand {
+  static final class ClusterOptions extends NamedOptions {
+    @Option(
+        names = "--worker-cpus",
+        description = "One worker is pinned to each. Default: the last 24 CPUs.")
+    @Nullable String cpus;
+
+    @Option(names = "--workers", description = "Without --worker-cpus, the workers are not pinned.")
+    @Nullable Integer workerCount;
+
+    @Option(names = "--worker-threads", description = "Default: 1.")
+    @Nullable Integer threadCount;
+
+    @Option(names = "--worker-memory", description = "Default: 4g for each pinned core.")
+    @Nullable String memory;
+
+    @Option(names = "--worker-java-option", description = "Repeatable.")
+    @Nullable List<String> javaOptions;
+  }
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  @Mixin Workload workload = new Workload();
+  @Mixin ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Option(
+      names = "--sync",
+      split = ",",
+      defaultValue = "partial",
+      description = "partial, barrier. Default: partial.")
+  List<Sync> syncModes = new ArrayList<>();
+
+  @Option(
+      names = "--stragglers",
+      split = ",",
+      defaultValue = "none",
+      description = "${COMPLETION-CANDIDATES}. Default: none.")
+  List<StragglerSchedule> schedules = new ArrayList<>();
+
+  @Option(
+      names = "--tuning",
+      paramLabel = "NAME=VALUE,...",
+      defaultValue = "default",
+      description = "One set of engine switches, or 'default'. Repeat it to compare sets.")
+  List<String> tunings = new ArrayList<>();
+
+  @Option(names = "--repeats", description = "Timed runs of each configuration. Default: 3.")
+  int repeatCount = 3;
+
+  @Option(
+      names = "--warmups",
+      description =
+          "Untimed nightlies on each new cluster. With 0, each run gets a new cluster. Default: 1.")
+  int warmupCount = 1;
+
+  @Option(
+      names = "--verify",
+      description =
+          "k-means check: 'full' repeats every round in the reference; 'labels' checks the final labels, and that all runs are identical. Default: full.")
+  ResultChecker.Mode verifyMode = ResultChecker.Mode.FULL;
+
+  @Option(
+      names = "--traces",
+      paramLabel = "DIR",
+      description = "Keep the node logs, and each configuration's last trace and job.json.")
+  @Nullable Path traceDirectory;
+
+  @Override
+  public Integer call() throws Exception {
+    SequencedMap<String, Path> inputs = workload.prepareInputs();
+    ResultChecker checker = new ResultChecker(workload, verifyMode);
+    Map<String, Samples> rows = new LinkedHashMap<>();
+    Samples totals = new Samples();
+    try (JobExecutor executor = createExecutor()) {
+      for (int repeat = 0; repeat < repeatCount; repeat++) {
+        for (Configuration configuration : listConfigurations()) {
+          try (var outputs = new TemporaryDirectory("stagger-output-")) {
+            Map<String, TimedJob> jobs =
+                executor.runNightly(inputs, configuration, outputs.getPath());
+            checker.checkResults(inputs, outputs.getPath(), jobs);
+            jobs.forEach((algorithm, job) ->
+                recordJob(rows, algorithm + " " + configuration.getLabel(), job));
+            totals.addValue(
+                configuration.getLabel(),
+                jobs.values().stream().mapToDouble(TimedJob::seconds).sum());
+          }
+        }
+      }
+    }
+    return printResult(Map.of("jobs", rows, "nightly", totals), formatReport(rows, totals));
+  }
+
+  private JobExecutor createExecutor() throws IOException {
+    Map<String, String> settings = clusterOptions.toMap();
+    if (workload.name == Workload.Name.PEER) {
+      List<String> arguments = new ArrayList<>();
+      settings.forEach((name, values) ->
+          values.lines().forEach(value -> arguments.add("--" + name + "=" + value)));
+      return new LocalExecutor(workload, arguments);
+    }
+    int cpuCount = Runtime.getRuntime().availableProcessors();
+    if (clusterOptions.workerCount == null) {
+      settings.putIfAbsent("worker-cpus", Math.max(0, cpuCount - 24) + "-" + (cpuCount - 1));
+      settings.putIfAbsent(
+          "worker-memory", 4 * Objects.requireNonNullElse(clusterOptions.threadCount, 1) + "g");
+    }
+    return new ClusterExecutor(
+        workload,
+        settings,
+        warmupCount,
+        traceDirectory == null ? null : Files.createDirectories(traceDirectory));
+  }
+
+  private List<Configuration> listConfigurations() {
+    List<Configuration> configurations = new ArrayList<>();
+    for (StragglerSchedule schedule : schedules) {
+      for (Sync sync : syncModes) {
+        // Beside partial mode, barrier mode is the baseline, and runs with the first set alone.
+        for (String tuning :
+            sync == Sync.BARRIER && syncModes.size() > 1 ? tunings.subList(0, 1) : tunings) {
+          if (!tuning.matches("default|[^,=]+=[^,]+(,[^,=]+=[^,]+)*")) {
+            throw StaggerException.invalidInput(
+                "--tuning must be NAME=VALUE,... or default, but is " + tuning);
+          }
+          configurations.add(
+              new Configuration(
+                  sync,
+                  schedule,
+                  tuning.equals("default") ? List.of() : List.of(tuning.split(",", -1))));
+        }
+      }
+    }
+    return configurations;
+  }
+
+  private static void recordJob(Map<String, Samples> rows, String label, TimedJob job) {
+    JobStatus status = job.status();
+    Samples row = rows.computeIfAbsent(label, _ -> new Samples());
+    row.addValue("total", job.seconds());
+    row.addValue("import", status.seconds().importSeconds());
+    row.addValue("iterate", status.seconds().iterateSeconds());
+    row.addValue("export", status.seconds().exportSeconds());
+    row.addValue("waitFraction", status.waitFraction());
+    System.err.printf(
+        "%s: %.2f s (import %.2f, iterate %.2f, export %.2f), %d rounds, %d global, wait %.3f, discarded %.3f, %d reassigned; verified%n",
+        label,
+        job.seconds(),
+        status.seconds().importSeconds(),
+        status.seconds().iterateSeconds(),
+        status.seconds().exportSeconds(),
+        status.rounds(),
+        status.globalRounds(),
+        status.waitFraction(),
+        status.discardedFraction(),
+        status.reassignedPartitions());
+  }
+
+  private String formatReport(Map<String, Samples> rows, Samples totals) {
+    List<String> headings =
+        List.of("median (range)", "total", "import", "iterate", "export", "waitFraction");
+    StringBuilder text =
+        new StringBuilder(
+            "Every result was verified (--verify %s).\n"
+                .formatted(verifyMode.name().toLowerCase(Locale.ROOT)));
+    text.append(
+        TextFormat.formatTable(
+            headings,
+            List.copyOf(new TreeMap<>(rows).entrySet()),
+            row ->
+                Stream.<Object>concat(
+                        Stream.of(row.getKey()),
+                        headings.stream().skip(1).map(row.getValue()::formatSummary))
+                    .toList()));
+    for (String label : totals.getValues().keySet()) {
+      text.append("\nnightly %s: %s s".formatted(label, totals.formatSummary(label)));
+    }
+    return text.toString();
+  }
+}

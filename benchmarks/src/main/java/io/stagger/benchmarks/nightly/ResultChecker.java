@@ -1,0 +1,117 @@
+package io.stagger.benchmarks.nightly;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.client.model.JobStatus;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.InputFile;
+import io.stagger.reference.kmeans.KMeansVerifier;
+import io.stagger.reference.pagerank.ExpectedRanks;
+import io.stagger.reference.pagerank.PageRankReference;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies outputs, and computes each reference answer only once. */
+public final class ResultChecker {
+  /** How k-means results are verified. */
+  public enum Mode {
+    /** The reference repeats every round. */
+    FULL,
+    /** The reference labels the points from the final centroids, and all runs must be identical. */
+    LABELS
+  }
+
+  private final Workload workload;
+  private final Mode mode;
+  private @Nullable ExpectedRanks expectedRanks;
+  private @Nullable String clusteringDigest;
+
+  public ResultChecker(Workload workload, Mode mode) {
+    this.workload = workload;
+    this.mode = mode;
+  }
+
+  /** Throws unless {@code outputDirectory} holds the right answer for each input. */
+  public void checkResults(
+      Map<String, Path> inputs, Path outputDirectory, Map<String, TimedJob> jobs)
+      throws IOException, NoSuchAlgorithmException {
+    for (Map.Entry<String, Path> input : inputs.entrySet()) {
+      JobStatus job = Objects.requireNonNull(jobs.get(input.getKey())).status();
+      checkResult(input.getKey(), input.getValue(), outputDirectory.resolve(input.getKey()), job);
+    }
+  }
+
+  private void checkResult(String algorithm, Path input, Path output, JobStatus job)
+      throws IOException, NoSuchAlgorithmException {
+    if (algorithm.equals("kmeans")) {
+      checkClustering(listFiles(input), output);
+      return;
+    }
+    if (expectedRanks == null) {
+      System.err.println("Running the PageRank reference");
+      expectedRanks = PageRankReference.of(listFiles(input)).computeRanks();
+    }
+    var report =
+        expectedRanks.verifyResult(
+            listFiles(output.resolve("ranks")), 1e-6, job.findMetric("errorBound").orElseThrow());
+    requireMatch(report.match(), report);
+  }
+
+  private void checkClustering(List<InputFile> inputFiles, Path output)
+      throws IOException, NoSuchAlgorithmException {
+    MessageDigest hash = MessageDigest.getInstance("SHA-256");
+    for (InputFile file : inputFiles) {
+      hash.update(
+          List.of(file.size(), file.fingerprint(), workload.maxRounds)
+              .toString()
+              .getBytes(StandardCharsets.UTF_8));
+    }
+    hash.update(Files.readAllBytes(output.resolve("centroids.npy")));
+    String digest =
+        HexFormat.of()
+            .formatHex(hash.digest(Files.readAllBytes(output.resolve("assignments.npy"))));
+    if (clusteringDigest != null) {
+      requireMatch(
+          digest.equals(clusteringDigest), "the k-means result differs from the first run's");
+      return;
+    }
+    Path marker =
+        Files.createDirectories(workload.cacheDirectory.resolve("verified")).resolve(digest);
+    if (!Files.exists(marker)) {
+      System.err.println("Running the k-means reference");
+      float[][] points = KMeansVerifier.readPoints(inputFiles, ReadOptions.DEFAULT);
+      float[][] centroids =
+          KMeansVerifier.readPoints(
+              listFiles(output.resolve("centroids.npy")), ReadOptions.DEFAULT);
+      var report =
+          mode == Mode.FULL
+              ? KMeansVerifier.verifyResult(points, null, workload.maxRounds, output)
+              : KMeansVerifier.verifyResult(points, centroids, 0, output);
+      requireMatch(report.isMatch(), report);
+      if (mode == Mode.FULL) {
+        Files.writeString(marker, report + "\n");
+      }
+    }
+    clusteringDigest = digest;
+  }
+
+  private static void requireMatch(boolean match, Object report) {
+    if (!match) {
+      throw new StaggerException(ErrorCode.JOB_FAILED, "wrong answer: " + report);
+    }
+  }
+
+  private static List<InputFile> listFiles(Path location) {
+    return FileAccess.createUnrestricted().listFiles(location.toString());
+  }
+}

@@ -1,0 +1,35 @@
+package io.stagger.benchmarks.nightly;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Repeated measurements, by name in the order of their first appearance. */
+public final class Samples {
+  private final Map<String, List<Double>> valuesByName = new LinkedHashMap<>();
+
+  public void addValue(String name, double value) {
+    valuesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(value);
+  }
+
+  public Map<String, List<Double>> getValues() {
+    return valuesByName;
+  }
+
+  public double getMedian(String name) {
+    List<Double> values = sortValues(name);
+    return (values.get(values.size() / 2) + values.get((values.size() - 1) / 2)) / 2;
+  }
+
+  /** Returns the median, followed by the range. */
+  public String formatSummary(String name) {
+    List<Double> values = sortValues(name);
+    return "%.2f (%.2f-%.2f)".formatted(getMedian(name), values.getFirst(), values.getLast());
+  }
+
+  private List<Double> sortValues(String name) {
+    return Objects.requireNonNull(valuesByName.get(name), name).stream().sorted().toList();
+  }
+}

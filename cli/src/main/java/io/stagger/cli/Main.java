@@ -1,0 +1,83 @@
+package io.stagger.cli;
+
+import io.stagger.cli.cluster.ClusterCommands;
+import io.stagger.cli.cluster.CoordinatorCommand;
+import io.stagger.cli.cluster.WorkerCommand;
+import io.stagger.cli.console.CommandRunner;
+import io.stagger.cli.data.GenerateCommands;
+import io.stagger.cli.data.VerifyCommands;
+import io.stagger.cli.job.DatasetCommands;
+import io.stagger.cli.job.JobCommands;
+import io.stagger.cli.job.KMeansCommand;
+import io.stagger.cli.job.PageRankCommand;
+import io.stagger.cli.job.RunCommand;
+import io.stagger.cli.job.SubmitCommand;
+import io.stagger.cli.job.TraversalCommands;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code stagger} command. */
+@Command(
+    name = "stagger",
+    version = "Stagger 0.1.0",
+    description = "Runs iterative graph and clustering jobs on a cluster, without round barriers.",
+    footer = {
+      "%nExamples:",
+      "  stagger demo",
+      "  stagger pagerank --local --input edges.tsv --output ranks",
+      "  stagger cluster start --cluster my-cluster --workers 8",
+      "%nExit codes: 0 success, 1 job or verification failed, 2 bad usage or input,",
+      "3 certainly not accepted, 4 outcome unknown (retry with the idempotency key)."
+    })
+public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          PageRankCommand.class,
+          KMeansCommand.class,
+          TraversalCommands.Components.class,
+          TraversalCommands.ShortestPaths.class,
+          TraversalCommands.BreadthFirstSearch.class,
+          SubmitCommand.class,
+          RunCommand.class,
+          JobCommands.class,
+          DatasetCommands.class,
+          ClusterCommands.class,
+          CoordinatorCommand.class,
+          WorkerCommand.class,
+          GenerateCommands.class,
+          VerifyCommands.class);
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean versionRequested;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
+    System.exit(runCommand(arguments));
+  }
+
+  static int runCommand(String... arguments) {
+    // Building the model of every command takes longer than most commands run.
+    List<Class<?>> selected =
+        COMMANDS.stream()
+            .filter(command ->
+                arguments.length > 0
+                    && command.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    CommandLine parser = new CommandLine(new Main());
+    (selected.isEmpty() ? COMMANDS : selected).forEach(parser::addSubcommand);
+    return CommandRunner.runCommand(parser, arguments);
+  }
+}

@@ -1,0 +1,59 @@
+package io.stagger.cli.cluster;
+
+import io.stagger.cli.console.ClusterCommand;
+import io.stagger.cli.console.ExitCodes;
+import io.stagger.cli.console.NamedOptions;
+import io.stagger.cli.launcher.ClusterDirectory;
+import io.stagger.cli.launcher.Node;
+import io.stagger.cli.launcher.NodeMain;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.simple.SimpleLogger;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code stagger coordinator}. */
+@Command(
+    name = "coordinator",
+    description = {
+      "Run one coordinator in the foreground.",
+      "On an empty data directory it replaces the coordinator that had its id."
+    },
+    footer = {"%nExample:", "  stagger coordinator --cluster /var/lib/stagger --id coordinator-0"})
+public final class CoordinatorCommand extends ClusterCommand {
+  static final class Options extends NamedOptions {
+    @Option(
+        names = "--data-directory",
+        paramLabel = "DIR",
+        description = "Default: nodes/ID/data in the cluster directory.")
+    @Nullable Path dataDirectory;
+
+    @Option(
+        names = "--force-vote",
+        description =
+            "Vote without comparing logs with coordinators that are down. Entries that only they hold are lost.")
+    @Nullable Boolean forceVote;
+  }
+
+  @Option(
+      names = "--id",
+      required = true,
+      paramLabel = "ID",
+      description = "Such as coordinator-0.")
+  String nodeId = "";
+
+  @Mixin Options options = new Options();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    System.setProperty(SimpleLogger.DEFAULT_LOG_LEVEL_KEY, "info");
+    ClusterDirectory cluster = ClusterDirectory.open(getClusterPath());
+    Node node = cluster.getNode(nodeId, Node.Role.COORDINATOR, 0);
+    NodeMain.startCoordinator(
+            cluster, node, cluster.readSettings(node).withOverrides(options.toMap()))
+        .awaitTermination();
+    return ExitCodes.SUCCESS;
+  }
+}

@@ -1,0 +1,118 @@
+package io.stagger.cli.cluster;
+
+import io.stagger.api.StaggerException;
+import io.stagger.cli.console.ClusterCommand;
+import io.stagger.cli.console.NamedOptions;
+import io.stagger.cli.launcher.ClusterDirectory;
+import io.stagger.cli.launcher.Node;
+import io.stagger.cli.launcher.NodeLauncher;
+import io.stagger.cli.launcher.Settings;
+import io.stagger.client.StaggerClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "start",
+    description = {
+      "Start this machine's nodes that are down.",
+      "A new directory becomes a local cluster. Options are stored for later starts."
+    },
+    footer = {
+      "%nExamples:",
+      "  stagger cluster start --cluster my-cluster --workers 16 --worker-cpus 8-23",
+      "  stagger cluster start --cluster /var/lib/stagger --host node7 --no-wait"
+    })
+final class StartCommand extends ClusterCommand {
+  private static final Duration RESTART_INTERVAL = Duration.ofSeconds(5);
+
+  /** How the node processes are launched. */
+  static final class ProcessOptions extends NamedOptions {
+    @Option(
+        names = "--worker-cpus",
+        paramLabel = "LIST",
+        description = "Pin workers to these CPUs in turn, such as 8-23.")
+    @Nullable String cpus;
+
+    @Option(
+        names = "--worker-java-option",
+        paramLabel = "OPTION",
+        description = "An additional JVM option for workers. Repeatable.")
+    @Nullable List<String> workerJavaOptions;
+
+    @Option(
+        names = "--coordinator-java-option",
+        paramLabel = "OPTION",
+        description = "An additional JVM option for coordinators. Repeatable.")
+    @Nullable List<String> coordinatorJavaOptions;
+  }
+
+  @Mixin WorkerOptions workerOptions = new WorkerOptions();
+  @Mixin ProcessOptions processOptions = new ProcessOptions();
+
+  @Option(
+      names = "--coordinators",
+      paramLabel = "N",
+      description = "Coordinators of a new local cluster: 1, 3 or 5. Default: 3.")
+  @Nullable Integer coordinatorCount;
+
+  @Option(names = "--no-wait", description = "Return once the processes are launched.")
+  boolean noWait;
+
+  @Option(
+      names = "--foreground",
+      description = "Keep running, restart nodes that exit, and stop them on a signal.")
+  boolean foreground;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "How long to wait for the cluster. Default: 10m.")
+  Duration timeout = Duration.ofMinutes(10);
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path path = getClusterPath();
+    ClusterDirectory cluster =
+        ClusterDirectory.hasCluster(path)
+            ? ClusterDirectory.open(path)
+            : ClusterDirectory.createLocal(path, Objects.requireNonNullElse(coordinatorCount, 3));
+    Settings settings = cluster.readSettings();
+    if (coordinatorCount != null && coordinatorCount != settings.getCoordinators().size()) {
+      throw StaggerException.invalidInput(
+          "--coordinators is %d, but the cluster in %s has %d"
+              .formatted(coordinatorCount, path, settings.getCoordinators().size()));
+    }
+    Map<String, String> overrides = workerOptions.toMap();
+    overrides.putAll(processOptions.toMap());
+    cluster.updateMachineSettings(overrides);
+    NodeLauncher launcher = new NodeLauncher(cluster, foreground);
+    List<String> startedIds =
+        launcher.startNodes(cluster.listNodes()).stream().map(Node::id).toList();
+    System.err.printf("Launched %d nodes in %s%n", startedIds.size(), cluster.path());
+    if (settings.isLocal()) {
+      System.err.println(
+          "Each worker process of a local cluster is its own failure domain: results survive a"
+              + " process crash, but not the loss of this machine.");
+    }
+    while (foreground) {
+      Thread.sleep(RESTART_INTERVAL);
+      launcher
+          .startNodes(cluster.listNodes())
+          .forEach(node -> System.err.println("Restarted " + node.id()));
+    }
+    if (noWait) {
+      return printResult(Map.of("started", startedIds), "The nodes are starting.");
+    }
+    StaggerClient client = createClient();
+    launcher.waitUntilReady(client, timeout);
+    return printResult(ClusterReport.collectReport(path, client), "The cluster is ready.");
+  }
+}

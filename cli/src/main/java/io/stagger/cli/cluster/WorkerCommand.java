@@ -1,0 +1,58 @@
+package io.stagger.cli.cluster;
+
+import io.stagger.cli.console.ClusterCommand;
+import io.stagger.cli.console.ExitCodes;
+import io.stagger.cli.launcher.ClusterDirectory;
+import io.stagger.cli.launcher.NodeMain;
+import io.stagger.cli.launcher.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.simple.SimpleLogger;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code stagger worker}. */
+@Command(
+    name = "worker",
+    description = {
+      "Run one worker in the foreground.",
+      "Unless --workers says otherwise, it sizes its memory as the machine's only worker."
+    },
+    footer = {
+      "%nExample:",
+      "  stagger worker --cluster /var/lib/stagger --host node7 --worker-threads 8"
+    })
+public final class WorkerCommand extends ClusterCommand {
+  @Option(
+      names = "--index",
+      paramLabel = "I",
+      description = "The worker's number on this machine, which sets its id and port. Default: 0.")
+  int index;
+
+  @Option(
+      names = "--data-directory",
+      paramLabel = "DIR",
+      description = "Default: nodes/ID/data in the cluster directory.")
+  @Nullable Path dataDirectory;
+
+  @Mixin WorkerOptions options = new WorkerOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    System.setProperty(SimpleLogger.DEFAULT_LOG_LEVEL_KEY, "info");
+    ClusterDirectory cluster = ClusterDirectory.open(getClusterPath());
+    Map<String, String> overrides = options.toMap();
+    if (dataDirectory != null) {
+      overrides.put("data-directory", dataDirectory.toString());
+    }
+    Settings settings =
+        new Settings(Map.of("workers", "1"))
+            .withOverrides(cluster.readSettings().values())
+            .withOverrides(overrides);
+    NodeMain.runWorker(cluster, cluster.getWorker(settings, index), settings);
+    return ExitCodes.SUCCESS;
+  }
+}

@@ -1,0 +1,75 @@
+package io.stagger.cli.console;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.client.model.ErrorDetail;
+import io.stagger.client.model.ErrorResponse;
+import io.stagger.client.model.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Parses arguments, runs a command, and turns its failure into a message and an exit code. */
+public final class CommandRunner {
+  private CommandRunner() {}
+
+  /** Applies the parsing conventions to {@code parser} and to the subcommands that it has now. */
+  public static CommandLine configureParser(CommandLine parser) {
+    return parser
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(28)
+        .registerConverter(Duration.class, TextFormat::parseDuration);
+  }
+
+  public static int runCommand(CommandLine parser, String... arguments) {
+    boolean json = Arrays.asList(arguments).contains("--json");
+    return configureParser(parser)
+        .setParameterExceptionHandler((exception, _) -> reportError(exception, json))
+        .setExecutionExceptionHandler((exception, _, _) -> reportError(exception, json))
+        .execute(arguments);
+  }
+
+  private static int reportError(Exception exception, boolean json) {
+    ErrorDetail error = describeError(exception);
+    System.err.println("stagger: " + TextFormat.escapeControls(error.message()));
+    if (exception instanceof ParameterException usage) {
+      UnmatchedArgumentException.printSuggestions(usage, System.err);
+      System.err.printf(
+          "See '%s --help'.%n", usage.getCommandLine().getCommandSpec().qualifiedName());
+    }
+    if (error.stackTrace() != null) {
+      System.err.print(error.stackTrace());
+    }
+    if (json) {
+      System.out.println(Json.formatIndented(new ErrorResponse(error)));
+    }
+    return ExitCodes.getExitCode(error.code());
+  }
+
+  private static ErrorDetail describeError(Throwable exception) {
+    return switch (exception) {
+      case StaggerException known -> ErrorDetail.of(known);
+      case ExecutionException _ -> describeError(Objects.requireNonNull(exception.getCause()));
+      case ParameterException _ ->
+          new ErrorDetail(ErrorCode.INVALID_INPUT, String.valueOf(exception.getMessage()), null);
+      case IOException _, UncheckedIOException _ ->
+          new ErrorDetail(ErrorCode.INVALID_INPUT, exception.toString(), null);
+      default -> {
+        StringWriter stackTrace = new StringWriter();
+        exception.printStackTrace(new PrintWriter(stackTrace));
+        yield new ErrorDetail(
+            ErrorCode.JOB_FAILED, "internal error: " + exception, stackTrace.toString());
+      }
+    };
+  }
+}

@@ -1,0 +1,2 @@
+/** What all commands share: common options, output conventions, progress and exit codes. */
+package io.stagger.cli.console;

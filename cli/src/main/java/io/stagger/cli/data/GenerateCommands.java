@@ -1,0 +1,138 @@
+package io.stagger.cli.data;
+
+import io.stagger.api.StaggerException;
+import io.stagger.cli.console.BaseCommand;
+import io.stagger.cli.console.CountConverter;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.generator.graph.GraphGenerator;
+import io.stagger.generator.graph.GraphShape;
+import io.stagger.generator.points.PointGenerator;
+import io.stagger.generator.points.PointShape;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code stagger generate}. */
+@Command(
+    name = "generate",
+    description = "Write seeded synthetic inputs.",
+    footer = {"%nExample:", "  stagger generate graph --edges 100m --output links"},
+    subcommands = {GenerateCommands.Graph.class, GenerateCommands.Points.class})
+public final class GenerateCommands {
+  abstract static class GenerateCommand extends BaseCommand {
+    @Option(
+        names = "--output",
+        required = true,
+        paramLabel = "DIR",
+        description = "The directory for the part files.")
+    Path output = Path.of("");
+
+    @Option(names = "--seed", paramLabel = "S", description = "Default: 1.")
+    long seed = 1;
+
+    @Option(
+        names = "--parts",
+        paramLabel = "N",
+        description = "Part files of the whole set. Default: 16 for each shard.")
+    @Nullable Integer partCount;
+
+    @Option(
+        names = "--shard",
+        paramLabel = "I/N",
+        description = "Write only shard I of N, counted from 0. Default: 0/1.")
+    String shard = "0/1";
+
+    abstract void writeShard(int partCount, int shardIndex, int shardCount) throws IOException;
+
+    @Override
+    public Integer call() throws IOException {
+      Matcher matcher = Pattern.compile("(\\d{1,4})/(\\d{1,4})").matcher(shard);
+      int shardIndex = matcher.matches() ? Integer.parseInt(matcher.group(1)) : 0;
+      int shardCount = matcher.matches() ? Integer.parseInt(matcher.group(2)) : 0;
+      int totalPartCount = Objects.requireNonNullElse(partCount, 16 * shardCount);
+      if (shardIndex >= shardCount || totalPartCount < shardCount || totalPartCount > 99_999) {
+        throw StaggerException.invalidInput(
+            "--shard I/N and --parts P need I < N <= P < 100000, but are %s and %d"
+                .formatted(shard, totalPartCount));
+      }
+      // Shards may share a directory. Otherwise, files that are already there would join the set.
+      if (shardCount == 1
+          && Files.exists(output)
+          && !FileAccess.createUnrestricted().listFiles(output.toString()).isEmpty()) {
+        throw StaggerException.invalidInput(
+            "--output %s is not an empty directory".formatted(output));
+      }
+      writeShard(totalPartCount, shardIndex, shardCount);
+      return printResult(Map.of("output", output.toString(), "shard", shard), "Wrote " + output);
+    }
+  }
+
+  @Command(
+      name = "graph",
+      description = "Write a web graph as an edge list.",
+      footer = {
+        "%nExample:",
+        "  stagger generate graph --edges 3b --shape sparse --shard 7/100 --output /data/links"
+      })
+  static final class Graph extends GenerateCommand {
+    @Option(
+        names = "--edges",
+        required = true,
+        paramLabel = "COUNT",
+        converter = CountConverter.class,
+        description = "The edge count, such as 5000, 100m or 3b.")
+    long edgeCount;
+
+    @Option(
+        names = "--shape",
+        paramLabel = "SHAPE",
+        description =
+            "web (30 edges a vertex), hashed (the same with 63-bit ids, shuffled), sparse (6 edges a vertex) or random (no locality). Default: web.")
+    GraphShape shape = GraphShape.WEB;
+
+    @Override
+    void writeShard(int partCount, int shardIndex, int shardCount) throws IOException {
+      new GraphGenerator(shape, edgeCount, seed)
+          .writeShard(output, partCount, shardIndex, shardCount);
+    }
+  }
+
+  @Command(
+      name = "points",
+      description = "Write vectors as float32 .npy files.",
+      footer = {
+        "%nExample:",
+        "  stagger generate points --points 2m --dimensions 128 --output vectors"
+      })
+  static final class Points extends GenerateCommand {
+    @Option(
+        names = "--points",
+        required = true,
+        paramLabel = "COUNT",
+        converter = CountConverter.class,
+        description = "The row count, such as 50k or 2m.")
+    long pointCount;
+
+    @Option(names = "--dimensions", paramLabel = "D", description = "Default: 128.")
+    int dimensionCount = 128;
+
+    @Option(
+        names = "--shape",
+        paramLabel = "SHAPE",
+        description = "topics, unstructured, duplicates or far_from_origin. Default: topics.")
+    PointShape shape = PointShape.TOPICS;
+
+    @Override
+    void writeShard(int partCount, int shardIndex, int shardCount) throws IOException {
+      new PointGenerator(shape, pointCount, dimensionCount, seed)
+          .writeShard(output, partCount, shardIndex, shardCount);
+    }
+  }
+}

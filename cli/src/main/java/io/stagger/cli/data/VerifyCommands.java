@@ -1,0 +1,176 @@
+package io.stagger.cli.data;
+
+import io.stagger.api.StaggerException;
+import io.stagger.cli.console.BaseCommand;
+import io.stagger.cli.console.ExitCodes;
+import io.stagger.cli.job.InputFormatOptions;
+import io.stagger.cli.job.JobFile;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.InputFile;
+import io.stagger.reference.kmeans.KMeansVerifier;
+import io.stagger.reference.pagerank.ExpectedRanks;
+import io.stagger.reference.pagerank.PageRankReference;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code stagger verify}. */
+@Command(
+    name = "verify",
+    description = "Compare a result with a plain synchronous reference.",
+    footer = {"%nExample:", "  stagger verify pagerank --input edges.tsv --result today"},
+    subcommands = {VerifyCommands.Ranks.class, VerifyCommands.Clusters.class})
+public final class VerifyCommands {
+  abstract static class VerifyCommand extends BaseCommand {
+    @Option(
+        names = {"--result", "--output"},
+        required = true,
+        paramLabel = "DIR",
+        description = "The job's output directory.")
+    Path result = Path.of("");
+
+    @Mixin InputFormatOptions formatOptions = new InputFormatOptions();
+
+    /** Returns {@code option}, or else the parameter in job.json, or else {@code defaultValue}. */
+    final double getParameter(@Nullable Number option, String name, double defaultValue) {
+      return option != null
+          ? option.doubleValue()
+          : JobFile.findJob(result.toString())
+              .map(job -> job.parameters().get(name))
+              .map(Double::valueOf)
+              .orElse(defaultValue);
+    }
+
+    final int printVerdict(boolean match, Object report, String details) {
+      printResult(report, (match ? "PASSED: " : "FAILED: ") + details);
+      return match ? ExitCodes.SUCCESS : ExitCodes.FAILED;
+    }
+
+    static List<InputFile> listFiles(@Nullable Object location) {
+      return location == null
+          ? List.of()
+          : FileAccess.createUnrestricted().listFiles(location.toString());
+    }
+  }
+
+  @Command(
+      name = "pagerank",
+      description = "Check the L1 error, and that the reported bound is not below it.",
+      footer = {
+        "%nExamples:",
+        "  stagger verify pagerank --input edges.tsv --result today",
+        "  stagger verify pagerank --expected barrier-run --result today"
+      })
+  static final class Ranks extends VerifyCommand {
+    @Option(names = "--input", paramLabel = "PATH", description = "The job's input.")
+    @Nullable String input;
+
+    @Option(
+        names = "--expected",
+        paramLabel = "DIR",
+        description = "Compare with another job's output, instead of --input.")
+    @Nullable Path expected;
+
+    @Option(names = "--vertices", paramLabel = "FILE", description = "The job's vertex list.")
+    @Nullable String vertexList;
+
+    @Option(names = "--teleport", paramLabel = "FILE", description = "The job's teleport weights.")
+    @Nullable String teleport;
+
+    @Option(names = "--tolerance", paramLabel = "L1", description = "Default: the job's.")
+    @Nullable Double tolerance;
+
+    @Option(names = "--damping", paramLabel = "D", description = "Default: the job's.")
+    @Nullable Double damping;
+
+    @Override
+    public Integer call() {
+      if ((input == null) == (expected == null)) {
+        throw StaggerException.invalidInput("pass exactly one of --input and --expected");
+      }
+      List<InputFile> rankFiles = listFiles(result.resolve("ranks"));
+      ExpectedRanks ranks =
+          expected != null
+              ? ExpectedRanks.readRanks(
+                  listFiles(expected.resolve("ranks")), findErrorBound(expected).orElse(0))
+              : new PageRankReference(
+                      listFiles(input),
+                      ReadOptions.parse(formatOptions.toMap()),
+                      listFiles(vertexList),
+                      listFiles(teleport),
+                      getParameter(damping, "damping", 0.85))
+                  .computeRanks();
+      double maxDistance = getParameter(tolerance, "tolerance", 1e-6);
+      ExpectedRanks.Report report =
+          ranks.verifyResult(rankFiles, maxDistance, findErrorBound(result).orElse(maxDistance));
+      return printVerdict(
+          report.match(),
+          report,
+          "L1 distance %.3e, reported bound %.3e, tolerance %.3e; %d vertices, %d missing, %d extra"
+              .formatted(
+                  report.l1Distance(),
+                  report.reportedErrorBound(),
+                  report.tolerance(),
+                  report.vertexCount(),
+                  report.missingVertexCount(),
+                  report.extraRowCount()));
+    }
+
+    private static OptionalDouble findErrorBound(Path output) {
+      return JobFile.findJob(output.toString())
+          .map(job -> job.findMetric("errorBound"))
+          .orElse(OptionalDouble.empty());
+    }
+  }
+
+  @Command(
+      name = "kmeans",
+      description = "Check every label and centroid, bit for bit.",
+      footer = {"%nExample:", "  stagger verify kmeans --input points.npy --result today"})
+  static final class Clusters extends VerifyCommand {
+    @Option(
+        names = "--input",
+        required = true,
+        paramLabel = "PATH",
+        description = "The job's input.")
+    String input = "";
+
+    @Option(
+        names = "--init",
+        paramLabel = "PATH",
+        description = "The job's initial centroids. Default: those that the result records.")
+    @Nullable String init;
+
+    @Option(names = "--max-rounds", paramLabel = "N", description = "Default: the job's.")
+    @Nullable Integer maxRounds;
+
+    @Override
+    public Integer call() throws IOException {
+      KMeansVerifier.Report report =
+          KMeansVerifier.verifyResult(
+              KMeansVerifier.readPoints(listFiles(input), ReadOptions.parse(formatOptions.toMap())),
+              init == null ? null : KMeansVerifier.readPoints(listFiles(init), ReadOptions.DEFAULT),
+              (int) getParameter(maxRounds, "max-rounds", 30),
+              result);
+      return printVerdict(
+          report.isMatch(),
+          report,
+          "%d of %d labels and %d of %d centroids differ after %d rounds%s"
+              .formatted(
+                  report.wrongLabelCount(),
+                  report.pointCount(),
+                  report.wrongCentroidCount(),
+                  report.clusterCount(),
+                  report.roundCount(),
+                  report.foreignSeedCount() == 0
+                      ? ""
+                      : "; the initial centroids are not input points, so pass the job's --init"));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The commands that need no cluster: they generate inputs and verify results. */
+package io.stagger.cli.data;

@@ -1,0 +1,88 @@
+package io.stagger.cli.job;
+
+import io.stagger.api.StaggerException;
+import io.stagger.client.JobInput;
+import io.stagger.client.JobOutput;
+import io.stagger.client.JobRequest;
+import io.stagger.client.StaggerClient;
+import io.stagger.client.model.Sync;
+import io.stagger.formats.ReadOptions;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that runs one algorithm from an input or a dataset to an output. */
+abstract class AlgorithmCommand extends JobHostCommand {
+  @Option(
+      names = "--input",
+      paramLabel = "PATH",
+      description = "A file, directory, quoted glob or s3:// URI.")
+  @Nullable String input;
+
+  @Option(
+      names = "--dataset",
+      paramLabel = "NAME",
+      description = "A stored dataset, instead of --input.")
+  @Nullable String dataset;
+
+  @Option(
+      names = "--sync",
+      paramLabel = "partial|barrier",
+      description = "Whether each round ends with a full barrier. Default: partial.")
+  @Nullable Sync sync;
+
+  @Option(names = "--detach", description = "Return once the job is accepted. Needs no --output.")
+  boolean detach;
+
+  @Mixin InputFormatOptions formatOptions = new InputFormatOptions();
+  @Mixin OutputOptions outputOptions = new OutputOptions();
+  @Mixin SubmissionOptions submissionOptions = new SubmissionOptions();
+
+  /** Returns a request with the algorithm's parameters, and may add to {@code inputOptions}. */
+  abstract JobRequest describeAlgorithm(Map<String, String> inputOptions) throws IOException;
+
+  final JobRequest createRequest() throws IOException {
+    if ((input == null) == (dataset == null)) {
+      throw StaggerException.invalidInput("pass exactly one of --input and --dataset");
+    }
+    Map<String, String> inputOptions = formatOptions.toMap();
+    inputOptions.keySet().forEach(this::requireInput);
+    ReadOptions.parse(inputOptions);
+    JobRequest request = submissionOptions.applyOptions(describeAlgorithm(inputOptions));
+    if (sync != null) {
+      request.setSync(sync);
+    }
+    return input != null
+        ? request.setInput(new JobInput(input, inputOptions))
+        : request.setDataset(Objects.requireNonNull(dataset));
+  }
+
+  /** Rejects an option that only an import can apply. */
+  final void requireInput(String optionName) {
+    if (input == null) {
+      throw StaggerException.invalidInput(
+          "--%s does not apply to --dataset; pass it to 'dataset import'".formatted(optionName));
+    }
+  }
+
+  @Override
+  public final Integer call() throws Exception {
+    JobRequest request = createRequest();
+    if (!detach) {
+      JobOutput output = JobFile.allowRetry(outputOptions.getOutput(), request.getIdempotencyKey());
+      StaggerClient.checkOutput(output);
+      return runOnCluster(runners -> printJob(runners.get().runJob(request, output)));
+    }
+    if (local) {
+      throw StaggerException.invalidInput(
+          "--detach needs --cluster: a --local cluster ends with the command");
+    }
+    if (outputOptions.location != null) {
+      System.err.println("--detach writes no --output. Get the result with 'stagger job result'.");
+    }
+    return runOnCluster(runners -> printJob(runners.get().submitJob(request)));
+  }
+}

@@ -1,0 +1,32 @@
+package io.stagger.cli.job;
+
+import io.stagger.client.JobInput;
+import io.stagger.client.JobRequest;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The import options of a graph. */
+final class GraphOptions {
+  @Option(
+      names = "--vertices",
+      paramLabel = "FILE",
+      description = "Ids that are vertices even if no edge names them, one a line.")
+  @Nullable String vertexList;
+
+  @Option(
+      names = "--undirected",
+      description = "Each edge also runs from its target to its source.")
+  boolean undirected;
+
+  boolean isSet() {
+    return vertexList != null || undirected;
+  }
+
+  JobRequest applyOptions(JobRequest request, Map<String, String> inputOptions) {
+    if (undirected) {
+      inputOptions.put("undirected", "true");
+    }
+    return vertexList == null ? request : request.setVertexList(JobInput.of(vertexList));
+  }
+}

@@ -1,0 +1,36 @@
+package io.stagger.cli.job;
+
+import io.stagger.cli.console.NamedOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How to read {@code --input}. Whatever is not stated is detected. */
+public final class InputFormatOptions extends NamedOptions {
+  @Option(
+      names = "--ids",
+      paramLabel = "integer|string",
+      description = "The type of vertex ids. Default: detected.")
+  @Nullable String idType;
+
+  @Option(
+      names = "--header",
+      arity = "0..1",
+      paramLabel = "true|false",
+      description = "Whether text files start with a header. Default: detected.")
+  @Nullable Boolean hasHeader;
+
+  @Option(
+      names = "--delimiter",
+      paramLabel = "NAME",
+      description = "tab, space, comma, semicolon or pipe. Default: detected.")
+  @Nullable String delimiter;
+
+  @Option(
+      names = "--columns",
+      paramLabel = "LIST",
+      description = "The columns to read, by name or 1-based index, such as src,dst.")
+  @Nullable String columns;
+
+  @Option(names = "--weighted", description = "The third column of an edge is its weight.")
+  @Nullable Boolean weighted;
+}

@@ -1,0 +1,39 @@
+package io.stagger.cli.job;
+
+import io.stagger.api.StaggerException;
+import io.stagger.cli.console.ClusterCommand;
+import io.stagger.cli.launcher.TemporaryCluster;
+import io.stagger.client.StaggerClient;
+import java.util.function.Supplier;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that runs jobs on {@code --cluster} or, with {@code --local}, on a temporary one. */
+abstract class JobHostCommand extends ClusterCommand {
+  /** Runs jobs, and returns the exit code. Each job takes its own runner. */
+  interface JobAction {
+    int runJobs(Supplier<JobRunner> runners) throws Exception;
+  }
+
+  @Option(names = "--local", description = "Run on a temporary cluster sized to this machine.")
+  boolean local;
+
+  @Mixin LocalOptions localOptions = new LocalOptions();
+
+  final int runOnCluster(JobAction action) throws Exception {
+    if (!local) {
+      if (!localOptions.toMap().isEmpty()) {
+        throw StaggerException.invalidInput(
+            "the options %s need --local".formatted(localOptions.toMap().keySet()));
+      }
+      StaggerClient client = createClient();
+      return action.runJobs(() -> new JobRunner(client, getClusterPath()));
+    }
+    if (clusterOption != null) {
+      throw StaggerException.invalidInput("--local and --cluster exclude each other");
+    }
+    try (TemporaryCluster cluster = TemporaryCluster.startForMachine(localOptions.toMap())) {
+      return action.runJobs(() -> new JobRunner(cluster.getClient(), null));
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.stagger.cli.job;
+
+import io.stagger.cli.console.ProgressBar;
+import io.stagger.cli.launcher.ShutdownHook;
+import io.stagger.client.JobOutput;
+import io.stagger.client.JobRequest;
+import io.stagger.client.StaggerClient;
+import io.stagger.client.model.JobState;
+import io.stagger.client.model.JobStatus;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one job with a progress bar. On a signal it prints how to attach to the job again. */
+public final class JobRunner {
+  private final StaggerClient client;
+  private final @Nullable Path clusterPath;
+  private volatile @Nullable JobStatus lastStatus;
+
+  /**
+   * Creates a runner.
+   *
+   * @param clusterPath null for a temporary cluster, whose jobs end with this process
+   */
+  public JobRunner(StaggerClient client, @Nullable Path clusterPath) {
+    this.client = client;
+    this.clusterPath = clusterPath;
+  }
+
+  StaggerClient getClient() {
+    return client;
+  }
+
+  /** Submits a job, and returns once it is accepted. */
+  JobStatus submitJob(JobRequest request) {
+    return followJob(
+        request.getIdempotencyKey(), onProgress -> client.submitJob(request, onProgress));
+  }
+
+  /** Runs a job to its end, and exports its result if it completes and there is an output. */
+  public JobStatus runJob(JobRequest request, @Nullable JobOutput output) {
+    return followJob(
+        request.getIdempotencyKey(),
+        onProgress -> {
+          JobStatus job = client.runJob(request, onProgress);
+          return job.state() == JobState.COMPLETE && output != null
+              ? client.exportResult(job.id(), output)
+              : job;
+        });
+  }
+
+  JobStatus waitForJob(String jobId) {
+    return followJob(
+        client.getJob(jobId).idempotencyKey(), onProgress -> client.waitForJob(jobId, onProgress));
+  }
+
+  private JobStatus followJob(String key, Function<Consumer<JobStatus>, JobStatus> action) {
+    Thread thread = Thread.currentThread();
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    Runnable onSignal =
+        () -> {
+          // An interrupted export deletes its staging directory.
+          thread.interrupt();
+          ended.completeOnTimeout(false, 3, TimeUnit.SECONDS).join();
+          printAttachAdvice(key);
+        };
+    try (ProgressBar progress = new ProgressBar();
+        var _ = new ShutdownHook(onSignal)) {
+      return action.apply(job -> {
+        lastStatus = job;
+        progress.showJob(job);
+      });
+    } finally {
+      ended.complete(true);
+    }
+  }
+
+  private void printAttachAdvice(String key) {
+    if (clusterPath == null) {
+      return;
+    }
+    System.err.printf(
+        "%nInterrupted. To attach, repeat the command with --idempotency-key %s%n",
+        quoteArgument(key));
+    JobStatus job = lastStatus;
+    if (job != null) {
+      String arguments = job.id() + " --cluster " + quoteArgument(clusterPath.toString());
+      System.err.printf(
+          "The job continues:%n  stagger job wait %s%n  stagger job cancel %s%n",
+          arguments, arguments);
+    }
+  }
+
+  private static String quoteArgument(String text) {
+    return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+  }
+}

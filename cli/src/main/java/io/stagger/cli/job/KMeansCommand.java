@@ -1,0 +1,78 @@
+package io.stagger.cli.job;
+
+import io.stagger.api.StaggerException;
+import io.stagger.client.JobRequest;
+import io.stagger.client.model.InputKind;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.point.PointMatrix;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code stagger kmeans}. */
+@Command(
+    name = "kmeans",
+    description = "Cluster points with exact Lloyd's algorithm.",
+    footer = {
+      "%nExamples:",
+      "  stagger kmeans --local --input points.npy --k 2000 --output today",
+      "  stagger kmeans --cluster prod --dataset vectors --k 2000 --warm-start yesterday --output today"
+    })
+public final class KMeansCommand extends AlgorithmCommand {
+  @Option(names = "--k", required = true, paramLabel = "K", description = "The number of clusters.")
+  int clusterCount;
+
+  @Option(
+      names = "--max-rounds",
+      paramLabel = "N",
+      description = "The most centroid updates. Default: 30.")
+  int maxRounds = 30;
+
+  @Option(
+      names = {"--init", "--warm-start"},
+      paramLabel = "PATH",
+      description = "Initial centroids: a file of K rows, or an earlier output directory.")
+  @Nullable String init;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      description = "Seeds the choice of initial centroids.")
+  @Nullable Long seed;
+
+  @Override
+  JobRequest describeAlgorithm(Map<String, String> inputOptions) {
+    JobRequest request =
+        JobRequest.forAlgorithm("kmeans", InputKind.POINTS)
+            .putParameter("k", clusterCount)
+            .putParameter("max-rounds", maxRounds);
+    if (seed != null) {
+      request.putParameter("seed", seed);
+    }
+    if (init != null) {
+      PointMatrix centroids = readCentroids(init);
+      if (centroids.rowCount() != clusterCount) {
+        throw StaggerException.invalidInput(
+            "%s has %d rows, but --k is %d".formatted(init, centroids.rowCount(), clusterCount));
+      }
+      ByteBuffer bytes =
+          ByteBuffer.allocate(Math.multiplyExact(Float.BYTES, centroids.values().length));
+      bytes.order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().put(centroids.values());
+      request.putAttachment("init", bytes.array());
+    }
+    return request;
+  }
+
+  /** Reads a file of centroids, or those of an output directory. */
+  public static PointMatrix readCentroids(String location) {
+    String files =
+        JobFile.findJob(location).isPresent()
+            ? location.replaceFirst("/*$", "/centroids*")
+            : location;
+    return PointMatrix.read(FileAccess.createUnrestricted().listFiles(files), ReadOptions.DEFAULT);
+  }
+}

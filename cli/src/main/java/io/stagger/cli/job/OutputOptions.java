@@ -1,0 +1,45 @@
+package io.stagger.cli.job;
+
+import io.stagger.api.StaggerException;
+import io.stagger.client.JobOutput;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Where and how a result is written. */
+final class OutputOptions {
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      description = "The directory or s3:// URI for the result.")
+  @Nullable String location;
+
+  @Option(names = "--overwrite", description = "Replace an earlier result in --output.")
+  boolean overwrite;
+
+  @Option(
+      names = "--output-format",
+      paramLabel = "tsv|parquet",
+      description = "Default: tsv for tables, and .npy for arrays.")
+  @Nullable String format;
+
+  @Option(
+      names = "--output-on-workers",
+      description = "Each worker writes its parts to --output on its own disk.")
+  boolean onWorkers;
+
+  JobOutput getOutput() {
+    if (location == null) {
+      throw StaggerException.invalidInput("--output is required");
+    }
+    Map<String, String> options = new HashMap<>();
+    if (format != null) {
+      options.put("format", format);
+    }
+    if (onWorkers) {
+      options.put("on-workers", "true");
+    }
+    return new JobOutput(location, options, overwrite);
+  }
+}

@@ -1,0 +1,76 @@
+package io.stagger.cli.job;
+
+import io.stagger.api.StaggerException;
+import io.stagger.client.JobInput;
+import io.stagger.client.JobRequest;
+import io.stagger.client.model.Sync;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code stagger pagerank}. */
+@Command(
+    name = "pagerank",
+    description = "Compute PageRank with a certified L1 error bound.",
+    footer = {
+      "%nExamples:",
+      "  stagger pagerank --local --input edges.tsv --output today",
+      "  stagger pagerank --cluster prod --input 's3://crawl/links/*.parquet' --columns src,dst \\",
+      "      --warm-start yesterday --output today"
+    })
+public final class PageRankCommand extends GraphCommand {
+  @Option(
+      names = "--tolerance",
+      paramLabel = "L1",
+      description = "The largest L1 distance to the fixed point. Default: 1e-6.")
+  double tolerance = 1e-6;
+
+  @Option(
+      names = "--damping",
+      paramLabel = "D",
+      description = "The probability of following a link. Default: 0.85.")
+  double damping = 0.85;
+
+  @Option(
+      names = "--teleport",
+      paramLabel = "FILE",
+      description = "Personalize with 'id weight' rows. Default: uniform.")
+  @Nullable String teleport;
+
+  @Option(
+      names = "--warm-start",
+      paramLabel = "PATH",
+      description = "Start from an earlier output directory, or from 'id rank' rows.")
+  @Nullable String warmStart;
+
+  @Option(
+      names = "--rounds",
+      paramLabel = "N",
+      description = "Run exactly N power iterations in barrier mode, whatever the tolerance.")
+  @Nullable Integer roundCount;
+
+  @Override
+  JobRequest describeAlgorithm(Map<String, String> inputOptions) {
+    JobRequest request =
+        createGraphRequest("pagerank", inputOptions)
+            .putParameter("tolerance", tolerance)
+            .putParameter("damping", damping);
+    if (teleport != null) {
+      request.putVertexValues("teleport", JobInput.of(teleport));
+    }
+    if (warmStart != null) {
+      boolean isOutput = JobFile.findJob(warmStart).isPresent();
+      request.putVertexValues(
+          "warm-start",
+          JobInput.of(isOutput ? warmStart.replaceFirst("/*$", "/ranks") : warmStart));
+    }
+    if (roundCount != null) {
+      if (sync == Sync.PARTIAL) {
+        throw StaggerException.invalidInput("--rounds needs --sync barrier");
+      }
+      request.putParameter("rounds", roundCount).setSync(Sync.BARRIER);
+    }
+    return request;
+  }
+}

@@ -1,0 +1,190 @@
+package io.stagger.cli.job;
+
+import io.stagger.api.StaggerException;
+import io.stagger.cli.console.CommandRunner;
+import io.stagger.cli.console.ExitCodes;
+import io.stagger.cli.console.TextFormat;
+import io.stagger.client.model.JobState;
+import io.stagger.client.model.JobStatus;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code stagger run}. */
+@Command(
+    name = "run",
+    description = {
+      "Run the jobs of a TOML file.",
+      "Repeating the command attaches to the jobs that are running or complete, and retries those that failed."
+    },
+    footer = {
+      "%nExample: stagger run nightly.toml, with",
+      "  cluster = \"prod\"",
+      "  deadline = \"2h\"",
+      "  [pagerank]",
+      "  input = \"links/{date}\"",
+      "  output = \"ranks/{date}\"",
+      "  [kmeans]",
+      "  input = \"vectors/{date}\"",
+      "  output = \"clusters/{date}\"",
+      "  k = 2000"
+    })
+public final class RunCommand extends JobHostCommand {
+  private static final Map<String, Supplier<AlgorithmCommand>> COMMANDS =
+      Map.of(
+          "pagerank", PageRankCommand::new,
+          "kmeans", KMeansCommand::new,
+          "wcc", TraversalCommands.Components::new,
+          "sssp", TraversalCommands.ShortestPaths::new,
+          "bfs", TraversalCommands.BreadthFirstSearch::new,
+          "submit", SubmitCommand::new);
+
+  record Report(JobState state, double seconds, Map<String, JobStatus> jobs) {}
+
+  @Parameters(paramLabel = "FILE", description = "Relative paths in it start at its directory.")
+  Path file = Path.of("");
+
+  @Option(
+      names = "--deadline",
+      paramLabel = "DURATION",
+      description = "Fail unless all jobs complete within this time.")
+  @Nullable Duration deadline;
+
+  @Option(
+      names = "--date",
+      paramLabel = "YYYY-MM-DD",
+      description = "Replaces {date} and {previous-date} in the file. Default: today.")
+  LocalDate date = LocalDate.now(ZoneId.systemDefault());
+
+  @Option(
+      names = "--run-id",
+      paramLabel = "ID",
+      description =
+          "Runs with the same id, options and input files share their jobs. Default: the date.")
+  @Nullable String runId;
+
+  // Off by default, since a later job may read an earlier one's output, and both must fit in memory
+  // to gain anything. Turn it on for independent jobs; journal/process-launch.md has the gain.
+  @Option(
+      names = "--concurrent",
+      description = "Submit all jobs at once. No job may read another's output.")
+  boolean concurrent;
+
+  @Override
+  public Integer call() throws Exception {
+    Instant startTime = Instant.now();
+    RunFile content = RunFile.readFile(file, date);
+    applyDefaults(content.runArguments());
+    List<RunStep> steps = new ArrayList<>();
+    content
+        .jobs()
+        .forEach((name, arguments) ->
+            steps.add(new RunStep(name, arguments, parseJob(name, arguments), runId, date)));
+    return runOnCluster(runners -> runSteps(steps, runners, startTime));
+  }
+
+  private int runSteps(List<RunStep> steps, Supplier<JobRunner> runners, Instant startTime)
+      throws Exception {
+    Instant deadlineTime = deadline == null ? null : startTime.plus(deadline);
+    List<JobStatus> history = runners.get().getClient().listJobs();
+    List<FutureTask<JobStatus>> tasks =
+        steps.stream()
+            .map(step -> new FutureTask<>(() -> step.runJob(runners.get(), history, deadlineTime)))
+            .toList();
+    if (concurrent) {
+      tasks.forEach(Thread::startVirtualThread);
+    }
+    Map<String, JobStatus> jobs = new LinkedHashMap<>();
+    int exitCode = ExitCodes.SUCCESS;
+    for (int index = 0; index < steps.size() && (concurrent || exitCode == 0); index++) {
+      if (!concurrent) {
+        printEstimate(steps.subList(index, steps.size()), history, deadlineTime);
+        tasks.get(index).run();
+      }
+      JobStatus job = tasks.get(index).get();
+      jobs.put(steps.get(index).name(), job);
+      exitCode = Math.max(exitCode, reportOutcome(job));
+    }
+    double seconds = Duration.between(startTime, Instant.now()).toMillis() / 1e3;
+    printResult(
+        new Report(exitCode == 0 ? JobState.COMPLETE : JobState.FAILED, seconds, jobs),
+        jobs.values().stream().map(TextFormat::describeJob).collect(Collectors.joining("\n")));
+    return exitCode;
+  }
+
+  private static void printEstimate(
+      List<RunStep> steps, List<JobStatus> history, @Nullable Instant deadlineTime) {
+    List<Duration> durations =
+        steps.stream().flatMap(step -> step.findLastDuration(history).stream()).toList();
+    if (durations.size() == steps.size()) {
+      Instant finishTime =
+          Instant.now().plus(durations.stream().reduce(Duration.ZERO, Duration::plus));
+      System.err.printf(
+          "Estimated finish of the run, from earlier runs: %s%s%n",
+          TextFormat.formatTime(finishTime),
+          deadlineTime != null && finishTime.isAfter(deadlineTime) ? ", after the deadline" : "");
+    }
+  }
+
+  /** Takes the options that the command line omits from the file's top-level keys. */
+  private void applyDefaults(List<String> arguments) {
+    RunCommand defaults = new RunCommand();
+    parseArguments(
+        defaults, "top level", Stream.concat(arguments.stream(), Stream.of("FILE")).toList());
+    if (clusterOption == null && !local) {
+      clusterOption = defaults.clusterOption;
+      local = defaults.local;
+      localOptions = defaults.localOptions;
+    }
+    deadline = deadline == null ? defaults.deadline : deadline;
+    runId = runId == null ? defaults.runId : runId;
+    concurrent |= defaults.concurrent;
+  }
+
+  private AlgorithmCommand parseJob(String name, List<String> arguments) {
+    Supplier<AlgorithmCommand> factory = COMMANDS.get(arguments.getFirst());
+    if (factory == null) {
+      throw StaggerException.invalidInput(
+          "%s, [%s]: 'command' must be one of %s"
+              .formatted(file, name, new TreeSet<>(COMMANDS.keySet())));
+    }
+    for (String argument : arguments) {
+      if (argument.matches("--(cluster|local|detach|deadline|idempotency-key|json|worker.*?)=.*")) {
+        throw StaggerException.invalidInput(
+            "%s, [%s]: %s does not apply to one job of a run"
+                .formatted(file, name, argument.substring(2)));
+      }
+    }
+    AlgorithmCommand command = factory.get();
+    parseArguments(command, "[" + name + "]", arguments.subList(1, arguments.size()));
+    if (command.outputOptions.location == null) {
+      throw StaggerException.invalidInput("%s, [%s]: 'output' is required".formatted(file, name));
+    }
+    return command;
+  }
+
+  private void parseArguments(Object command, String section, List<String> arguments) {
+    try {
+      CommandRunner.configureParser(new CommandLine(command))
+          .parseArgs(arguments.toArray(String[]::new));
+    } catch (CommandLine.ParameterException e) {
+      throw StaggerException.invalidInput("%s, %s: %s".formatted(file, section, e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.stagger.cli.job;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import io.stagger.api.StaggerException;
+import io.stagger.formats.file.FileAccess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A TOML file of jobs, as command-line arguments. Top-level keys are options of {@code stagger
+ * run}. Each table is a job, whose keys are the options of its command.
+ *
+ * @param jobs by table name in file order: the command, followed by its options
+ */
+record RunFile(List<String> runArguments, Map<String, List<String>> jobs) {
+  private static final Set<String> PATH_KEYS =
+      Set.of(
+          "cluster",
+          "input",
+          "output",
+          "vertices",
+          "teleport",
+          "warm-start",
+          "init",
+          "jar",
+          "attachment",
+          "vertex-values");
+
+  static RunFile readFile(Path file, LocalDate date) throws IOException {
+    JsonNode root;
+    try {
+      root =
+          new TomlMapper()
+              .readTree(
+                  Files.readString(file)
+                      .replace("{date}", date.toString())
+                      .replace("{previous-date}", date.minusDays(1).toString()));
+    } catch (JacksonException e) {
+      throw StaggerException.invalidInput(
+          "%s, line %d: %s".formatted(file, e.getLocation().getLineNr(), e.getOriginalMessage()));
+    }
+    List<String> runArguments = new ArrayList<>();
+    Map<String, List<String>> jobs = new LinkedHashMap<>();
+    root.forEachEntry((name, table) -> {
+      if (!table.isObject()) {
+        addArguments(runArguments, file, name, "", table);
+        return;
+      }
+      List<String> arguments = new ArrayList<>(List.of(table.path("command").asText(name)));
+      table
+          .propertyStream()
+          .filter(entry -> !entry.getKey().equals("command"))
+          .forEach(entry -> addArguments(arguments, file, entry.getKey(), "", entry.getValue()));
+      jobs.put(name, arguments);
+    });
+    if (jobs.isEmpty()) {
+      throw StaggerException.invalidInput(file + " has no job table, such as [pagerank]");
+    }
+    return new RunFile(runArguments, jobs);
+  }
+
+  private static void addArguments(
+      List<String> arguments, Path file, String key, String prefix, JsonNode value) {
+    if (value.isObject()) {
+      value.forEachEntry(
+          (name, element) -> addArguments(arguments, file, key, name + "=", element));
+    } else if (value.isArray()) {
+      value.forEach(element -> addArguments(arguments, file, key, prefix, element));
+    } else {
+      String text = value.asText();
+      boolean isPath = PATH_KEYS.contains(key) && !FileAccess.isS3Location(text);
+      arguments.add(
+          "--"
+              + key
+              + "="
+              + prefix
+              + (isPath ? file.toAbsolutePath().resolveSibling(text).normalize() : text));
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package io.stagger.cli.job;
+
+import io.stagger.client.JobOutput;
+import io.stagger.client.JobRequest;
+import io.stagger.client.StaggerClient;
+import io.stagger.client.model.JobState;
+import io.stagger.client.model.JobStatus;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.InputFile;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One job of a run file, with the idempotency key that makes a repeated run safe. */
+record RunStep(
+    String name,
+    List<String> arguments,
+    AlgorithmCommand command,
+    @Nullable String runId,
+    LocalDate date) {
+  private static final Pattern INPUT_ARGUMENT =
+      Pattern.compile(
+          "--(?:input|vertices|teleport|warm-start|init|jar|(?:attachment|vertex-values)=[^=]*)=(.*)");
+
+  JobStatus runJob(JobRunner runner, List<JobStatus> history, @Nullable Instant deadline)
+      throws IOException, NoSuchAlgorithmException {
+    String baseKey = getKeyPrefix() + computeFingerprint(runner.getClient()) + "/";
+    Set<String> failedKeys =
+        history.stream()
+            .filter(job -> job.state().hasEnded() && job.state() != JobState.COMPLETE)
+            .map(JobStatus::idempotencyKey)
+            .collect(Collectors.toSet());
+    int attempt = 1;
+    while (failedKeys.contains(baseKey + attempt)) {
+      attempt++;
+    }
+    JobOutput output = command.outputOptions.getOutput();
+    Optional<JobStatus> exported =
+        JobFile.findJob(output.location())
+            .filter(job ->
+                job.state() == JobState.COMPLETE && job.idempotencyKey().startsWith(baseKey));
+    if (exported.isPresent()) {
+      System.err.printf("%s is already complete in %s%n", name, output.location());
+      return exported.get();
+    }
+    StaggerClient.checkOutput(output);
+    JobRequest request = command.createRequest().setIdempotencyKey(baseKey + attempt);
+    if (deadline != null) {
+      request.setDeadline(
+          Duration.ofMillis(Math.max(1, Duration.between(Instant.now(), deadline).toMillis())));
+    }
+    return runner.runJob(request, output);
+  }
+
+  Optional<Duration> findLastDuration(List<JobStatus> history) {
+    return history.reversed().stream()
+        .filter(job ->
+            job.state() == JobState.COMPLETE && job.idempotencyKey().startsWith(getKeyPrefix()))
+        .findFirst()
+        .map(job -> Duration.ofMillis((long) (job.seconds().total() * 1e3)));
+  }
+
+  private String getKeyPrefix() {
+    return "run/" + name + "/";
+  }
+
+  /** Changes whenever the answer could, so that a run never returns the result of older inputs. */
+  private String computeFingerprint(StaggerClient client)
+      throws IOException, NoSuchAlgorithmException {
+    List<Object> parts =
+        new ArrayList<>(List.of(Objects.requireNonNullElse(runId, date.toString()), arguments));
+    if (command.dataset != null) {
+      client.listDatasets().stream()
+          .filter(dataset -> dataset.name().equals(command.dataset))
+          .forEach(dataset -> parts.add(dataset.createTime()));
+    }
+    for (String argument : arguments) {
+      Matcher matcher = INPUT_ARGUMENT.matcher(argument);
+      // A warm start from the job's own output changes when the job completes.
+      if (matcher.matches() && !matcher.group(1).equals(command.outputOptions.location)) {
+        parts.add(describeFiles(matcher.group(1)));
+      }
+    }
+    byte[] digest =
+        MessageDigest.getInstance("SHA-256")
+            .digest(parts.toString().getBytes(StandardCharsets.UTF_8));
+    return HexFormat.of().formatHex(digest, 0, 12);
+  }
+
+  private List<Object> describeFiles(String location) throws IOException {
+    FileAccess files = FileAccess.createUnrestricted();
+    List<Object> parts = new ArrayList<>();
+    if (files.isVisible(location)) {
+      for (InputFile file : files.listFiles(location)) {
+        parts.addAll(List.of(file.name(), file.size(), file.fingerprint()));
+        if (!FileAccess.isS3Location(location)) {
+          parts.add(Files.getLastModifiedTime(Path.of(file.name())));
+        }
+      }
+    } else if (runId == null) {
+      System.err.printf(
+          "This machine cannot read %s, so a repeated run recomputes %s unless it has --run-id.%n",
+          location, name);
+      parts.add(UUID.randomUUID());
+    }
+    return parts;
+  }
+}

@@ -1,0 +1,2 @@
+/** The commands that submit jobs, and that inspect jobs and datasets. */
+package io.stagger.cli.job;

@@ -1,0 +1,209 @@
+package io.stagger.cli.launcher;
+
+import io.stagger.api.StaggerException;
+import io.stagger.client.ClientConfig;
+import io.stagger.coordinator.server.CoordinatorAddress;
+import io.stagger.coordinator.server.CoordinatorConfig;
+import io.stagger.coordinator.server.CoordinatorServer;
+import io.stagger.transport.security.ClientCredentials;
+import io.stagger.transport.security.ClusterCredentials;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The directory that {@code --cluster} names. Settings come from {@code cluster.properties}, which
+ * all machines share, then {@code machine.properties}, then {@code nodes/ID/node.properties}.
+ */
+public record ClusterDirectory(Path path) {
+  private static final String CLUSTER_FILE = "cluster.properties";
+  private static final String MACHINE_FILE = "machine.properties";
+  private static final String FORMAT_VERSION = "1";
+  private static final String LOOPBACK_HOST = "127.0.0.1";
+
+  public static boolean hasCluster(Path path) {
+    return Files.exists(path.resolve(CLUSTER_FILE));
+  }
+
+  public static ClusterDirectory open(Path path) throws IOException {
+    if (!hasCluster(path)) {
+      throw StaggerException.invalidInput(
+          "%s is not a cluster directory: it has no %s".formatted(path, CLUSTER_FILE));
+    }
+    return new ClusterDirectory(path.toRealPath());
+  }
+
+  /**
+   * Creates a loopback cluster. Only this user has its token, so jobs may use any of their paths.
+   */
+  public static ClusterDirectory createLocal(Path path, int coordinatorCount) throws IOException {
+    checkCoordinatorCount(coordinatorCount);
+    List<CoordinatorAddress> coordinators = new ArrayList<>();
+    int[] ports = findFreePorts(3 * coordinatorCount);
+    for (int index = 0; index < coordinatorCount; index++) {
+      coordinators.add(
+          new CoordinatorAddress(
+              "coordinator-" + index,
+              LOOPBACK_HOST,
+              ports[3 * index],
+              ports[3 * index + 1],
+              ports[3 * index + 2]));
+    }
+    return create(
+        path,
+        coordinators,
+        Map.of("local", "true", "host", LOOPBACK_HOST, "allowed-root", "/\ns3://"));
+  }
+
+  /** Writes the credentials, the configuration and the coordinators' first state. */
+  public static ClusterDirectory create(
+      Path path, List<CoordinatorAddress> coordinators, Map<String, String> settings)
+      throws IOException {
+    checkCoordinatorCount(coordinators.size());
+    ClusterDirectory directory = new ClusterDirectory(Files.createDirectories(path).toRealPath());
+    for (String name : List.of(CLUSTER_FILE, ClientConfig.FILE_NAME, "credentials", "nodes")) {
+      if (Files.exists(path.resolve(name))) {
+        throw StaggerException.invalidInput(
+            "cannot create a cluster in %s: it already contains %s".formatted(path, name));
+      }
+    }
+    Path credentialsDirectory = directory.getCredentialsDirectory();
+    ClusterCredentials credentials =
+        ClusterCredentials.generate(
+            credentialsDirectory, coordinators.stream().map(CoordinatorAddress::host).toList());
+    Files.createDirectory(
+        path.resolve("nodes"),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Map<String, URI> urls = new HashMap<>();
+    for (CoordinatorAddress address : coordinators) {
+      Node node = directory.getNode(address.id(), Node.Role.COORDINATOR, urls.size());
+      CoordinatorServer.format(
+          new CoordinatorConfig(
+              node.id(), coordinators, node.getDataDirectory(), credentialsDirectory, false));
+      urls.put(address.id(), address.toUrl());
+    }
+    new ClientConfig(
+            urls,
+            credentials.getClientCredentials().getApiToken(),
+            Files.readString(credentialsDirectory.resolve(ClientCredentials.CA_CERTIFICATE_FILE)))
+        .write(path);
+    new Settings(settings)
+        .withOverrides(
+            Map.of(
+                "format-version",
+                FORMAT_VERSION,
+                "coordinator-addresses",
+                Settings.formatCoordinators(coordinators)))
+        .writeFile(path.resolve(CLUSTER_FILE));
+    return directory;
+  }
+
+  Path getCredentialsDirectory() {
+    return path.resolve("credentials");
+  }
+
+  public Settings readSettings() throws IOException {
+    Settings settings = Settings.readFile(path.resolve(CLUSTER_FILE));
+    String version = settings.values().get("format-version");
+    if (!FORMAT_VERSION.equals(version)) {
+      throw StaggerException.invalidInput(
+          "%s has format-version %s, but this release reads version %s"
+              .formatted(path.resolve(CLUSTER_FILE), version, FORMAT_VERSION));
+    }
+    return settings.withOverrides(Settings.readFile(path.resolve(MACHINE_FILE)).values());
+  }
+
+  public Settings readSettings(Node node) throws IOException {
+    return readSettings()
+        .withOverrides(Settings.readFile(node.directory().resolve("node.properties")).values());
+  }
+
+  /** Validates and stores {@code overrides}, which apply to the nodes that start from now on. */
+  public void updateMachineSettings(Map<String, String> overrides) throws IOException {
+    Settings stored = Settings.readFile(path.resolve(MACHINE_FILE));
+    Settings previous = readSettings();
+    Settings updated = previous.withOverrides(overrides);
+    int workerCount = updated.getWorkerCount();
+    if (!stored.values().isEmpty() && !updated.getHost().equals(previous.getHost())) {
+      throw StaggerException.invalidInput(
+          "--host is %s, but %s holds the nodes of %s"
+              .formatted(updated.getHost(), path, previous.getHost()));
+    }
+    if (!stored.values().isEmpty() && workerCount < previous.getWorkerCount()) {
+      throw StaggerException.invalidInput(
+          "--workers is %d, but %s has %d; use 'cluster drain' and 'cluster remove' to shrink it"
+              .formatted(workerCount, path, previous.getWorkerCount()));
+    }
+    updated.getWorkerMemoryBytes();
+    updated.getWorkerPort(workerCount);
+    updated.getAdvertisedWorkerPort(workerCount);
+    stored
+        .withOverrides(overrides)
+        .withOverrides(Map.of("workers", Integer.toString(workerCount), "host", updated.getHost()))
+        .writeFile(path.resolve(MACHINE_FILE));
+  }
+
+  /** Lists this machine's coordinators, and then its workers. Empty before the first start. */
+  public List<Node> listNodes() throws IOException {
+    List<Node> nodes = new ArrayList<>();
+    if (Files.exists(path.resolve(MACHINE_FILE))) {
+      Settings settings = readSettings();
+      List<CoordinatorAddress> coordinators = settings.getCoordinators();
+      for (int index = 0; index < coordinators.size(); index++) {
+        if (coordinators.get(index).host().equals(settings.getHost())) {
+          nodes.add(getNode(coordinators.get(index).id(), Node.Role.COORDINATOR, index));
+        }
+      }
+      for (int index = 0, count = settings.getWorkerCount(); index < count; index++) {
+        nodes.add(getWorker(settings, index));
+      }
+    }
+    return nodes.stream().filter(node -> !Files.exists(node.getRemovalMarker())).toList();
+  }
+
+  public Node getWorker(Settings settings, int index) throws IOException {
+    String prefix = settings.isLocal() ? "" : settings.getHost().replace(':', '-') + "-";
+    return getNode(prefix + "worker-" + index, Node.Role.WORKER, index);
+  }
+
+  public Node getNode(String id, Node.Role role, int index) {
+    return new Node(id, role, index, path.resolve("nodes").resolve(id));
+  }
+
+  private static void checkCoordinatorCount(int count) {
+    if (count != 1 && count != 3 && count != 5) {
+      throw StaggerException.invalidInput("a cluster has 1, 3 or 5 coordinators, not " + count);
+    }
+  }
+
+  // Below the ephemeral range, so that no outgoing connection takes a stopped coordinator's port.
+  private static int[] findFreePorts(int count) {
+    return ThreadLocalRandom.current()
+        .ints(10_000, 32_768)
+        .distinct()
+        .filter(ClusterDirectory::isPortFree)
+        .limit(count)
+        .toArray();
+  }
+
+  private static boolean isPortFree(int port) {
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (BindException e) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

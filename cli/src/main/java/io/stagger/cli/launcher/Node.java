@@ -1,0 +1,51 @@
+package io.stagger.cli.launcher;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * A node of this machine.
+ *
+ * @param index the position among the machine's workers or the cluster's coordinators
+ * @param directory holds the node's data directory, log and process id
+ */
+public record Node(String id, Role role, int index, Path directory) {
+  /** What a node process runs. */
+  public enum Role {
+    COORDINATOR,
+    WORKER
+  }
+
+  public Path getDataDirectory() {
+    return directory.resolve("data");
+  }
+
+  public Path getLogFile() {
+    return directory.resolve("node.log");
+  }
+
+  Path getPidFile() {
+    return directory.resolve("pid");
+  }
+
+  Path getRemovalMarker() {
+    return directory.resolve("removed");
+  }
+
+  /** Returns the running process. Its last argument tells it from one that has reused the pid. */
+  public Optional<ProcessHandle> findProcess() {
+    try {
+      return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile()).strip()))
+          .filter(
+              process -> process.info().commandLine().orElse("").strip().endsWith(" " + directory));
+    } catch (NoSuchFileException | NumberFormatException e) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

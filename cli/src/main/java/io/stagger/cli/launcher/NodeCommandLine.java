@@ -1,0 +1,81 @@
+package io.stagger.cli.launcher;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Builds the command that starts a node: CPU affinity, JVM options and environment. */
+final class NodeCommandLine {
+  private static final long MIB = 1 << 20;
+
+  /** Below this, a worker's JVM is tuned for footprint instead of speed. */
+  private static final long SMALL_WORKER_BYTES = 512 * MIB;
+
+  private NodeCommandLine() {}
+
+  static ProcessBuilder createProcessBuilder(Node node, Settings settings, boolean attached) {
+    ProcessBuilder builder = new ProcessBuilder();
+    List<String> command = builder.command();
+    // A session of its own keeps the terminal's signals from the node. macOS has no setsid.
+    if (System.getProperty("os.name").equals("Linux")) {
+      command.add("setsid");
+    }
+    boolean isWorker = node.role() == Node.Role.WORKER;
+    if (isWorker && !settings.getWorkerCpus().isEmpty()) {
+      command.addAll(List.of("taskset", "-c", chooseCpus(node, settings)));
+    }
+    command.addAll(
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "@" + Path.of(System.getProperty("stagger.home"), "bin", "lib", "jvm.options"),
+            "-Dorg.slf4j.simpleLogger.defaultLogLevel=info",
+            "-D" + NodeMain.ATTACHED_PROPERTY + "=" + attached));
+    if (isWorker) {
+      addWorkerOptions(builder, settings);
+    } else {
+      command.addAll(List.of("-XX:MaxRAMPercentage=25", "-Xms64m", "-XX:ActiveProcessorCount=4"));
+    }
+    command.addAll(settings.getList(isWorker ? "worker-java-option" : "coordinator-java-option"));
+    command.addAll(
+        List.of(
+            NodeMain.class.getName(),
+            node.role().name(),
+            Integer.toString(node.index()),
+            node.directory().toString()));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(node.getLogFile().toFile()));
+  }
+
+  // journal/process-launch.md has the measurements behind these options.
+  private static void addWorkerOptions(ProcessBuilder builder, Settings settings) {
+    long dataBytes = settings.getWorkerDataBytes();
+    int threadCount = settings.getWorkerThreadCount();
+    List<String> command = builder.command();
+    command.addAll(
+        List.of(
+            "--add-modules=jdk.incubator.vector",
+            "-D" + NodeMain.MEMORY_PROPERTY + "=" + settings.getWorkerMemoryBytes() / MIB + "m",
+            "-Xmx" + dataBytes / MIB + "m",
+            "-XX:ActiveProcessorCount=" + threadCount,
+            threadCount == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC"));
+    if (dataBytes < SMALL_WORKER_BYTES) {
+      command.addAll(List.of("-Xms16m", "-Xmn8m", "-XX:TrimNativeHeapInterval=10000"));
+      builder.environment().put("MALLOC_ARENA_MAX", "1");
+    } else {
+      command.add("-Xms" + Math.min(dataBytes / 2 / MIB, 768L * threadCount) + "m");
+      command.add("-XX:+UseTransparentHugePages");
+      builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+    }
+  }
+
+  private static String chooseCpus(Node node, Settings settings) {
+    List<Integer> cpus = settings.getWorkerCpus();
+    int threadCount = settings.getWorkerThreadCount();
+    return IntStream.range(node.index() * threadCount, (node.index() + 1) * threadCount)
+        .mapToObj(slot -> cpus.get(slot % cpus.size()).toString())
+        .collect(Collectors.joining(","));
+  }
+}

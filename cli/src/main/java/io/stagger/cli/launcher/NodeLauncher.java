@@ -1,0 +1,158 @@
+package io.stagger.cli.launcher;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.client.StaggerClient;
+import io.stagger.client.model.ClusterStatus;
+import io.stagger.client.model.CoordinatorStatus;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Starts and stops the node processes of one machine. */
+public final class NodeLauncher {
+  private static final Duration EXIT_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
+
+  private final ClusterDirectory cluster;
+  private final boolean attached;
+  private final Map<Node, Process> startedProcesses = new ConcurrentHashMap<>();
+
+  /**
+   * Creates a launcher.
+   *
+   * @param attached whether the nodes end when this process ends, even if it is killed
+   */
+  public NodeLauncher(ClusterDirectory cluster, boolean attached) {
+    this.cluster = cluster;
+    this.attached = attached;
+  }
+
+  /** Starts those of {@code nodes} that are down, and returns them. */
+  public synchronized List<Node> startNodes(List<Node> nodes) throws IOException {
+    // The lock keeps two launchers from starting one node twice.
+    try (FileChannel lockFile =
+            FileChannel.open(
+                cluster.path().resolve("launcher.lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+        var _ = lockFile.lock()) {
+      List<Node> downNodes = nodes.stream().filter(node -> node.findProcess().isEmpty()).toList();
+      for (Node node : downNodes) {
+        Files.createDirectories(node.directory());
+        Process process =
+            NodeCommandLine.createProcessBuilder(node, cluster.readSettings(node), attached)
+                .start();
+        startedProcesses.put(node, process);
+        Files.writeString(node.getPidFile(), process.pid() + "\n");
+      }
+      return downNodes;
+    }
+  }
+
+  /** Waits until the leader sees every worker of this machine, and can accept jobs. */
+  public void waitUntilReady(StaggerClient client, Duration timeout)
+      throws IOException, InterruptedException {
+    List<String> workerIds =
+        cluster.listNodes().stream()
+            .filter(node -> node.role() == Node.Role.WORKER)
+            .map(Node::id)
+            .toList();
+    long startNanos = System.nanoTime();
+    String state;
+    do {
+      try {
+        ClusterStatus status = client.waitForWorkers(0, EXIT_CHECK_INTERVAL);
+        Set<String> missingIds = new TreeSet<>(workerIds);
+        status.workers().stream()
+            .filter(worker -> !worker.state().equals("DOWN"))
+            .forEach(worker -> missingIds.remove(worker.id()));
+        if (missingIds.isEmpty()
+            && status.answeringFailureDomains() >= status.requiredFailureDomains()) {
+          missingIds.addAll(listRecoveringCoordinators(client));
+          if (missingIds.isEmpty()) {
+            return;
+          }
+        }
+        state =
+            "%d of %d required failure domains answer; nodes that are not up: %s"
+                .formatted(
+                    status.answeringFailureDomains(), status.requiredFailureDomains(), missingIds);
+      } catch (StaggerException e) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE) {
+          throw e;
+        }
+        state = "no leader answers";
+      }
+      checkProcesses();
+      Thread.sleep(10L + workerIds.size());
+    } while (System.nanoTime() - startNanos < timeout.toNanos());
+    throw new StaggerException(
+        ErrorCode.UNAVAILABLE,
+        "the cluster in %s is not ready after %d s: %s"
+            .formatted(cluster.path(), timeout.toSeconds(), state));
+  }
+
+  /**
+   * Kills the processes of {@code nodes} and waits for them. Nodes keep nothing that needs a flush.
+   */
+  public synchronized void stopNodes(List<Node> nodes) throws InterruptedException {
+    for (Node node : nodes) {
+      node.findProcess().ifPresent(ProcessHandle::destroyForcibly);
+    }
+    for (Node node : nodes) {
+      Process child = startedProcesses.remove(node);
+      if (child != null) {
+        child.destroyForcibly().waitFor();
+      }
+      while (node.findProcess().isPresent()) {
+        Thread.sleep(EXIT_POLL_INTERVAL);
+      }
+    }
+  }
+
+  /** Stops {@code node} and excludes it from later starts. Its files stay. */
+  public void removeNode(Node node) throws IOException, InterruptedException {
+    Files.createDirectories(node.directory());
+    Files.writeString(node.getRemovalMarker(), "");
+    stopNodes(List.of(node));
+  }
+
+  private List<String> listRecoveringCoordinators(StaggerClient client) {
+    List<String> startedIds = startedProcesses.keySet().stream().map(Node::id).toList();
+    return client.getCoordinators().stream()
+        .filter(coordinator -> coordinator.state() != CoordinatorStatus.State.UP)
+        .map(CoordinatorStatus::id)
+        .filter(startedIds::contains)
+        .toList();
+  }
+
+  private void checkProcesses() throws IOException {
+    for (Map.Entry<Node, Process> entry : startedProcesses.entrySet()) {
+      Node node = entry.getKey();
+      if (!entry.getValue().isAlive()) {
+        List<String> lines =
+            new String(Files.readAllBytes(node.getLogFile()), StandardCharsets.UTF_8)
+                .lines()
+                .filter(line -> !line.startsWith("\t"))
+                .toList();
+        throw new StaggerException(
+            ErrorCode.UNAVAILABLE,
+            "%s exited with code %d; %s ends with:\n%s"
+                .formatted(
+                    node.id(),
+                    entry.getValue().exitValue(),
+                    node.getLogFile(),
+                    String.join("\n", lines.subList(Math.max(0, lines.size() - 3), lines.size()))));
+      }
+    }
+  }
+}

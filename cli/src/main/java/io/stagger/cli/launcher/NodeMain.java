@@ -1,0 +1,107 @@
+package io.stagger.cli.launcher;
+
+import io.stagger.coordinator.server.CoordinatorConfig;
+import io.stagger.coordinator.server.CoordinatorServer;
+import io.stagger.worker.server.WorkerConfig;
+import io.stagger.worker.server.WorkerServer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
+
+/** The main class of launched nodes. It omits the option parser, which costs start-up time. */
+public final class NodeMain {
+  /** Makes the process end when the launcher closes its standard input, or dies. */
+  static final String ATTACHED_PROPERTY = "stagger.attached";
+
+  static final String MEMORY_PROPERTY = "stagger.workerMemory";
+
+  // The rest is for the garbage collector, network buffers and blocks in transit.
+  private static final double JOB_MEMORY_FRACTION = 0.8;
+
+  private NodeMain() {}
+
+  /** Takes the node's role, index and directory. */
+  public static void main(String[] arguments) {
+    if (Boolean.getBoolean(ATTACHED_PROPERTY)) {
+      Thread.ofPlatform().daemon().name("launcher-watch").start(NodeMain::haltAtEndOfInput);
+    }
+    try {
+      Path nodeDirectory = Path.of(arguments[2]);
+      var cluster = new ClusterDirectory(nodeDirectory.resolve("../..").normalize());
+      Node node =
+          cluster.getNode(
+              nodeDirectory.getFileName().toString(),
+              Node.Role.valueOf(arguments[0]),
+              Integer.parseInt(arguments[1]));
+      Settings settings = cluster.readSettings(node);
+      switch (node.role()) {
+        case COORDINATOR -> startCoordinator(cluster, node, settings).awaitTermination();
+        case WORKER ->
+            runWorker(
+                cluster,
+                node,
+                settings.withOverrides(
+                    Map.of("worker-memory", System.getProperty(MEMORY_PROPERTY))));
+      }
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      LoggerFactory.getLogger(NodeMain.class).error("The node has failed: {}", e.toString(), e);
+      System.exit(1);
+    }
+  }
+
+  public static CoordinatorServer startCoordinator(
+      ClusterDirectory cluster, Node node, Settings settings) throws IOException {
+    return CoordinatorServer.start(
+        new CoordinatorConfig(
+            node.id(),
+            settings.getCoordinators(),
+            getDataDirectory(node, settings),
+            cluster.getCredentialsDirectory(),
+            Boolean.parseBoolean(settings.values().get("force-vote"))));
+  }
+
+  /** Runs a worker until the process ends. */
+  public static void runWorker(ClusterDirectory cluster, Node node, Settings settings)
+      throws IOException, InterruptedException {
+    String host = settings.getHost();
+    String bindHost = settings.values().getOrDefault("bind-host", settings.isLocal() ? host : null);
+    int port = settings.getWorkerPort(node.index());
+    var config =
+        new WorkerConfig(
+            node.id(),
+            getDataDirectory(node, settings),
+            cluster.getCredentialsDirectory(),
+            bindHost == null ? new InetSocketAddress(port) : new InetSocketAddress(bindHost, port),
+            host,
+            settings.getAdvertisedWorkerPort(node.index()),
+            settings.getCoordinators().stream()
+                .map(peer -> InetSocketAddress.createUnresolved(peer.host(), peer.workerPort()))
+                .toList(),
+            settings.values().getOrDefault("failure-domain", settings.isLocal() ? node.id() : host),
+            settings.getWorkerThreadCount(),
+            (long) (JOB_MEMORY_FRACTION * settings.getWorkerDataBytes()),
+            settings.getList("allowed-root"));
+    try (var _ = WorkerServer.start(config)) {
+      Thread.currentThread().join();
+    }
+  }
+
+  private static Path getDataDirectory(Node node, Settings settings) {
+    String directory = settings.values().get("data-directory");
+    return directory == null ? node.getDataDirectory() : Path.of(directory).toAbsolutePath();
+  }
+
+  private static void haltAtEndOfInput() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      Runtime.getRuntime().halt(0);
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package io.stagger.cli.launcher;
+
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.server.CoordinatorAddress;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The settings of a machine's nodes, by the option names of {@code cluster start} without the
+ * dashes. The getters supply the defaults. A list has one element a line.
+ */
+public record Settings(Map<String, String> values) {
+  private static final long MIB = 1 << 20;
+  private static final long COORDINATOR_RESERVE_BYTES = 512 * MIB;
+  private static final long MIN_WORKER_BYTES = 96 * MIB;
+  private static final long JVM_OVERHEAD_BYTES = 48 * MIB;
+  private static final int DEFAULT_WORKER_PORT = 7410;
+
+  public Settings {
+    values = Map.copyOf(values);
+  }
+
+  /** Reads a properties file, which need not exist. */
+  static Settings readFile(Path file) throws IOException {
+    Properties properties = new Properties();
+    if (Files.exists(file)) {
+      properties.load(new StringReader(Files.readString(file)));
+    }
+    Map<String, String> values = new HashMap<>();
+    properties.stringPropertyNames().forEach(key -> values.put(key, properties.getProperty(key)));
+    return new Settings(values);
+  }
+
+  void writeFile(Path file) throws IOException {
+    Properties properties = new Properties();
+    properties.putAll(values);
+    StringWriter text = new StringWriter();
+    properties.store(text, null);
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.writeString(
+        temporaryFile,
+        text.toString(),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  public Settings withOverrides(Map<String, String> overrides) {
+    Map<String, String> merged = new HashMap<>(values);
+    merged.putAll(overrides);
+    return new Settings(merged);
+  }
+
+  /** Returns whether the whole cluster runs on this machine's loopback interface. */
+  public boolean isLocal() {
+    return Boolean.parseBoolean(values.get("local"));
+  }
+
+  String getHost() throws IOException {
+    String host = values.get("host");
+    return host != null ? host : InetAddress.getLocalHost().getHostName();
+  }
+
+  List<String> getList(String key) {
+    return values.getOrDefault(key, "").lines().toList();
+  }
+
+  static String formatCoordinators(List<CoordinatorAddress> coordinators) {
+    return coordinators.stream()
+        .map(address ->
+            "%s %s %s %s %s"
+                .formatted(
+                    address.id(),
+                    address.host(),
+                    address.httpPort(),
+                    address.raftPort(),
+                    address.workerPort()))
+        .collect(Collectors.joining("\n"));
+  }
+
+  public List<CoordinatorAddress> getCoordinators() {
+    return getList("coordinator-addresses").stream()
+        .map(line -> line.split(" ", -1))
+        .map(fields ->
+            new CoordinatorAddress(
+                fields[0],
+                fields[1],
+                Integer.parseInt(fields[2]),
+                Integer.parseInt(fields[3]),
+                Integer.parseInt(fields[4])))
+        .toList();
+  }
+
+  /** Returns the CPUs to which workers are pinned, or an empty list. */
+  List<Integer> getWorkerCpus() {
+    String text = values.get("worker-cpus");
+    List<Integer> cpus = new ArrayList<>();
+    for (String range : text == null ? new String[0] : text.split(",", -1)) {
+      String[] ends = range.split("-", -1);
+      if (!range.matches("\\d{1,5}(-\\d{1,5})?")
+          || Integer.parseInt(ends[0]) > Integer.parseInt(ends[ends.length - 1])) {
+        throw StaggerException.invalidInput(
+            "--worker-cpus must be a list such as 0,2,8-23, but is '%s'".formatted(text));
+      }
+      IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+          .forEach(cpus::add);
+    }
+    return cpus;
+  }
+
+  int getWorkerCount() {
+    int threadCount = (int) getNumber("worker-threads", 1, 1, 1024);
+    int defaultCount = Math.max(isLocal() ? 3 : 1, getCpuCount() / threadCount);
+    return (int) getNumber("workers", defaultCount, isLocal() ? 2 : 0, 4096);
+  }
+
+  int getWorkerThreadCount() {
+    return (int) getNumber("worker-threads", 1, 1, 1024);
+  }
+
+  /** Returns the port of worker {@code index}; 0 selects a free port. */
+  int getWorkerPort(int index) {
+    return getPort("worker-port", isLocal() ? 0 : DEFAULT_WORKER_PORT, index);
+  }
+
+  int getAdvertisedWorkerPort(int index) {
+    return getPort("advertised-worker-port", 0, index);
+  }
+
+  /** Returns what one worker may allocate, heap and native memory together. */
+  long getWorkerDataBytes() {
+    return getWorkerMemoryBytes() - JVM_OVERHEAD_BYTES;
+  }
+
+  long getWorkerMemoryBytes() {
+    String text = values.get("worker-memory");
+    long byteCount;
+    if (text == null) {
+      long machineBytes =
+          ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
+              .getTotalMemorySize();
+      long reservedBytes = COORDINATOR_RESERVE_BYTES * (isLocal() ? getCoordinators().size() : 1);
+      byteCount = (machineBytes / 100 * 88 - reservedBytes) / Math.max(1, getWorkerCount());
+    } else if (text.matches("\\d{1,7}[mMgG]")) {
+      int shift = text.toLowerCase(Locale.ROOT).endsWith("g") ? 30 : 20;
+      byteCount = Long.parseLong(text.substring(0, text.length() - 1)) << shift;
+    } else {
+      throw StaggerException.invalidInput(
+          "--worker-memory must be a size such as 512m or 4g, but is '%s'".formatted(text));
+    }
+    if (byteCount < MIN_WORKER_BYTES) {
+      throw StaggerException.invalidInput(
+          "each of %d workers would get %d MiB, but needs %d MiB; change --workers or --worker-memory"
+              .formatted(getWorkerCount(), byteCount / MIB, MIN_WORKER_BYTES / MIB));
+    }
+    return byteCount;
+  }
+
+  private int getCpuCount() {
+    List<Integer> cpus = getWorkerCpus();
+    return cpus.isEmpty() ? Runtime.getRuntime().availableProcessors() : cpus.size();
+  }
+
+  private int getPort(String key, int defaultValue, int index) {
+    int firstPort = (int) getNumber(key, defaultValue, 0, 65535L - index);
+    return firstPort == 0 ? 0 : firstPort + index;
+  }
+
+  private long getNumber(String key, long defaultValue, long min, long max) {
+    String text = values.getOrDefault(key, Long.toString(defaultValue));
+    if (!text.matches("\\d{1,9}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
+      throw StaggerException.invalidInput(
+          "--%s must be an integer from %d to %d, but is '%s'".formatted(key, min, max, text));
+    }
+    return Long.parseLong(text);
+  }
+}

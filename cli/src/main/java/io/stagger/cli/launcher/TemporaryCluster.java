@@ -1,0 +1,97 @@
+package io.stagger.cli.launcher;
+
+import io.stagger.client.ClientConfig;
+import io.stagger.client.StaggerClient;
+import io.stagger.client.model.ClusterStatus;
+import io.stagger.client.model.CoordinatorStatus;
+import io.stagger.client.model.Json;
+import io.stagger.coordinator.server.CoordinatorServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A local cluster whose processes and files are removed on close, or when this process ends. */
+public final class TemporaryCluster implements AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+
+  private final ClusterDirectory directory;
+  private final NodeLauncher launcher;
+  private final TemporaryDirectory files;
+  private @Nullable StaggerClient client;
+  private volatile @Nullable CoordinatorServer embeddedCoordinator;
+
+  private TemporaryCluster(int coordinatorCount) throws IOException {
+    files = new TemporaryDirectory("stagger-cluster-");
+    directory = ClusterDirectory.createLocal(files.getPath(), coordinatorCount);
+    launcher = new NodeLauncher(directory, true);
+    files.runBeforeDeletion(this::stopNodes);
+  }
+
+  /** Starts a cluster that uses all available cores, for one client's jobs. */
+  public static TemporaryCluster startForMachine(Map<String, String> overrides)
+      throws IOException, InterruptedException {
+    // Two workers are the fewest that give two failure domains. More would repeat JIT compilation.
+    int workerCount = Integer.parseInt(overrides.getOrDefault("workers", "2"));
+    int threadCount =
+        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), Math.max(1, workerCount));
+    var settings =
+        new Settings(Map.of("workers", "" + workerCount, "worker-threads", "" + threadCount));
+    return start(1, settings.withOverrides(overrides).values());
+  }
+
+  /** Returns once the cluster accepts jobs. A sole coordinator runs inside this process. */
+  public static TemporaryCluster start(int coordinatorCount, Map<String, String> settings)
+      throws IOException, InterruptedException {
+    TemporaryCluster cluster = new TemporaryCluster(coordinatorCount);
+    try {
+      cluster.startNodes(coordinatorCount == 1, settings);
+      return cluster;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  public ClusterDirectory getDirectory() {
+    return directory;
+  }
+
+  public StaggerClient getClient() {
+    return Objects.requireNonNull(client);
+  }
+
+  @Override
+  public void close() {
+    files.close();
+  }
+
+  private void startNodes(boolean embedCoordinator, Map<String, String> settings)
+      throws IOException, InterruptedException {
+    var futureClient =
+        CompletableFuture.supplyAsync(() -> {
+          Json.preloadCodecs(CoordinatorStatus.class, ClusterStatus.class);
+          return new StaggerClient(ClientConfig.read(directory.path()));
+        });
+    directory.updateMachineSettings(settings);
+    List<Node> nodes = directory.listNodes();
+    launcher.startNodes(nodes.subList(embedCoordinator ? 1 : 0, nodes.size()));
+    if (embedCoordinator) {
+      embeddedCoordinator =
+          NodeMain.startCoordinator(directory, nodes.getFirst(), directory.readSettings());
+    }
+    client = futureClient.join();
+    launcher.waitUntilReady(client, START_TIMEOUT);
+  }
+
+  private void stopNodes() throws IOException, InterruptedException {
+    launcher.stopNodes(directory.listNodes());
+    CoordinatorServer coordinator = embeddedCoordinator;
+    if (coordinator != null) {
+      coordinator.close();
+    }
+  }
+}

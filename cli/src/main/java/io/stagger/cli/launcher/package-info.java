@@ -1,0 +1,2 @@
+/** Cluster directories, and the node processes of one machine. */
+package io.stagger.cli.launcher;

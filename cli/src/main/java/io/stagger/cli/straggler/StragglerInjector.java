@@ -1,0 +1,123 @@
+package io.stagger.cli.straggler;
+
+import io.stagger.cli.launcher.ClusterDirectory;
+import io.stagger.cli.launcher.Node;
+import io.stagger.cli.launcher.ShutdownHook;
+import io.stagger.client.StaggerClient;
+import io.stagger.client.model.ClusterStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+
+/** Applies a schedule to this machine's workers with stop and continue signals every 10 ms. */
+public final class StragglerInjector implements AutoCloseable {
+  private static final long PERIOD_NANOS = 10_000_000;
+
+  private record Transition(long offsetNanos, ProcessHandle process, boolean running) {}
+
+  private final StragglerSchedule schedule;
+  private final long seed;
+  private final int workersPerCore;
+  private final List<String> workerIds;
+  private final Map<Node, ProcessHandle> processes = new HashMap<>();
+  private final Thread thread =
+      Thread.ofPlatform().daemon().name("stragglers").unstarted(this::runSchedule);
+  private final ShutdownHook hook = new ShutdownHook(this::stopSchedule);
+  private volatile boolean closed;
+
+  /**
+   * Starts the schedule.
+   *
+   * @param workersPerCore if above 1, every worker is limited to its share of a core, so that one
+   *     worker's wait is not another's gain
+   */
+  public StragglerInjector(
+      ClusterDirectory cluster,
+      StaggerClient client,
+      StragglerSchedule schedule,
+      long seed,
+      int workersPerCore)
+      throws IOException {
+    this.schedule = schedule;
+    this.seed = seed;
+    this.workersPerCore = workersPerCore;
+    workerIds = client.getCluster().workers().stream().map(ClusterStatus.Worker::id).toList();
+    for (Node node : cluster.listNodes()) {
+      if (node.role() == Node.Role.WORKER) {
+        node.findProcess().ifPresent(process -> processes.put(node, process));
+      }
+    }
+    thread.start();
+  }
+
+  /** Stops {@code process} for {@code duration}. */
+  public static void pauseProcess(ProcessHandle process, Duration duration)
+      throws InterruptedException {
+    ProcessSignals.setRunning(process, false);
+    try {
+      Thread.sleep(duration);
+    } finally {
+      ProcessSignals.setRunning(process, true);
+    }
+  }
+
+  @Override
+  public void close() {
+    stopSchedule();
+    hook.close();
+  }
+
+  private void stopSchedule() {
+    closed = true;
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runSchedule() {
+    while (!closed) {
+      long nowMillis = System.currentTimeMillis();
+      long drawEndMillis =
+          Math.ceilDiv(nowMillis + 1, StragglerSchedule.DRAW_INTERVAL_MILLIS)
+              * StragglerSchedule.DRAW_INTERVAL_MILLIS;
+      processes.values().removeIf(process -> !process.isAlive());
+      List<Transition> transitions =
+          planPeriod(schedule.drawSlowWorkers(workerIds, seed, nowMillis));
+      while (!closed && System.currentTimeMillis() < drawEndMillis) {
+        long startNanos = System.nanoTime();
+        for (Transition transition : transitions) {
+          LockSupport.parkNanos(startNanos + transition.offsetNanos() - System.nanoTime());
+          ProcessSignals.setRunning(transition.process(), transition.running());
+        }
+        LockSupport.parkNanos(startNanos + PERIOD_NANOS - System.nanoTime());
+      }
+      transitions.forEach(transition -> ProcessSignals.setRunning(transition.process(), true));
+    }
+  }
+
+  private List<Transition> planPeriod(Set<String> slowIds) {
+    List<Transition> transitions = new ArrayList<>();
+    long slotNanos = PERIOD_NANOS / workersPerCore;
+    processes.forEach((node, process) -> {
+      long runNanos = slotNanos / (slowIds.contains(node.id()) ? schedule.slowdown : 1);
+      if (runNanos < PERIOD_NANOS) {
+        long offsetNanos = node.index() % workersPerCore * slotNanos;
+        transitions.add(new Transition(offsetNanos, process, true));
+        transitions.add(new Transition(offsetNanos + runNanos, process, false));
+      }
+    });
+    // At equal times, stop first: this thread could otherwise lose its core to the continued
+    // worker.
+    transitions.sort(
+        Comparator.comparingLong(Transition::offsetNanos).thenComparing(Transition::running));
+    return transitions;
+  }
+}
