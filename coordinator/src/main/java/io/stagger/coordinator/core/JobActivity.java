@@ -8,7 +8,6 @@ import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.StageStatistics;
-import io.stagger.transport.proto.TraceSpan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,7 +20,7 @@ import java.util.stream.Stream;
 
 /** What the workers have reported about one job: statistics, progress and trace spans. */
 final class JobActivity {
-  /** Shared equally by the workers. Later spans are dropped. */
+  /** Shared equally by the workers. */
   private static final int MAX_SPANS = 400_000;
 
   private static final int MAX_SAMPLES = 10_000;
@@ -30,6 +29,7 @@ final class JobActivity {
 
   private final NavigableMap<Long, Attempt> attempts = new TreeMap<>();
   private final Map<String, WorkerTimeline.Builder> timelines = new LinkedHashMap<>();
+  private final Map<String, SpanHistory> spanHistories = new HashMap<>();
   private final List<ProgressSample> samples = new ArrayList<>();
   private JobSummary liveSummary = JobSummary.getDefaultInstance();
 
@@ -45,11 +45,8 @@ final class JobActivity {
         .reports()
         .put(nodeId, report.toBuilder().clearSpans().build());
     WorkerTimeline.Builder timeline = getTimeline(nodeId);
-    for (TraceSpan span : report.getSpansList()) {
-      if (timeline.getSpansCount() < MAX_SPANS / timelines.size()) {
-        timeline.addSpans(span.toBuilder().setName(span.getName().intern()));
-      }
-    }
+    SpanHistory history = spanHistories.computeIfAbsent(nodeId, _ -> new SpanHistory());
+    report.getSpansList().forEach(span -> history.addSpan(span, MAX_SPANS / timelines.size()));
     if (kind == StageKind.STAGE_KIND_ITERATE) {
       timeline.setStatistics(report.getStatistics());
       recordSummary(report.getProgress().getSummary(), nowMillis);
@@ -128,7 +125,11 @@ final class JobActivity {
 
   JobTimeline buildTimeline() {
     JobTimeline.Builder timeline = JobTimeline.newBuilder().addAllSamples(samples);
-    timelines.values().forEach(timeline::addWorkers);
+    timelines.forEach((nodeId, worker) ->
+        timeline.addWorkers(
+            worker
+                .clone()
+                .addAllSpans(spanHistories.getOrDefault(nodeId, new SpanHistory()).listSpans())));
     return timeline.build();
   }
 
