@@ -9,12 +9,15 @@ final class RoundProgress {
   private long roundStartNanos;
   private int taskCount;
   private long sliceNanos;
+  private long peakSliceNanos;
+  private long rebuildNanos;
 
   RoundProgress(StageServices services) {
     this.services = services;
   }
 
   void startRound() {
+    peakSliceNanos = Math.max(peakSliceNanos, sliceNanos);
     if (taskCount == 0) {
       // A member without slices must not be judged by an old measurement forever.
       sliceNanos /= 2;
@@ -32,6 +35,15 @@ final class RoundProgress {
   /** Returns the recent duration of one slice on one thread. */
   long getSliceNanos() {
     return sliceNanos;
+  }
+
+  void recordRebuild(long durationNanos) {
+    rebuildNanos = durationNanos;
+  }
+
+  /** Returns the duration of the last rebuild, or else of a slice in the most expensive round. */
+  long estimateRebuildNanos() {
+    return rebuildNanos > 0 ? rebuildNanos : peakSliceNanos;
   }
 
   long getElapsedNanos() {

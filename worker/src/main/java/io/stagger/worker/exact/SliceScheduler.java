@@ -194,7 +194,9 @@ final class SliceScheduler<M> {
               if (taskGeneration == generation) {
                 runningCount--;
                 batch.resultParts().addAll(resultParts);
-                if (!needsReplay) {
+                if (needsReplay) {
+                  progress.recordRebuild(durationNanos);
+                } else {
                   progress.recordTask(durationNanos);
                 }
                 if (batch.isBackup()) {

@@ -27,6 +27,10 @@ final class SliceThief<M> {
   private final Map<Integer, Long> remainingNanosByDonor = new TreeMap<>();
   private boolean hasAnnouncedIdle;
   private int requestedDonor = NO_MEMBER;
+  private long requestNanos;
+
+  /** The last measured time to receive one cache, or 0. */
+  private long handoverNanos;
 
   SliceThief(StageServices services, SliceTable<M> table, SliceScheduler<M> scheduler) {
     this.services = services;
@@ -65,6 +69,7 @@ final class SliceThief<M> {
       requestedDonor =
           Collections.max(remainingNanosByDonor.entrySet(), Map.Entry.comparingByValue()).getKey();
       remainingNanosByDonor.remove(requestedDonor);
+      requestNanos = services.getNanoTime();
       Thief thief = describeThief(groupRemoteSlices().getOrDefault(requestedDonor, List.of()));
       services.messenger().send(requestedDonor, ExactMessage.newBuilder().setStealRequest(thief));
     }
@@ -103,7 +108,12 @@ final class SliceThief<M> {
     if (!grant.getAnswersClaim()) {
       recordReassignments(
           grant.getSlicesList().stream().map(GrantedSlice::getSlice).toList(), donor);
-      requestedDonor = donor == requestedDonor ? NO_MEMBER : requestedDonor;
+      if (donor == requestedDonor) {
+        requestedDonor = NO_MEMBER;
+        if (caches.hasRemaining()) {
+          handoverNanos = (services.getNanoTime() - requestNanos) / grant.getSlicesCount();
+        }
+      }
       onOffer(donor, round, grant.getRemainingNanos());
     }
     scheduler.updatePendingSlices();
@@ -134,7 +144,11 @@ final class SliceThief<M> {
   }
 
   private Thief describeThief(List<Slice<M>> slices) {
+    long rebuildNanos = scheduler.getProgress().estimateRebuildNanos();
     return Thief.newBuilder()
+        .setRebuildNanos(rebuildNanos)
+        .setHandoverNanos(
+            handoverNanos > 0 ? Math.min(handoverNanos, rebuildNanos) : rebuildNanos / 4)
         .addAllPartitions(slices.stream().map(table::getPartition).distinct().toList())
         .setSliceNanos(scheduler.getProgress().getSliceNanos())
         .setThreadCount(services.context().getThreadCount())

@@ -140,7 +140,8 @@ class ExactRoundRecoveryTest {
             random.nextInt(8) > 0 ? SyncMode.SYNC_MODE_PARTIAL : SyncMode.SYNC_MODE_BARRIER)
         .putTuning("topology", random.nextBoolean() ? "grid" : "direct")
         .putTuning("max-staleness", random.nextBoolean() ? "0" : "1")
-        .putTuning("cache-transfer", random.nextInt(4) > 0 ? "move" : "rebuild");
+        .putTuning(
+            "cache-transfer", List.of("rebuild", "move", "auto", "auto").get(random.nextInt(4)));
     harness.getNetwork().setDelay(Duration.ZERO, Duration.ofMillis(random.nextInt(1, 10)));
     harness.getNetwork().setLossProbability(random.nextInt(4) > 0 ? 0 : 0.01);
     scenario.startAttempt();

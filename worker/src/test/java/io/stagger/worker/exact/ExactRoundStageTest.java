@@ -1,0 +1,129 @@
+package io.stagger.worker.exact;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.transport.proto.SyncMode;
+import io.stagger.worker.exact.ExactScenario.Delivery;
+import io.stagger.worker.node.StageHarness;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All durations are virtual, so the comparisons do not depend on the machine. */
+class ExactRoundStageTest {
+  private static final int MEMBER_COUNT = 24;
+  private static final int LAST_ROUND = 20;
+
+  @ParameterizedTest
+  @CsvSource({"2,4,direct,true", "3,1,grid,false", "7,2,direct,false", "19,1,grid,true"})
+  void matchesSynchronousRunInBothModes(
+      int memberCount, int threadCount, String topology, boolean hasCache) {
+    for (SyncMode mode : new SyncMode[] {SyncMode.SYNC_MODE_PARTIAL, SyncMode.SYNC_MODE_BARRIER}) {
+      StageHarness harness = new StageHarness(1, memberCount, threadCount, 1);
+      ExactScenario scenario =
+          new ExactScenario(harness, memberCount, 3, new HashChainJob(8, hasCache));
+      scenario.spec.setSyncMode(mode).putTuning("topology", topology);
+      scenario.startAttempt();
+      scenario.finishAndVerify();
+    }
+  }
+
+  @Test
+  void reassignsNothingOnHealthyCluster() {
+    ExactScenario scenario = new ExactScenario(2, MEMBER_COUNT, LAST_ROUND);
+    scenario.startAttempt();
+    scenario.finishAndVerify();
+    assertThat(scenario.deliveries).noneMatch(delivery -> delivery.message().hasGrant());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "grid"})
+  void stragglersCostLittleMoreThanTheirLostCapacity(String topology) {
+    Duration healthy = runWithStragglers(topology, SyncMode.SYNC_MODE_BARRIER, 1);
+    assertThat(runWithStragglers(topology, SyncMode.SYNC_MODE_PARTIAL, 3))
+        .isLessThan(healthy.multipliedBy(115).dividedBy(100));
+    assertThat(runWithStragglers(topology, SyncMode.SYNC_MODE_BARRIER, 3))
+        .isGreaterThan(healthy.multipliedBy(270).dividedBy(100));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"move,0", "auto,45"})
+  void slicesLeaveSlowMemberOnceAndReturnWhenItRecovers(String cacheTransfer, int maxRebuildCount) {
+    ExactScenario scenario = new ExactScenario(4, MEMBER_COUNT, LAST_ROUND);
+    scenario.spec.putTuning("cache-transfer", cacheTransfer);
+    scenario.startAttempt();
+    scenario.runUntilRound(3);
+    scenario.harness.getProcess(5).setSlowdown(3);
+    scenario.runUntilRound(15);
+    assertThat(countGrantedSlices(scenario, 5, true)).isBetween(40, 50);
+    assertThat(countGrantedSlices(scenario, 5, false)).isLessThan(4);
+    scenario.harness.getProcess(5).setSlowdown(1);
+    scenario.finishAndVerify();
+    assertThat(countGrantedSlices(scenario, 5, true) - countGrantedSlices(scenario, 5, false))
+        .isLessThan(8);
+    assertThat(scenario.taskCounts.getOrDefault("rebuild", 0)).isLessThanOrEqualTo(maxRebuildCount);
+  }
+
+  @Test
+  void speculatesOneRoundAheadWhileMemberIsLate() {
+    ExactScenario scenario = new ExactScenario(5, 8, 10);
+    scenario.spec.putTuning("reassignment", "false").putTuning("max-staleness", "1");
+    scenario.startAttempt();
+    // The first message of a round is sent at its end, so this stops early in round 4.
+    scenario.runUntilRound(3);
+    scenario.harness.getSimulator().runFor(Duration.ofMillis(50));
+    scenario.harness.getProcess(7).pause();
+    scenario.harness.getSimulator().runFor(Duration.ofSeconds(1));
+    assertThat(scenario.getNewestRound()).isEqualTo(4);
+    assertThat(scenario.taskCounts).containsEntry("speculate", 7 * 64);
+    scenario.harness.getProcess(7).resume();
+    scenario.finishAndVerify();
+  }
+
+  @Test
+  void peersAndMessagesPerMemberGrowWithSquareRootOfMemberCount() {
+    int memberCount = 256;
+    int roundCount = 4;
+    ExactScenario scenario =
+        new ExactScenario(
+            new StageHarness(6, memberCount),
+            memberCount,
+            2,
+            new HashChainJob(roundCount - 1, true));
+    scenario.startAttempt();
+    scenario.finishAndVerify();
+    assertThat(scenario.deliveries.stream().collect(Collectors.groupingBy(Delivery::sender)))
+        .allSatisfy((_, sent) -> {
+          assertThat(sent.stream().map(Delivery::receiver).distinct().count())
+              .isLessThanOrEqualTo(3 * 16);
+          assertThat(sent.size()).isLessThanOrEqualTo(roundCount * 4 * 16);
+        });
+  }
+
+  @Test
+  void rejectsUnknownTuningValue() {
+    ExactScenario scenario = new ExactScenario(7, 2, 3);
+    scenario.spec.putTuning("reassignment", "maybe");
+    scenario.startAttempt();
+    assertThat(scenario.harness.awaitFailure().getMessage()).contains("reassignment", "maybe");
+  }
+
+  private static Duration runWithStragglers(String topology, SyncMode mode, double slowdown) {
+    ExactScenario scenario = new ExactScenario(3, MEMBER_COUNT, 10);
+    scenario.spec.setSyncMode(mode).putTuning("topology", topology);
+    scenario.harness.getProcess(0).setSlowdown(slowdown);
+    scenario.harness.getProcess(11).setSlowdown(slowdown);
+    scenario.startAttempt();
+    return scenario.finishAndVerify();
+  }
+
+  private static int countGrantedSlices(ExactScenario scenario, int member, boolean isDonor) {
+    return scenario.deliveries.stream()
+        .filter(delivery -> (isDonor ? delivery.sender() : delivery.receiver()) == member)
+        .mapToInt(delivery -> delivery.message().getGrant().getSlicesCount())
+        .sum();
+  }
+}
