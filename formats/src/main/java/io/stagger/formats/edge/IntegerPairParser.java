@@ -17,21 +17,7 @@ final class IntegerPairParser {
     1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
   };
 
-  static int parseEqualWidthLines(
-      byte[] x, int p, int max, int a, int b, byte sep, EdgeBatch batch, int row) {
-    int sa = 64 - 8 * a, sb = 64 - 8 * b, n = 0;
-    for (; n < max; n++, p += a + b + 2) {
-      long u = ((long) WORDS.get(x, p) ^ ZEROS) << sa,
-          w = ((long) WORDS.get(x, p + a + 1) ^ ZEROS) << sb;
-      if (((((u + 0x7676767676767676L) | u | (w + 0x7676767676767676L) | w) & 0x8080808080808080L)
-              | (x[p + a] ^ sep)
-              | (x[p + a + b + 1] ^ 10))
-          != 0) break;
-      batch.sources[row + n] = convertDigits(u, 8);
-      batch.targets[row + n] = convertDigits(w, 8);
-    }
-    return n;
-  }
+  private IntegerPairParser() {}
 
   /** Moves lines from {@code lines} to {@code batch}, and returns whether there was any. */
   static boolean parseLines(LineBuffer lines, byte separator, EdgeBatch batch) {
@@ -50,22 +36,7 @@ final class IntegerPairParser {
       if (end == middle + 1 || bytes[lineFeed] != '\n' || lineFeed >= limit) {
         break;
       }
-      int a = middle - position, b = end - middle - 1;
       position = lineFeed + 1;
-      if (a <= 8 && b <= 8 && lineFeed == end) {
-        int n =
-            parseEqualWidthLines(
-                bytes,
-                position,
-                Math.min(EdgeBatch.CAPACITY - row - 1, (limit - position) / 18),
-                a,
-                b,
-                separator,
-                batch,
-                row + 1);
-        row += n;
-        position += n * (a + b + 2);
-      }
     }
     lines.setPosition(position);
     batch.count = row;
