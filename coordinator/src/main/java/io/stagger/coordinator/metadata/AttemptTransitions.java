@@ -63,12 +63,9 @@ final class AttemptTransitions {
   private StageAssignment createAssignment(
       JobStage stage, List<WorkerInfo> members, Set<Long> excluded) {
     JobRecord job = stage.job();
-    Set<String> absentDomains = new TreeSet<>();
-    state
-        .getWorkers()
-        .listWorkers()
-        .forEach(worker -> absentDomains.add(worker.getInfo().getFailureDomain()));
-    members.forEach(member -> absentDomains.remove(member.getFailureDomain()));
+    Set<String> absentHosts = new TreeSet<>();
+    state.getWorkers().listWorkers().forEach(worker -> absentHosts.add(worker.getInfo().getHost()));
+    members.forEach(member -> absentHosts.remove(member.getHost()));
     StageAssignment.Builder assignment =
         StageAssignment.newBuilder()
             .setAttemptId(state.allocateScope())
@@ -76,7 +73,7 @@ final class AttemptTransitions {
             .setKind(stage.getKind())
             .setSpec(job.getSpec())
             .addAllMembers(members)
-            .addAllAbsentFailureDomains(absentDomains);
+            .addAllAbsentFailureDomains(absentHosts);
     if (stage.getKind() != StageKind.STAGE_KIND_IMPORT) {
       assignment.setSource(stage.getSource());
     }

@@ -4,6 +4,7 @@ import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.StageView;
 import io.stagger.simulation.Simulator;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
@@ -137,7 +138,11 @@ public final class ClusterSimulation {
     LogInvariants.require(garbage.isEmpty(), "GarbageIsDeleted", garbage.toString());
   }
 
-  private void onLogEntry(byte[] entry) {
+  private void onLogEntry(byte[] encoded) {
+    LogEntry entry = LogInvariants.parseEntry(encoded);
+    if (entry.hasMarkDown()) {
+      faults.onWorkerDeclaredDown();
+    }
     invariants.recordEntry(entry);
     if (!invariants.getState().getJobs().listJobs().isEmpty()) {
       faults.onLogEntry();

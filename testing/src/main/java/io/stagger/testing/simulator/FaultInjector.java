@@ -7,6 +7,7 @@ import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -39,6 +40,7 @@ final class FaultInjector {
   private final SimulatedNetwork network;
   private final RandomGenerator random;
   private final List<WorkerSlot> damageableWorkers;
+  private final List<Runnable> pendingEndings = new ArrayList<>();
   private int remainingCount;
   private int pendingCount;
   private int injectedCount;
@@ -64,6 +66,15 @@ final class FaultInjector {
       remainingCount--;
       pendingCount++;
       simulator.schedule(drawDuration(0.3, 300), this::injectFault);
+    }
+  }
+
+  /** Ends some faults just after a worker is declared down, so that it acts on its old epoch. */
+  void onWorkerDeclaredDown() {
+    for (Runnable ending : List.copyOf(pendingEndings)) {
+      if (random.nextBoolean()) {
+        simulator.schedule(drawDuration(0.1, 20), () -> endFault(ending));
+      }
     }
   }
 
@@ -94,15 +105,22 @@ final class FaultInjector {
         duration.toMillis());
     injectedCount++;
     Runnable undo = applyFault(fault, node);
-    simulator.schedule(
-        duration,
+    Runnable ending =
         () -> {
           undo.run();
           if (--pendingCount == 0) {
             // A worker that restarted on a full disk may have exited.
             cluster.listNodes().forEach(NodeSlot::startIfStopped);
           }
-        });
+        };
+    pendingEndings.add(ending);
+    simulator.schedule(duration, () -> endFault(ending));
+  }
+
+  private void endFault(Runnable ending) {
+    if (pendingEndings.remove(ending)) {
+      ending.run();
+    }
   }
 
   /** Returns the action that ends the fault. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class LogInvariants {
   private final SimulatedCluster cluster;
   private final ClusterState state = new ClusterState();
-  private final Queue<byte[]> uncheckedEntries = new ArrayDeque<>();
+  private final Queue<LogEntry> uncheckedEntries = new ArrayDeque<>();
   private final Set<BlockId> droppedBlocks = new HashSet<>();
 
   LogInvariants(SimulatedCluster cluster) {
@@ -38,13 +38,13 @@ final class LogInvariants {
     return state;
   }
 
-  void recordEntry(byte[] entry) {
+  void recordEntry(LogEntry entry) {
     uncheckedEntries.add(entry);
   }
 
   void checkNewEntries() {
     while (!uncheckedEntries.isEmpty()) {
-      LogEntry entry = parseEntry(uncheckedEntries.remove());
+      LogEntry entry = uncheckedEntries.remove();
       List<JobRecord> previousJobs = state.getJobs().listJobs();
       Set<BlockId> previousBlocks = new HashSet<>(state.getBlocks().listBlocks());
       new EntryApplier(state).applyEntry(entry);
@@ -120,7 +120,7 @@ final class LogInvariants {
     }
   }
 
-  private static LogEntry parseEntry(byte[] entry) {
+  static LogEntry parseEntry(byte[] entry) {
     try {
       return LogEntry.parseFrom(entry);
     } catch (InvalidProtocolBufferException e) {
