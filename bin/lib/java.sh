@@ -1,4 +1,4 @@
-# Sourced by the scripts in bin/, which set STAGGER_HOME first.
+# Sourced by the scripts in bin/. Sets STAGGER_HOME and JAVA_HOME.
 
 is_jdk_25() {
   [[ -x $1/bin/java && -r $1/release && $(<"$1/release") =~ JAVA_VERSION=\"25[.\"] ]]
@@ -73,3 +73,6 @@ run_java() {
   exec "$JAVA_HOME/bin/java" "@$STAGGER_HOME/bin/lib/jvm.options" -Dstagger.home="$STAGGER_HOME" \
     -Dstagger.terminal=$terminal -Djava.io.tmpdir="${TMPDIR:-/tmp}" ${STAGGER_JAVA_OPTIONS:-} "$@"
 }
+
+STAGGER_HOME=${BASH_SOURCE[0]%/bin/lib/*}
+find_jdk

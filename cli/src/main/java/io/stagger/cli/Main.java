@@ -6,6 +6,7 @@ import io.stagger.cli.cluster.WorkerCommand;
 import io.stagger.cli.console.CommandRunner;
 import io.stagger.cli.data.GenerateCommands;
 import io.stagger.cli.data.VerifyCommands;
+import io.stagger.cli.demo.DemoCommand;
 import io.stagger.cli.job.DatasetCommands;
 import io.stagger.cli.job.JobCommands;
 import io.stagger.cli.job.KMeansCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
+          DemoCommand.class,
           PageRankCommand.class,
           KMeansCommand.class,
           TraversalCommands.Components.class,

@@ -1,0 +1,89 @@
+package io.stagger.cli.demo;
+
+import io.stagger.cli.console.BaseCommand;
+import io.stagger.cli.console.TextFormat;
+import io.stagger.cli.launcher.TemporaryCluster;
+import io.stagger.cli.launcher.TemporaryDirectory;
+import io.stagger.cli.straggler.StragglerInjector;
+import io.stagger.cli.straggler.StragglerSchedule;
+import io.stagger.client.StaggerClient;
+import io.stagger.client.model.JobStatus;
+import io.stagger.client.model.Sync;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import picocli.CommandLine.Command;
+
+/** {@code stagger demo}. */
+@Command(
+    name = "demo",
+    description =
+        "Generate data, run the nightly with stragglers in both sync modes on a temporary cluster, verify and compare.",
+    footer = {"%nExample:", "  stagger demo"})
+public final class DemoCommand extends BaseCommand {
+  private static final int MIN_WORKER_COUNT = 4;
+  private static final int MAX_WORKER_COUNT = 16;
+
+  /** One timed nightly. */
+  record Run(Sync sync, double seconds, JobStatus pagerank, JobStatus kmeans) {
+    double getIterateSeconds() {
+      return pagerank.seconds().iterateSeconds() + kmeans.seconds().iterateSeconds();
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    // Where there are enough cores, two are left for the coordinator and the straggler schedule.
+    int workerCount = Math.clamp(coreCount - 2L, MIN_WORKER_COUNT, MAX_WORKER_COUNT);
+    int workersPerCore = Math.ceilDiv(workerCount, coreCount);
+    List<Run> runs = new ArrayList<>();
+    try (var files = new TemporaryDirectory("stagger-demo-")) {
+      var nightly = new DemoNightly(files.getPath(), Math.min(coreCount, workerCount));
+      System.err.println("Generating " + nightly.describeInputs());
+      nightly.generateInputs();
+      System.err.printf("Starting %d workers, each its own failure domain%n", workerCount);
+      try (var cluster = TemporaryCluster.start(1, Map.of("workers", "" + workerCount))) {
+        StaggerClient client = cluster.getClient();
+        System.err.println("Running the nightly once untimed, so that the JVMs compile the code");
+        nightly.runJobs(client, Sync.PARTIAL);
+        try (var _ =
+            new StragglerInjector(
+                cluster.getDirectory(), client, StragglerSchedule.PERSISTENT, 1, workersPerCore)) {
+          for (Sync sync : List.of(Sync.PARTIAL, Sync.BARRIER)) {
+            System.err.printf("Running the nightly in %s mode, with 2 workers 3x slow%n", sync);
+            runs.add(nightly.runJobs(client, sync));
+          }
+        }
+      }
+      System.err.println("Verifying both modes against the synchronous references");
+      nightly.verifyResults(runs);
+      return printResult(
+          Map.of("verified", true, "workerCount", workerCount, "runs", runs),
+          "%nThe nightly over %s.%n2 of %d workers ran 3x slow. Both modes match the references.%n%n%s"
+              .formatted(
+                  nightly.describeInputs(),
+                  workerCount,
+                  formatComparison(runs.getFirst(), runs.getLast())));
+    }
+  }
+
+  private static String formatComparison(Run partial, Run barrier) {
+    return TextFormat.formatTable(
+            List.of("SYNC", "NIGHTLY", "PAGERANK ITERATE", "K-MEANS ITERATE", "K-MEANS WAITING"),
+            List.of(barrier, partial),
+            run ->
+                List.of(
+                    run.sync().name().toLowerCase(Locale.ROOT),
+                    "%.2f s".formatted(run.seconds()),
+                    "%.2f s".formatted(run.pagerank().seconds().iterateSeconds()),
+                    "%.2f s".formatted(run.kmeans().seconds().iterateSeconds()),
+                    "%.0f%%".formatted(100 * run.kmeans().waitFraction())))
+        + "%n%nBarrier time over partial time: %.2fx while iterating, %.2fx for the nightly.%nThese are single runs of a small workload; bin/benchmark repeats larger ones."
+            .formatted(
+                barrier.getIterateSeconds() / partial.getIterateSeconds(),
+                barrier.seconds() / partial.seconds());
+  }
+}

@@ -1,0 +1,2 @@
+/** The {@code demo} command. */
+package io.stagger.cli.demo;
