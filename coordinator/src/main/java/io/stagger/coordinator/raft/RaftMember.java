@@ -1,6 +1,5 @@
 package io.stagger.coordinator.raft;
 
-import io.stagger.coordinator.core.ReplicatedLog;
 import io.stagger.coordinator.raft.proto.PeerStatus;
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -43,8 +41,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
       PeerIdentity identity,
       List<String> initialMembers,
       Path storageDirectory,
-      ReplicatedLog.StateMachine stateMachine,
-      Executor eventLoop,
+      StateMachineAdapter.Invoker invoker,
       Runnable roleListener,
       Consumer<Throwable> failureListener)
       throws IOException {
@@ -65,7 +62,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
             .setParameters(FilteredRpcType.createParameters(settings, filter))
             // RECOVER formats empty storage, which the guard treats as the oldest possible disk.
             .setOption(RaftStorage.StartupOption.RECOVER)
-            .setStateMachine(new StateMachineAdapter(stateMachine, eventLoop, this))
+            .setStateMachine(new StateMachineAdapter(invoker, this))
             .build();
   }
 

@@ -13,8 +13,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final EventLoop eventLoop;
   private final RaftDirectory directory;
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
-  private volatile @Nullable StateMachine stateMachine;
+  private final CompletableFuture<StateMachine> stateMachine = new CompletableFuture<>();
+  private final StateMachineAdapter.Invoker invoker = this::invokeStateMachine;
+
+  /** Undoes the partial load of a damaged log. */
+  private final CompletableFuture<byte[]> initialState = new CompletableFuture<>();
+
   private volatile @Nullable RaftMember member;
 
   /** The term in which the state machine was told that it leads, or 0. Set on the event loop. */
@@ -55,10 +62,23 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
   }
 
-  /** Loads the log and opens the port. Catching up and elections continue in the background. */
-  public void start(StateMachine stateMachine) throws IOException {
-    this.stateMachine = stateMachine;
-    RaftMember started = selectAndStartMember(stateMachine);
+  /** May be called while another thread is in {@link #start}, which shortens start-up. */
+  public void setStateMachine(StateMachine machine) {
+    eventLoop.execute(() -> {
+      if (!settings.isSoleMember()) {
+        initialState.complete(machine.takeSnapshot());
+      }
+      stateMachine.complete(machine);
+      announceRole();
+    });
+  }
+
+  /**
+   * Loads the log and opens the port, and may wait for {@link #setStateMachine}. Catching up and
+   * elections continue in the background.
+   */
+  public synchronized void start() throws IOException {
+    RaftMember started = selectAndStartMember();
     member = started;
     eventLoop.execute(this::checkHealth);
     if (!settings.isSoleMember()) {
@@ -141,20 +161,20 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     eventLoop.execute(() -> onFailure.accept(new StaggerException(ErrorCode.UNAVAILABLE, message)));
   }
 
-  private RaftMember selectAndStartMember(StateMachine machine) throws IOException {
+  private RaftMember selectAndStartMember() throws IOException {
     Optional<PeerIdentity> stored = directory.readIdentity();
     if (stored.isPresent() && directory.hasStorage(stored.get())) {
-      return restartMember(stored.get(), machine);
+      return restartMember(stored.get());
     }
     if (settings.isSoleMember()) {
       throw StaggerException.invalidInput(
           "data directory %s is not formatted, and there is no other coordinator to copy from"
               .formatted(settings.directory()));
     }
-    return settings.forceVote() ? startAsLostMember(machine) : startReplacement(machine);
+    return settings.forceVote() ? startAsLostMember() : startReplacement();
   }
 
-  private RaftMember restartMember(PeerIdentity identity, StateMachine machine) throws IOException {
+  private RaftMember restartMember(PeerIdentity identity) throws IOException {
     if (!identity.getNodeId().equals(settings.nodeId())) {
       throw StaggerException.invalidInput(
           "data directory %s belongs to coordinator %s, not to %s"
@@ -163,24 +183,24 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     List<String> initialMembers =
         identity.isFounding() ? List.copyOf(settings.addresses().keySet()) : List.of();
     if (settings.isSoleMember()) {
-      return startMember(identity, initialMembers, machine);
+      return startMember(identity, initialMembers);
     }
-    byte[] emptyState = CompletableFuture.supplyAsync(machine::takeSnapshot, eventLoop).join();
+
     try {
-      return startMember(identity, initialMembers, machine);
+      return startMember(identity, initialMembers);
     } catch (UnreadableLogException e) {
       LOG.warn("Starting as a replacement: {}", e.getMessage());
-      CompletableFuture.runAsync(() -> machine.restoreSnapshot(emptyState), eventLoop).join();
-      return startReplacement(machine);
+      invoker.restoreSnapshot(initialState.join());
+      return startReplacement();
     }
   }
 
-  private RaftMember startReplacement(StateMachine machine) throws IOException {
-    return startMember(PeerIdentity.createReplacement(settings.nodeId()), List.of(), machine);
+  private RaftMember startReplacement() throws IOException {
+    return startMember(PeerIdentity.createReplacement(settings.nodeId()), List.of());
   }
 
   /** Takes the identity of the lost disk, because a group without a majority can admit no other. */
-  private RaftMember startAsLostMember(StateMachine machine) throws IOException {
+  private RaftMember startAsLostMember() throws IOException {
     List<String> members;
     try (var peers = new PeerClient(settings)) {
       members =
@@ -200,19 +220,18 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     "--force-vote on the empty data directory %s needs a running coordinator with a log"
                         .formatted(settings.directory())));
     directory.writeIdentity(identity);
-    return startMember(identity, members, machine);
+    return startMember(identity, members);
   }
 
-  private RaftMember startMember(
-      PeerIdentity identity, List<String> initialMembers, StateMachine machine) throws IOException {
+  private RaftMember startMember(PeerIdentity identity, List<String> initialMembers)
+      throws IOException {
     var created =
         new RaftMember(
             settings,
             identity,
             initialMembers,
             directory.getStorageDirectory(identity),
-            machine,
-            this::executeInCurrentRole,
+            invoker,
             () -> eventLoop.execute(this::announceRole),
             termination::completeExceptionally);
     try {
@@ -240,20 +259,24 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   }
 
   /** The state machine must learn that it was deposed before it sees its successor's entries. */
-  private void executeInCurrentRole(Runnable action) {
-    eventLoop.execute(() -> {
-      announceRole();
-      action.run();
-    });
+  private byte[] invokeStateMachine(Function<StateMachine, byte[]> call) {
+    return stateMachine
+        .thenApplyAsync(
+            machine -> {
+              announceRole();
+              return call.apply(machine);
+            },
+            eventLoop)
+        .join();
   }
 
   /** Ratis reports role changes from several threads in no fixed order, so this reads the role. */
   private void announceRole() {
-    StateMachine machine = stateMachine;
     long term = getLeaderTerm();
-    if (machine == null || term == announcedTerm) {
+    if (stateMachine.state() != Future.State.SUCCESS || term == announcedTerm) {
       return;
     }
+    StateMachine machine = stateMachine.join();
     if (announcedTerm != 0) {
       LOG.info("Coordinator {} no longer leads term {}", settings.nodeId(), announcedTerm);
       announcedTerm = 0;
@@ -290,6 +313,13 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   @Override
   public void close() throws IOException {
     termination.complete(null);
+    stateMachine.cancel(false);
+    initialState.cancel(false);
+    closeMember();
+  }
+
+  /** Waits for a start that is in progress. */
+  private synchronized void closeMember() throws IOException {
     RaftMember current = member;
     try (directory) {
       if (current != null) {

@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -37,15 +37,24 @@ final class StateMachineAdapter extends BaseStateMachine {
     void syncLogDirectory() throws IOException;
   }
 
+  /** Runs a call on the event loop, and blocks the calling thread until it has returned. */
+  interface Invoker {
+    byte[] invoke(Function<ReplicatedLog.StateMachine, byte[]> call);
+
+    default void restoreSnapshot(byte[] snapshot) {
+      invoke(machine -> {
+        machine.restoreSnapshot(snapshot);
+        return snapshot;
+      });
+    }
+  }
+
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
-  private final ReplicatedLog.StateMachine stateMachine;
-  private final Executor eventLoop;
+  private final Invoker invoker;
   private final Listener listener;
 
-  StateMachineAdapter(
-      ReplicatedLog.StateMachine stateMachine, Executor eventLoop, Listener listener) {
-    this.stateMachine = stateMachine;
-    this.eventLoop = eventLoop;
+  StateMachineAdapter(Invoker invoker, Listener listener) {
+    this.invoker = invoker;
     this.listener = listener;
   }
 
@@ -78,7 +87,7 @@ final class StateMachineAdapter extends BaseStateMachine {
       DurableFiles.sync(file);
       DurableFiles.sync(file.resolveSibling("."));
       DurableFiles.sync(file.resolveSibling(".."));
-      CompletableFuture.runAsync(() -> stateMachine.restoreSnapshot(content), eventLoop).join();
+      invoker.restoreSnapshot(content);
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
     getLifeCycle().transition(LifeCycle.State.STARTING);
@@ -97,8 +106,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     byte[] reply;
     try {
       listener.syncLogDirectory();
-      reply =
-          CompletableFuture.supplyAsync(() -> stateMachine.applyEntry(content), eventLoop).join();
+      reply = invoker.invoke(machine -> machine.applyEntry(content));
     } catch (IOException | RuntimeException e) {
       // Ratis would skip the entry after a failed future. A thrown exception stops the member.
       listener.onFailure(e);
@@ -112,7 +120,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   @Override
   public long takeSnapshot() throws IOException {
     TermIndex applied = getLastAppliedTermIndex();
-    byte[] content = CompletableFuture.supplyAsync(stateMachine::takeSnapshot, eventLoop).join();
+    byte[] content = invoker.invoke(ReplicatedLog.StateMachine::takeSnapshot);
     Path file = snapshots.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
     MD5Hash digest = computeDigest(content);
     // The checksum is durable first, so that a snapshot never exists without it.

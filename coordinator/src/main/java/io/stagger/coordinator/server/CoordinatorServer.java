@@ -20,13 +20,17 @@ import io.stagger.transport.netty.NettyNetwork;
 import io.stagger.transport.runtime.ThreadTaskPool;
 import io.stagger.transport.security.ClusterCredentials;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -48,14 +52,22 @@ public final class CoordinatorServer implements AutoCloseable {
       throws IOException {
     this.resources = resources;
     CoordinatorAddress address = config.getLocalAddress();
-    ClusterCredentials credentials = ClusterCredentials.load(config.credentialsDirectory());
+    // Start-up is mostly class loading, so independent parts load at once
+    // (journal/coordinator-startup.md).
+    var credentialLoading = startTask(() -> ClusterCredentials.load(config.credentialsDirectory()));
     var loop = new NettyEventLoop("coordinator-loop");
     resources.push(loop);
     var ioPool = new ThreadTaskPool("coordinator-io", 2, loop);
     resources.push(ioPool);
+    ClusterCredentials credentials = awaitTask(credentialLoading);
     var ratisLog = new RatisLog(createRaftSettings(config, credentials), loop);
     log = ratisLog;
     resources.push(log);
+    var logLoading =
+        startTask(() -> {
+          ratisLog.start();
+          return ratisLog;
+        });
     Network network =
         NettyNetwork.bind(
             loop,
@@ -63,19 +75,19 @@ public final class CoordinatorServer implements AutoCloseable {
             new InetSocketAddress(config.getBindHost(), address.workerPort()),
             address.host(),
             address.workerPort());
-    Coordinator core =
-        CompletableFuture.supplyAsync(
-                () ->
-                    new Coordinator(
-                        loop,
-                        network,
-                        new RemoteBlockClient(loop, ioPool, network),
-                        ratisLog,
-                        new SplittableRandom(network.getLocalPeer().incarnation()),
-                        CoordinatorSettings.DEFAULT),
-                loop)
-            .join();
-    log.start(core);
+    var coreCreation =
+        new FutureTask<>(() ->
+            new Coordinator(
+                loop,
+                network,
+                new RemoteBlockClient(loop, ioPool, network),
+                ratisLog,
+                new SplittableRandom(network.getLocalPeer().incarnation()),
+                CoordinatorSettings.DEFAULT));
+    loop.execute(coreCreation);
+    Coordinator core = awaitTask(coreCreation);
+    log.setStateMachine(core);
+    awaitTask(logLoading);
     var coordinator =
         new LocalCoordinator(
             config.nodeId(), mapByNodeId(config, CoordinatorAddress::toUrl), log::getStatus);
@@ -99,6 +111,11 @@ public final class CoordinatorServer implements AutoCloseable {
   /** Returns once the ports are open. Catching up and elections continue in the background. */
   public static CoordinatorServer start(CoordinatorConfig config) throws IOException {
     Thread.ofPlatform().daemon().name("json-preload").start(CoordinatorServer::preloadJsonCodecs);
+    // Ratis registers an MBean unconditionally, as the last step of its start.
+    Thread.ofPlatform()
+        .daemon()
+        .name("jmx-preload")
+        .start(ManagementFactory::getPlatformMBeanServer);
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
       return new CoordinatorServer(config, resources);
@@ -120,6 +137,27 @@ public final class CoordinatorServer implements AutoCloseable {
   @Override
   public synchronized void close() {
     closeResources(resources);
+  }
+
+  private static <T> Future<T> startTask(Callable<T> task) {
+    var future = new FutureTask<>(task);
+    Thread.ofPlatform().daemon().name("coordinator-start").start(future);
+    return future;
+  }
+
+  private static <T> T awaitTask(Future<T> task) throws IOException {
+    try {
+      return task.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the start was interrupted");
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case null, default -> throw new IOException(e);
+      }
+    }
   }
 
   private static void closeResources(Deque<AutoCloseable> resources) {

@@ -154,7 +154,8 @@ final class RaftCluster implements AutoCloseable {
                 ELECTION_TIMEOUT,
                 SNAPSHOT_INTERVAL));
     members.put(index, member);
-    member.log.start(member);
+    member.log.setStateMachine(member);
+    member.log.start();
   }
 
   void stopMember(int index) throws IOException {
