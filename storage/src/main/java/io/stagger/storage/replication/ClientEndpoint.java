@@ -47,7 +47,7 @@ final class ClientEndpoint {
 
   void removeTransfer(RemoteTransfer<?> transfer) {
     transfers.remove(transfer.channel);
-    silenceDetector.removeWatch(transfer.channel.peer());
+    silenceDetector.removeWatch(transfer.channel.peer(), transfer.late);
   }
 
   boolean isSilent(Peer peer) {

@@ -178,7 +178,7 @@ abstract class HedgedOperation<R> implements Cancellable, Transfer.Listener<R> {
   /** One hedge for slowness bounds the extra load when the judgement is wrong. */
   private boolean isFirstSlowTransfer(Transfer<R> transfer) {
     return !hedgedForSlowness
-        && queue.getHistory().isSlow(transfer, queue.getEventLoop().nanoTime());
+        && queue.getHistory().isSlow(transfer, requiredCount > 1, queue.getEventLoop().nanoTime());
   }
 
   /** Timed-out transfers keep their slots, which bounds the duration of the operation. */

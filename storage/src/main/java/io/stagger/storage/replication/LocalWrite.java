@@ -4,6 +4,7 @@ import io.stagger.storage.local.BlockFile;
 import io.stagger.storage.local.LocalBlocks;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.transport.runtime.EventLoop;
 import io.stagger.transport.runtime.TaskPool;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.List;
 final class LocalWrite extends Transfer<BlockRef> {
   private static final int STEP_BYTES = 8 << 20;
 
+  private final EventLoop eventLoop;
   private final TaskPool ioPool;
   private final LocalBlocks blocks;
   private final BlockFile file;
@@ -19,6 +21,7 @@ final class LocalWrite extends Transfer<BlockRef> {
   private boolean closed;
 
   LocalWrite(
+      EventLoop eventLoop,
       TaskPool ioPool,
       LocalBlocks blocks,
       WorkerInfo worker,
@@ -26,6 +29,7 @@ final class LocalWrite extends Transfer<BlockRef> {
       MemorySegment content,
       Listener<BlockRef> listener) {
     super(worker, block.getLength(), listener);
+    this.eventLoop = eventLoop;
     this.ioPool = ioPool;
     this.blocks = blocks;
     this.content = content;
@@ -34,7 +38,14 @@ final class LocalWrite extends Transfer<BlockRef> {
 
   @Override
   void start() {
-    writeStep(0);
+    BlockRef storedBlock = blocks.findBlock(file.block().getId());
+    if (storedBlock == null) {
+      writeStep(0);
+    } else if (storedBlock.equals(file.block())) {
+      eventLoop.execute(() -> listener.handleSuccess(this, storedBlock));
+    } else {
+      eventLoop.execute(() -> listener.handleFailure(this, ReplicaReceiver.CONFLICT_REASON));
+    }
   }
 
   @Override

@@ -13,6 +13,8 @@ import java.util.Map;
 
 /** Stores the blocks that peers offer, and acknowledges each one once it is synced. */
 final class ReplicaReceiver {
+  static final String CONFLICT_REASON = "The worker holds other content under the same block id";
+
   /** All transfers share 16 MiB of chunks, but each gets at least one. */
   private static final int SHARED_WINDOW_CHUNKS = 64;
 
@@ -38,7 +40,7 @@ final class ReplicaReceiver {
     if (storedBlock != null && storedBlock.equals(block)) {
       channel.sendSignal(Kind.STORED);
     } else if (storedBlock != null) {
-      channel.sendAbort("The worker holds other content under the same block id");
+      channel.sendAbort(CONFLICT_REASON);
     } else if (block.getLength() < 0 || block.getLength() > BlockClient.MAX_BLOCK_BYTES) {
       channel.sendAbort("Invalid block length " + block.getLength());
     } else if (transfers.size() >= MAX_TRANSFER_COUNT) {

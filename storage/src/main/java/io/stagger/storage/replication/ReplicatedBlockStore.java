@@ -154,7 +154,7 @@ public final class ReplicatedBlockStore implements BlockStore {
       MemorySegment content,
       Transfer.Listener<BlockRef> listener) {
     return worker.getIncarnation() == incarnation
-        ? new LocalWrite(ioPool, blocks, worker, block, content, listener)
+        ? new LocalWrite(eventLoop, ioPool, blocks, worker, block, content, listener)
         : client.createRemoteWrite(worker, block, content, listener);
   }
 

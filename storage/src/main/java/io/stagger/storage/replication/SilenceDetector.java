@@ -24,6 +24,7 @@ final class SilenceDetector {
   private static final class PeerState {
     int watchCount;
     int silentTicks;
+    boolean suspected;
 
     /** The last wait for a reply that spanned a tick. */
     int replyDelayTicks;
@@ -44,8 +45,11 @@ final class SilenceDetector {
     ticker.ensureRunning();
   }
 
-  void removeWatch(Peer peer) {
-    Objects.requireNonNull(peers.get(peer)).watchCount--;
+  /** A quiet peer whose transfer was late counts as silent until its next reply. */
+  void removeWatch(Peer peer, boolean wasLate) {
+    PeerState state = Objects.requireNonNull(peers.get(peer));
+    state.watchCount--;
+    state.suspected |= wasLate && state.silentTicks > PING_INTERVAL_TICKS;
   }
 
   void recordReply(Peer peer) {
@@ -53,12 +57,13 @@ final class SilenceDetector {
     if (state != null && state.silentTicks > 0) {
       state.replyDelayTicks = state.silentTicks;
       state.silentTicks = 0;
+      state.suspected = false;
     }
   }
 
   boolean isSilent(Peer peer) {
     PeerState state = peers.get(peer);
-    return state != null && state.silentTicks >= limitTicks;
+    return state != null && (state.suspected || state.silentTicks >= limitTicks);
   }
 
   private boolean checkPeers() {

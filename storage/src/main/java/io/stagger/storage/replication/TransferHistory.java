@@ -16,8 +16,10 @@ final class TransferHistory {
   private static final int SLOWDOWN_THRESHOLD = 5;
 
   private static final long MIN_ELAPSED_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long MIN_UNCOMPARED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** 50 MB/s, assumed until a remote transfer has completed. */
+  // Until a remote transfer has completed, assume a handshake in a cold JVM and 50 MB/s.
+  private static final long DEFAULT_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final double DEFAULT_NANOS_PER_BYTE = 20;
 
   private record Sample(long startNanos, long durationNanos, long length, boolean isRemote) {
@@ -39,23 +41,28 @@ final class TransferHistory {
         new Sample(transfer.startNanos, durationNanos, transfer.length, transfer.isRemote()));
   }
 
-  /** Returns whether {@code transfer} lags far behind, and a new one would probably end sooner. */
-  boolean isSlow(Transfer<?> transfer, long nowNanos) {
+  /**
+   * Returns whether {@code transfer} lags far behind, and a new one would probably end sooner.
+   *
+   * @param hasSibling whether its operation runs another transfer beside it. A read has none, so it
+   *     may have nothing that could overtake it.
+   */
+  boolean isSlow(Transfer<?> transfer, boolean hasSibling, long nowNanos) {
     long elapsedNanos = nowNanos - transfer.startNanos;
     if (elapsedNanos < MIN_ELAPSED_NANOS) {
       return false;
     }
     OptionalDouble overtakerNanos =
         estimateMedianNanos(transfer, sample -> sample.startNanos() - transfer.startNanos >= 0);
-    if (overtakerNanos.isEmpty()) {
+    if (overtakerNanos.isEmpty() && (hasSibling || elapsedNanos < MIN_UNCOMPARED_NANOS)) {
       return false;
     }
     // The overtaker may be a local write, but the hedge would cross the network.
     double expectedNanos =
         Math.max(
-            overtakerNanos.getAsDouble(),
+            overtakerNanos.orElse(0),
             estimateMedianNanos(transfer, Sample::isRemote)
-                .orElse(transfer.length * DEFAULT_NANOS_PER_BYTE));
+                .orElse(DEFAULT_LATENCY_NANOS + transfer.length * DEFAULT_NANOS_PER_BYTE));
     double idleNanos = 1e9 * transfer.idleTicks / Ticker.TICKS_PER_SECOND;
     double remainingNanos =
         (double) elapsedNanos

@@ -15,6 +15,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -49,11 +50,10 @@ final class SessionFactory {
 
   SessionFactory(NettyEventLoop eventLoop, ClusterCredentials credentials) throws SSLException {
     this.eventLoop = eventLoop;
-    clientContext = buildContext(SslContextBuilder.forClient(), credentials);
-    serverContext =
-        buildContext(
-            SslContextBuilder.forServer(credentials.getNodeKey(), credentials.getNodeCertificate()),
-            credentials);
+    // Netty selects BoringSSL where its native library loads, and the JDK's TLS elsewhere.
+    var keys = new OpenSslCachingX509KeyManagerFactory(credentials.createKeyManagerFactory());
+    clientContext = buildContext(SslContextBuilder.forClient().keyManager(keys), credentials);
+    serverContext = buildContext(SslContextBuilder.forServer(keys), credentials);
   }
 
   /** Binds a listening channel, which accepts nothing until its auto-read option is set. */
@@ -114,7 +114,6 @@ final class SessionFactory {
   private static SslContext buildContext(SslContextBuilder builder, ClusterCredentials credentials)
       throws SSLException {
     return builder
-        .keyManager(credentials.getNodeKey(), credentials.getNodeCertificate())
         .trustManager(credentials.createTrustManager())
         .clientAuth(ClientAuth.REQUIRE)
         .endpointIdentificationAlgorithm(null)

@@ -81,15 +81,20 @@ public final class ClusterCredentials {
   }
 
   public KeyManager createKeyManager() {
+    return createKeyManagerFactory().getKeyManagers()[0];
+  }
+
+  public KeyManagerFactory createKeyManagerFactory() {
     try {
-      // The store exists only in memory, so its password protects nothing.
+      // The store exists only in memory, so its password protects nothing. The default
+      // type, PKCS12, would spend half of a node's start-up time on deriving a key from it.
       char[] password = NODE_NAME.toCharArray();
       KeyStore store = KeyStore.getInstance("JKS");
       store.load(null, null);
       store.setKeyEntry(NODE_NAME, nodeKey, password, new X509Certificate[] {nodeCertificate});
       var factory = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       factory.init(store, password);
-      return factory.getKeyManagers()[0];
+      return factory;
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException("Cannot create a key manager for the node key", e);
     }

@@ -82,7 +82,9 @@ public final class WorkerServer implements AutoCloseable {
             blockingPool,
             network,
             store,
-            new FileAccess(config.allowedRoots()),
+            new FileAccess(
+                config.allowedRoots(),
+                List.of(config.credentialsDirectory(), config.dataDirectory())),
             random,
             System::gc);
     List<Peer> coordinators =

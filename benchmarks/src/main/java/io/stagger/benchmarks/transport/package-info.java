@@ -1,0 +1,2 @@
+/** Measures the network and the block store alone, on loopback. Uses transport and storage. */
+package io.stagger.benchmarks.transport;
