@@ -57,11 +57,7 @@ public final class ColumnReader {
     int value = 0;
     for (int i = 0; i < count; i++) {
       int extraBytes = (bytes[i >> 2] >> (2 * (i & 3))) & 3;
-      int word =
-          (bytes[position] & 0xFF)
-              | (bytes[position + 1] & 0xFF) << 8
-              | (bytes[position + 2] & 0xFF) << 16
-              | bytes[position + 3] << 24;
+      int word = (int) ColumnWriter.UNALIGNED_INT.get(bytes, position);
       int zigzag = word & (-1 >>> (24 - 8 * extraBytes));
       position += extraBytes + 1;
       value += (zigzag >>> 1) ^ -(zigzag & 1);

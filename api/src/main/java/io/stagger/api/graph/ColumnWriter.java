@@ -1,5 +1,7 @@
 package io.stagger.api.graph;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -13,6 +15,8 @@ import java.nio.ByteOrder;
 public final class ColumnWriter {
   static final int FRAME_VALUE_COUNT = 1024;
   static final int MAX_FRAME_BYTES = FRAME_VALUE_COUNT / 4 * 17;
+  static final VarHandle UNALIGNED_INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
 
   private ByteBuffer buffer;
@@ -58,25 +62,21 @@ public final class ColumnWriter {
     return this;
   }
 
-  // Byte stores rather than a VarHandle: an import is over before the JIT has inlined one.
   private static int encodeFrame(int[] values, int from, int to, byte[] bytes, int start) {
     int position = start + (to - from + 3) / 4;
     int previous = 0;
     int lengths = 0;
     for (int i = 0; i < to - from; i++) {
       int delta = values[from + i] - previous;
-      previous += delta;
+      previous = values[from + i];
       int zigzag = (delta << 1) ^ (delta >> 31);
       int extraBytes = (31 - Integer.numberOfLeadingZeros(zigzag | 1)) >> 3;
-      bytes[position] = (byte) zigzag;
-      bytes[position + 1] = (byte) (zigzag >> 8);
-      bytes[position + 2] = (byte) (zigzag >> 16);
-      bytes[position + 3] = (byte) (zigzag >> 24);
+      UNALIGNED_INT.set(bytes, position, zigzag);
       position += extraBytes + 1;
-      int shift = 2 * (i & 3);
-      lengths = (lengths & ((1 << shift) - 1)) | (extraBytes << shift);
+      lengths = (lengths >> 2) | (extraBytes << 6);
       bytes[start + (i >> 2)] = (byte) lengths;
     }
+    bytes[start + (to - from - 1) / 4] = (byte) (lengths >> (2 * ((from - to) & 3)));
     return position;
   }
 

@@ -9,6 +9,7 @@ import io.stagger.api.graph.GraphPartition;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
+import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.JobSummary;
@@ -38,6 +39,8 @@ import java.util.concurrent.CompletableFuture;
 public final class GraphImportStage extends LaneStage {
   private static final String GRAPH_ROLE = "graph";
   private static final int MEMORY_PER_INPUT_BYTE = 2;
+  private static final int MEMORY_PER_HUB_EDGE = 64;
+  private static final int BLOCK_BYTES_PER_HUB_EDGE = 8;
 
   private record LanePartitions(PartitionLayout layout, List<GraphPartition> partitions) {}
 
@@ -96,9 +99,17 @@ public final class GraphImportStage extends LaneStage {
           "input %s contains no edges".formatted(spec.getInput().getLocation()));
     }
     graph.getLane().reportProgress(0.65);
+    graph.checkOutDegrees(computeMaxOutDegree());
     return partitioner
         .orderVertices(graph)
         .thenCompose(order -> buildPartitions(graph, order, options));
+  }
+
+  /** The out-edges of a vertex share one partition, which must fit in any worker and a block. */
+  private long computeMaxOutDegree() {
+    return context.getAssignment().getMembersList().stream()
+        .mapToLong(member -> member.getMemoryBytes() / MEMORY_PER_HUB_EDGE)
+        .reduce(BlockClient.MAX_BLOCK_BYTES / BLOCK_BYTES_PER_HUB_EDGE, Math::min);
   }
 
   private CompletableFuture<LanePartitions> buildPartitions(

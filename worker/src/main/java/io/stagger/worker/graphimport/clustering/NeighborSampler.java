@@ -62,10 +62,14 @@ final class NeighborSampler {
   private List<Packet> sampleEdges(int[] totalDegrees) {
     long[] descriptors = createDescriptors(totalDegrees);
     PairOutbox outbox = new PairOutbox(lane.getGroup().getLaneCount());
+    long[] ends = LongArrays.EMPTY_ARRAY;
     long[] kept = LongArrays.EMPTY_ARRAY;
     for (RowChunk chunk : graph.edges()) {
-      kept = LongArrays.grow(kept, 4 * chunk.sources().length, 0);
-      routePairs(kept, selectPairs(chunk, descriptors, kept), outbox);
+      int endCount = 2 * chunk.sources().length;
+      ends = LongArrays.grow(ends, endCount, 0);
+      kept = LongArrays.grow(kept, 2 * endCount, 0);
+      gatherEnds(chunk, descriptors, ends);
+      routePairs(kept, selectPairs(ends, endCount, kept), outbox);
     }
     return outbox.encodePackets();
   }
@@ -86,12 +90,20 @@ final class NeighborSampler {
     return descriptors;
   }
 
-  /** Stores the descriptors of each kept vertex and neighbor, and returns their number. */
-  private static int selectPairs(RowChunk chunk, long[] descriptors, long[] kept) {
-    int count = 0;
+  /** A loop of its own, in which no store address depends on a load, so cache misses overlap. */
+  private static void gatherEnds(RowChunk chunk, long[] descriptors, long[] ends) {
     for (int i = 0; i < chunk.sources().length; i++) {
-      long source = descriptors[chunk.sources()[i]];
-      long target = descriptors[chunk.targets()[i]];
+      ends[2 * i] = descriptors[chunk.sources()[i]];
+      ends[2 * i + 1] = descriptors[chunk.targets()[i]];
+    }
+  }
+
+  /** Stores the descriptors of each kept vertex and neighbor, and returns their number. */
+  private static int selectPairs(long[] ends, int endCount, long[] kept) {
+    int count = 0;
+    for (int i = 0; i < endCount; i += 2) {
+      long source = ends[i];
+      long target = ends[i + 1];
       long hash = HashCommon.murmurHash3(source ^ (target >>> Integer.SIZE));
       // No threshold reaches the draw of a self-loop.
       int draw = source == target ? FIELD_MASK + 1 : (int) hash & FIELD_MASK;

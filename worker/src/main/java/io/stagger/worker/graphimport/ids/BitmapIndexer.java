@@ -26,10 +26,11 @@ final class BitmapIndexer {
     return distinctIds;
   }
 
+  // The range is below 2^31, so the low halves alone give the distance from minId.
   private void setBits(IdColumn column) {
-    for (int i = 0; i < column.lowHalves().length; i++) {
-      long bit = column.getId(i) - minId;
-      words[(int) (bit >>> 6)] |= 1L << bit;
+    for (int lowHalf : column.lowHalves()) {
+      int bit = lowHalf - (int) minId;
+      words[bit >>> 6] |= 1L << bit;
     }
   }
 
@@ -56,8 +57,8 @@ final class BitmapIndexer {
   private void storeIndexes(IdColumn column) {
     int[] indexes = column.lowHalves();
     for (int i = 0; i < indexes.length; i++) {
-      long bit = column.getId(i) - minId;
-      int word = (int) (bit >>> 6);
+      int bit = indexes[i] - (int) minId;
+      int word = bit >>> 6;
       indexes[i] = firstIndexes[word] + Long.bitCount(words[word] & ((1L << bit) - 1));
     }
   }

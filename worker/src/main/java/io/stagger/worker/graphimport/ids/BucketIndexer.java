@@ -1,7 +1,5 @@
 package io.stagger.worker.graphimport.ids;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -40,12 +38,12 @@ final class BucketIndexer {
     for (IdColumn column : columns) {
       scatterIds(column, cursors);
     }
-    Long2IntOpenHashMap table = new Long2IntOpenHashMap(16, 0.5f);
+    BucketTable table = new BucketTable();
     long[][] distinctIds = new long[bucketCount][];
     int distinctCount = 0;
     for (int bucket = 0; bucket < bucketCount; bucket++) {
       distinctIds[bucket] =
-          indexBucket(bucketStarts[bucket], bucketStarts[bucket + 1], distinctCount, table);
+          table.indexBucket(entries, bucketStarts[bucket], bucketStarts[bucket + 1], distinctCount);
       distinctCount += distinctIds[bucket].length;
     }
     for (IdColumn column : columns) {
@@ -75,22 +73,6 @@ final class BucketIndexer {
       long id = column.getId(i);
       entries[cursors[getBucket(id)]++] = id;
     }
-  }
-
-  private long[] indexBucket(int from, int to, int firstIndex, Long2IntOpenHashMap table) {
-    table.clear();
-    for (int i = from; i < to; i++) {
-      table.put(entries[i], 0);
-    }
-    long[] ids = table.keySet().toLongArray();
-    Arrays.sort(ids);
-    for (int i = 0; i < ids.length; i++) {
-      table.put(ids[i], firstIndex + i);
-    }
-    for (int i = from; i < to; i++) {
-      entries[i] = table.get(entries[i]);
-    }
-    return ids;
   }
 
   private void gatherIndexes(IdColumn column, int[] cursors) {

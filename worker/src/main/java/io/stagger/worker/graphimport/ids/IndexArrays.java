@@ -19,6 +19,21 @@ public final class IndexArrays {
     }
   }
 
+  /**
+   * Returns the indexes of {@code groups} in a stable order of their values.
+   *
+   * @param groupEnds zeros, which become the end of each group in the result
+   */
+  public static int[] sortByGroup(int[] groups, int[] groupEnds) {
+    countIndexes(groups, groupEnds);
+    convertCountsToOffsets(groupEnds);
+    int[] order = new int[groups.length];
+    for (int i = 0; i < groups.length; i++) {
+      order[groupEnds[groups[i]]++] = i;
+    }
+    return order;
+  }
+
   /** Increments {@code counts[index]} for each of {@code indexes}. */
   public static void countIndexes(int[] indexes, int[] counts) {
     for (int index : indexes) {

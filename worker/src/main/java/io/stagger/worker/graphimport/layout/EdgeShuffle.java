@@ -23,9 +23,11 @@ public final class EdgeShuffle {
   public CompletableFuture<List<GraphPartition>> buildPartitions(
       IndexedGraph graph, VertexOrder order, PartitionLayout layout) {
     Lane lane = graph.getLane();
-    GraphSplitter splitter = new GraphSplitter(graph, order, layout);
+
     return lane.computeAllToAll(
-            "split edges", () -> routeFragments(lane, layout, splitter.splitGraph()))
+            "split edges",
+            () ->
+                routeFragments(lane, layout, new GraphSplitter(graph, order, layout).splitGraph()))
         .thenCompose(
             packets -> lane.compute("build", () -> buildOwnedPartitions(lane, layout, packets)));
   }

@@ -6,81 +6,111 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Splits one lane's edges by the partition of their source, and its owned ids likewise. */
+/**
+ * Splits one lane's edges by the partition of their source, and its owned ids likewise. A chunk of
+ * edges that lies in one partition, as nearly all of a sorted input do, is not copied.
+ */
 final class GraphSplitter {
   private final IndexedGraph graph;
   private final VertexOrder order;
-  private final PartitionLayout layout;
-  private final int[] firstVertices;
+  private final PartitionLookup lookup;
+  private final boolean weighted;
   private final int partitionCount;
+  private final List<List<RowChunk>> edgesByPartition = new ArrayList<>();
 
   GraphSplitter(IndexedGraph graph, VertexOrder order, PartitionLayout layout) {
     this.graph = graph;
     this.order = order;
-    this.layout = layout;
-    firstVertices = layout.metadata().firstVertices();
+    lookup = new PartitionLookup(layout.metadata().firstVertices());
+    weighted = layout.metadata().weighted();
     partitionCount = layout.metadata().getPartitionCount();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      edgesByPartition.add(new ArrayList<>());
+    }
   }
 
   /** Returns the non-empty fragments, and removes all edges from the graph. */
   List<PartitionFragment> splitGraph() {
-    RowChunk[] edges = splitEdges();
-    int[] ownedPartitions = layout.findPartitions(order.ownedIndexes());
+    splitEdges();
     int[] ends = new int[partitionCount];
-    IndexArrays.countIndexes(ownedPartitions, ends);
-    IndexArrays.convertCountsToOffsets(ends);
-    int[] ownedByPartition = new int[ownedPartitions.length];
-    for (int owned = 0; owned < ownedPartitions.length; owned++) {
-      ownedByPartition[ends[ownedPartitions[owned]]++] = owned;
-    }
+    int[] ownedByPartition = IndexArrays.sortByGroup(findOwnedPartitions(), ends);
     List<PartitionFragment> fragments = new ArrayList<>();
     for (int partition = 0, start = 0; partition < partitionCount; start = ends[partition++]) {
-      if (start < ends[partition] || edges[partition].sources().length > 0) {
+      if (start < ends[partition] || !edgesByPartition.get(partition).isEmpty()) {
         int[] owned = Arrays.copyOfRange(ownedByPartition, start, ends[partition]);
-        fragments.add(createFragment(partition, owned, edges[partition]));
+        fragments.add(
+            new PartitionFragment(
+                partition,
+                IndexArrays.gatherValues(order.ownedIndexes(), owned, new int[owned.length]),
+                graph.directory().ownedIds().selectIds(owned),
+                edgesByPartition.get(partition)));
       }
     }
     return fragments;
   }
 
-  private PartitionFragment createFragment(int partition, int[] owned, RowChunk edges) {
-    int[] vertices = new int[owned.length];
-    for (int i = 0; i < owned.length; i++) {
-      vertices[i] = order.ownedIndexes()[owned[i]] - firstVertices[partition];
+  private int[] findOwnedPartitions() {
+    int[] partitions = order.ownedIndexes().clone();
+    for (int i = 0; i < partitions.length; i++) {
+      partitions[i] = lookup.findPartition(partitions[i]);
     }
-    return new PartitionFragment(
-        partition, vertices, graph.directory().ownedIds().selectIds(owned), edges);
+    return partitions;
   }
 
-  private RowChunk[] splitEdges() {
-    int[] lanePartitions = layout.findPartitions(order.laneIndexes());
+  private void splitEdges() {
+    List<RowChunk> mixedChunks = new ArrayList<>();
     int[] counts = new int[partitionCount];
-    IndexArrays.addValues(graph.laneDegrees(), lanePartitions, counts);
+    for (RowChunk chunk : graph.edges()) {
+      IndexArrays.gatherValues(order.laneIndexes(), chunk.sources(), chunk.sources());
+      IndexArrays.gatherValues(order.laneIndexes(), chunk.targets(), chunk.targets());
+      if (isInOnePartition(chunk.sources())) {
+        edgesByPartition.get(lookup.findPartition(chunk.sources()[0])).add(chunk);
+      } else {
+        mixedChunks.add(chunk);
+        countEdges(chunk.sources(), counts);
+      }
+    }
+    graph.edges().clear();
     RowChunk[] buckets = new RowChunk[partitionCount];
     for (int partition = 0; partition < partitionCount; partition++) {
       int count = counts[partition];
-      double[] weights = new double[layout.metadata().weighted() ? count : 0];
-      buckets[partition] = new RowChunk(new int[count], new int[count], weights);
+      if (count > 0) {
+        buckets[partition] =
+            new RowChunk(new int[count], new int[count], new double[weighted ? count : 0]);
+        edgesByPartition.get(partition).add(buckets[partition]);
+      }
     }
     int[] cursors = new int[partitionCount];
-    for (RowChunk chunk : graph.edges()) {
-      scatterEdges(chunk, lanePartitions, buckets, cursors);
+    for (RowChunk chunk : mixedChunks) {
+      scatterEdges(chunk, buckets, cursors);
     }
-    graph.edges().clear();
-    return buckets;
   }
 
-  private void scatterEdges(
-      RowChunk chunk, int[] lanePartitions, RowChunk[] buckets, int[] cursors) {
-    int[] laneIndexes = order.laneIndexes();
+  private boolean isInOnePartition(int[] vertices) {
+    int min = Integer.MAX_VALUE;
+    int max = 0;
+    for (int vertex : vertices) {
+      min = Math.min(min, vertex);
+      max = Math.max(max, vertex);
+    }
+    return vertices.length > 0 && lookup.findPartition(min) == lookup.findPartition(max);
+  }
+
+  private void countEdges(int[] sources, int[] counts) {
+    for (int source : sources) {
+      counts[lookup.findPartition(source)]++;
+    }
+  }
+
+  private void scatterEdges(RowChunk chunk, RowChunk[] buckets, int[] cursors) {
     int[] sources = chunk.sources();
     for (int i = 0; i < sources.length; i++) {
-      int partition = lanePartitions[sources[i]];
+      int partition = lookup.findPartition(sources[i]);
       RowChunk bucket = buckets[partition];
       int position = cursors[partition]++;
-      bucket.sources()[position] = laneIndexes[sources[i]] - firstVertices[partition];
-      bucket.targets()[position] = laneIndexes[chunk.targets()[i]];
-      if (chunk.values().length > 0) {
+      bucket.sources()[position] = sources[i];
+      bucket.targets()[position] = chunk.targets()[i];
+      if (weighted) {
         bucket.values()[position] = chunk.values()[i];
       }
     }

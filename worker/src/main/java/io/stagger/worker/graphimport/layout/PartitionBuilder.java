@@ -6,6 +6,7 @@ import io.stagger.api.graph.VertexIds;
 import io.stagger.worker.graphimport.ids.IndexArrays;
 import io.stagger.worker.graphimport.rows.RowChunk;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Turns the fragments of a partition into rows by target. Reuses its buffers between calls. */
@@ -19,25 +20,30 @@ final class PartitionBuilder {
     remoteIndexer = new RemoteTargetIndexer(metadata.getVertexCount());
   }
 
-  /** Builds partition {@code index}, and overwrites the edges of {@code fragments}. */
+  /** Builds partition {@code index}, and overwrites the indexes in {@code fragments}. */
   GraphPartition buildPartition(int index, List<PartitionFragment> fragments) {
     int firstVertex = metadata.firstVertices()[index];
     int vertexCount = metadata.firstVertices()[index + 1] - firstVertex;
-    List<int[]> rows = fragments.stream().map(fragment -> fragment.edges().targets()).toList();
-    int[] remoteTargets = remoteIndexer.replaceTargetsWithRows(rows, firstVertex, vertexCount);
+    List<RowChunk> edges = new ArrayList<>();
+    for (PartitionFragment fragment : fragments) {
+      edges.addAll(fragment.edges());
+      subtractOffset(fragment.vertices(), firstVertex);
+    }
+    int[] remoteTargets = remoteIndexer.replaceTargetsWithRows(edges, firstVertex, vertexCount);
     int[] outDegrees = new int[vertexCount];
     int[] rowOffsets = new int[vertexCount + remoteTargets.length + 1];
-    for (PartitionFragment fragment : fragments) {
-      IndexArrays.countIndexes(fragment.edges().sources(), outDegrees);
-      IndexArrays.countIndexes(fragment.edges().targets(), rowOffsets);
+    for (RowChunk chunk : edges) {
+      subtractOffset(chunk.sources(), firstVertex);
+      IndexArrays.countIndexes(chunk.sources(), outDegrees);
+      IndexArrays.countIndexes(chunk.targets(), rowOffsets);
     }
     IndexArrays.convertCountsToOffsets(rowOffsets);
     int[] sources = new int[rowOffsets[rowOffsets.length - 1]];
     double[] weights = new double[metadata.weighted() ? sources.length : 0];
     cursors = IntArrays.grow(cursors, rowOffsets.length, 0);
     System.arraycopy(rowOffsets, 0, cursors, 0, rowOffsets.length);
-    for (PartitionFragment fragment : fragments) {
-      scatterEdges(fragment.edges(), cursors, sources, weights);
+    for (RowChunk chunk : edges) {
+      scatterEdges(chunk, cursors, sources, weights);
     }
     return new GraphPartition(
         index,
@@ -50,6 +56,12 @@ final class PartitionBuilder {
         rowOffsets,
         sources,
         metadata.weighted() ? weights : null);
+  }
+
+  private static void subtractOffset(int[] indexes, int offset) {
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] -= offset;
+    }
   }
 
   private static void scatterEdges(RowChunk edges, int[] cursors, int[] sources, double[] weights) {

@@ -6,23 +6,27 @@ import io.stagger.api.graph.VertexIds;
 import io.stagger.worker.graphimport.rows.RowChunk;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * What one lane contributes to one partition.
  *
- * @param vertices the local index of each of {@code ids}
- * @param edges edges from local indexes to global indexes
+ * @param vertices the global index of each of {@code ids}
+ * @param edges edges between global indexes
  */
-record PartitionFragment(int partition, int[] vertices, VertexIds ids, RowChunk edges) {
+record PartitionFragment(int partition, int[] vertices, VertexIds ids, List<RowChunk> edges) {
   ByteBuffer encode() {
-    return new ColumnWriter(6L * edges.sources().length + 64)
-        .writeInt(partition)
-        .writeInts(vertices)
-        .writeIds(ids)
-        .writeInts(edges.sources())
-        .writeInts(edges.targets())
-        .writeDoubles(edges.values())
-        .toBuffer();
+    long expectedBytes = 64;
+    for (RowChunk chunk : edges) {
+      expectedBytes += 6L * chunk.sources().length;
+    }
+    ColumnWriter writer = new ColumnWriter(expectedBytes);
+    writer.writeInt(partition).writeInts(vertices).writeIds(ids).writeInt(edges.size());
+    for (RowChunk chunk : edges) {
+      writer.writeInts(chunk.sources()).writeInts(chunk.targets()).writeDoubles(chunk.values());
+    }
+    return writer.toBuffer();
   }
 
   static int decodePartitionIndex(ByteBuffer content) {
@@ -31,10 +35,12 @@ record PartitionFragment(int partition, int[] vertices, VertexIds ids, RowChunk 
 
   static PartitionFragment decode(ByteBuffer content) {
     ColumnReader reader = new ColumnReader(content);
-    return new PartitionFragment(
-        reader.readInt(),
-        reader.readInts(),
-        reader.readIds(),
-        new RowChunk(reader.readInts(), reader.readInts(), reader.readDoubles()));
+    PartitionFragment fragment =
+        new PartitionFragment(
+            reader.readInt(), reader.readInts(), reader.readIds(), new ArrayList<>());
+    for (int chunkCount = reader.readInt(); chunkCount > 0; chunkCount--) {
+      fragment.edges.add(new RowChunk(reader.readInts(), reader.readInts(), reader.readDoubles()));
+    }
+    return fragment;
   }
 }

@@ -20,18 +20,4 @@ public record PartitionLayout(GraphMetadata metadata, int[] ownerLanes) {
   int[] listPartitions(int lane) {
     return IntStream.range(0, ownerLanes.length).filter(p -> ownerLanes[p] == lane).toArray();
   }
-
-  /** Returns the partition of each of {@code vertices}. Fastest when neighbours are close. */
-  int[] findPartitions(int[] vertices) {
-    int[] firstVertices = metadata.firstVertices();
-    int[] partitions = new int[vertices.length];
-    int partition = 0;
-    for (int i = 0; i < vertices.length; i++) {
-      if (vertices[i] < firstVertices[partition] || vertices[i] >= firstVertices[partition + 1]) {
-        partition = metadata.findPartition(vertices[i]);
-      }
-      partitions[i] = partition;
-    }
-    return partitions;
-  }
 }

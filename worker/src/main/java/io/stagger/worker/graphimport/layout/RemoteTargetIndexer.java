@@ -1,6 +1,7 @@
 package io.stagger.worker.graphimport.layout;
 
 import io.stagger.worker.graphimport.ids.IndexArrays;
+import io.stagger.worker.graphimport.rows.RowChunk;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -32,12 +33,13 @@ final class RemoteTargetIndexer {
     digitBits = Math.ceilDiv(bitCount, passCount);
   }
 
-  /** Replaces each global index in {@code columns} with its row, and returns the remote targets. */
-  int[] replaceTargetsWithRows(List<int[]> columns, int firstVertex, int vertexCount) {
+  /** Replaces each target of {@code edges} with its row, and returns the remote targets. */
+  int[] replaceTargetsWithRows(List<RowChunk> edges, int firstVertex, int vertexCount) {
     this.firstVertex = firstVertex;
     this.vertexCount = vertexCount;
     int keyCount = 0;
-    for (int[] targets : columns) {
+    for (RowChunk chunk : edges) {
+      int[] targets = chunk.targets();
       for (int from = 0; from < targets.length; from += BATCH_SIZE) {
         keys = LongArrays.grow(keys, keyCount + BATCH_SIZE, keyCount);
         keyCount = addKeys(targets, from, Math.min(targets.length, from + BATCH_SIZE), keyCount);
@@ -50,8 +52,8 @@ final class RemoteTargetIndexer {
     distinctTargets = IntArrays.grow(distinctTargets, keyCount, 0);
     int distinctCount = assignRows(keyCount);
     int ordinal = 0;
-    for (int[] targets : columns) {
-      ordinal = storeRows(targets, ordinal);
+    for (RowChunk chunk : edges) {
+      ordinal = storeRows(chunk.targets(), ordinal);
     }
     return Arrays.copyOf(distinctTargets, distinctCount);
   }

@@ -1,0 +1,98 @@
+package io.stagger.worker.graphimport.ids;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/** Deduplicates and sorts one bucket of ids after another, in buffers that it reuses. */
+final class BucketTable {
+  /** A low load keeps nearly every probe sequence at length 1, and so its branch predictable. */
+  private static final int SLOTS_PER_ID = 4;
+
+  /** The distinct ids in insertion order. */
+  private long[] ids = new long[16];
+
+  /** Open addressing. A slot holds an index into {@link #ids} plus one, or zero. */
+  private int[] slots = new int[SLOTS_PER_ID * ids.length];
+
+  private int idCount;
+
+  /**
+   * Replaces each id of a bucket with {@code firstIndex} plus its index in the result.
+   *
+   * @return the distinct ids from {@code entries[from]} to {@code entries[to - 1]}, ascending
+   */
+  long[] indexBucket(long[] entries, int from, int to, int firstIndex) {
+    if (from == to) {
+      return LongArrays.EMPTY_ARRAY;
+    }
+    Arrays.fill(slots, 0);
+    idCount = 0;
+    for (int i = from; i < to; i++) {
+      entries[i] = addId(entries[i]);
+    }
+    int[] order = sortIds();
+    long[] sortedIds = new long[idCount];
+    int[] indexes = new int[idCount];
+    for (int i = 0; i < idCount; i++) {
+      sortedIds[i] = ids[order[i]];
+      indexes[order[i]] = firstIndex + i;
+    }
+    for (int i = from; i < to; i++) {
+      entries[i] = indexes[(int) entries[i]];
+    }
+    return sortedIds;
+  }
+
+  private int addId(long id) {
+    int slot = findSlot(id);
+    if (slots[slot] != 0) {
+      return slots[slot] - 1;
+    }
+    ids[idCount++] = id;
+    slots[slot] = idCount;
+    if (idCount == ids.length) {
+      growTable();
+    }
+    return idCount - 1;
+  }
+
+  private int findSlot(long id) {
+    int slot = (int) HashCommon.mix(id) & (slots.length - 1);
+    while (slots[slot] != 0 && ids[slots[slot] - 1] != id) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    return slot;
+  }
+
+  private void growTable() {
+    ids = Arrays.copyOf(ids, 2 * idCount);
+    slots = new int[SLOTS_PER_ID * ids.length];
+    for (int i = 0; i < idCount; i++) {
+      slots[findSlot(ids[i])] = i + 1;
+    }
+  }
+
+  /** A counting sort on the high bits, which leaves groups of about one id if ids are uniform. */
+  private int[] sortIds() {
+    long minId = Long.MAX_VALUE;
+    long maxId = 0;
+    for (int i = 0; i < idCount; i++) {
+      minId = Math.min(minId, ids[i]);
+      maxId = Math.max(maxId, ids[i]);
+    }
+    int[] groupEnds = new int[2 * idCount];
+    int shift = Long.SIZE - Long.numberOfLeadingZeros((maxId - minId) / groupEnds.length);
+    int[] groups = new int[idCount];
+    for (int i = 0; i < idCount; i++) {
+      groups[i] = (int) ((ids[i] - minId) >>> shift);
+    }
+    int[] order = IndexArrays.sortByGroup(groups, groupEnds);
+    for (int group = 0, start = 0; group < groupEnds.length; start = groupEnds[group++]) {
+      if (groupEnds[group] - start > 1) {
+        LongArrays.quickSortIndirect(order, ids, start, groupEnds[group]);
+      }
+    }
+    return order;
+  }
+}
