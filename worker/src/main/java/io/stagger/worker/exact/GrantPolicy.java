@@ -72,7 +72,9 @@ final class GrantPolicy<M> {
             .toList();
     return candidates.isEmpty()
         ? candidates
-        : candidates.stream().limit(computeFairSliceCount(thief, handoverNanos)).toList();
+        : candidates.stream()
+            .limit(computeFairSliceCount(thief, hasCaches && !shouldMoveCaches(), handoverNanos))
+            .toList();
   }
 
   boolean hasCurrentCache(Slice<M> slice) {
@@ -117,7 +119,7 @@ final class GrantPolicy<M> {
    * Returns the count at which both finish together if every possible thief takes as many, but no
    * more than the thief can receive and compute before this member would finish.
    */
-  private long computeFairSliceCount(Thief thief, long handoverNanos) {
+  private long computeFairSliceCount(Thief thief, boolean rebuilds, long handoverNanos) {
     long thiefCount =
         scheduler.getPendingSlices().stream()
             .mapToInt(table::getPartition)
@@ -125,10 +127,11 @@ final class GrantPolicy<M> {
             .flatMap(loader::streamOtherHolders)
             .distinct()
             .count();
-    long thiefNanos = Math.max(1, thief.getSliceNanos() / thief.getThreadCount());
+    long sliceNanos = Math.max(thief.getSliceNanos(), rebuilds ? thief.getRebuildNanos() : 0);
+    long thiefNanos = Math.max(1, sliceNanos / thief.getThreadCount());
     long donorNanos = progress.estimateNanos((int) Math.max(1, thiefCount));
     return Math.min(
         Math.ceilDiv(estimateRemainingNanos(), thiefNanos + donorNanos),
-        estimateRemainingNanos() / (thiefNanos + handoverNanos));
+        Math.max(1, estimateRemainingNanos() / (thiefNanos + handoverNanos)));
   }
 }

@@ -61,6 +61,7 @@ final class RoundDriver<M> implements AllReduce.Listener {
       case PROBE -> services.monitor().answerProbe(sender);
       case SNAPSHOT_REQUEST -> snapshots.onRequest(sender, round);
       case SNAPSHOT -> snapshots.onSnapshot(message.getSnapshot(), payload);
+      case FORECAST -> scheduler.recordForecast(round, message.getForecast());
       case IDLE -> donor.onIdle(sender, round, message.getIdle());
       case STEAL_REQUEST -> donor.onStealRequest(sender, round, message.getStealRequest());
       case CLAIM -> donor.onClaim(sender, message.getClaim());
@@ -153,6 +154,7 @@ final class RoundDriver<M> implements AllReduce.Listener {
     scheduler.startTasks();
     if (services.options().reassigns()) {
       donor.offerWorkIfLagging();
+      thief.sendForecastIfDue();
       thief.requestWorkIfIdle();
     }
     if (!thief.isExpectingGrant()) {

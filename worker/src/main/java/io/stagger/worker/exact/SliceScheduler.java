@@ -1,6 +1,7 @@
 package io.stagger.worker.exact;
 
 import io.stagger.api.points.PointPartition;
+import io.stagger.worker.exact.proto.Thief;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.nio.ByteBuffer;
@@ -24,6 +25,7 @@ final class SliceScheduler<M> {
   private final SliceTable<M> table;
   private final PartitionLoader loader;
   private final RoundProgress progress;
+  private final SliceOrder order;
   private final Consumer<SliceBatch> onBatch;
   private final Runnable onProgress;
 
@@ -39,6 +41,7 @@ final class SliceScheduler<M> {
   private RoundState<M> state;
   private SliceBatch ownedBatch = new SliceBatch(false);
   private boolean hasSealedBatch;
+  private boolean isOrderStale;
   private int runningCount;
 
   /** Changes whenever the results of running tasks become useless. */
@@ -59,6 +62,7 @@ final class SliceScheduler<M> {
     this.onBatch = onBatch;
     this.onProgress = onProgress;
     progress = new RoundProgress(services);
+    order = new SliceOrder(services, progress);
   }
 
   /** Abandons the current round and queues all slices for {@code next}, which may be the same. */
@@ -77,19 +81,26 @@ final class SliceScheduler<M> {
 
   /** Applies changes of ownership to the queue. */
   void updatePendingSlices() {
-    pendingSlices.removeIf(slice -> !slice.isComputedIn(state.round()));
-    // Interleaving the partitions leaves something for every replica holder to steal, and running
-    // borrowed slices last lets their homes take them back.
+    Comparator<Slice<M>> comparator =
+        order.createComparator(table, state.round(), pendingSlices.size());
+    pendingSlices.clear();
     table
         .streamSlices()
         .filter(slice -> slice.isComputedIn(state.round()) && !startedSlices.get(slice.getId()))
-        .sorted(
-            Comparator.comparing((Slice<M> slice) -> !table.isHome(slice))
-                .thenComparingInt(slice -> slice.getId() % services.layout().slicesPerPartition()))
+        .sorted(comparator)
         .forEachOrdered(pendingSlices::add);
+    isOrderStale = false;
+  }
+
+  void recordForecast(int round, Thief thief) {
+    order.recordForecast(round, thief);
+    isOrderStale = true;
   }
 
   void startTasks() {
+    if (isOrderStale && services.lanes().canStartMap()) {
+      updatePendingSlices();
+    }
     Iterator<Slice<M>> candidates = pendingSlices.iterator();
     while (services.lanes().canStartMap() && candidates.hasNext()) {
       Slice<M> slice = candidates.next();

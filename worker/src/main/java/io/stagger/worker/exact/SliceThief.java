@@ -7,10 +7,12 @@ import io.stagger.worker.exact.proto.GrantedSlice;
 import io.stagger.worker.exact.proto.Thief;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -21,10 +23,14 @@ import java.util.stream.Collectors;
 final class SliceThief<M> {
   private static final int NO_MEMBER = -1;
 
+  /** A shorter round does not justify the messages of a forecast. */
+  private static final long MIN_NANOS_BEFORE_FORECAST = Duration.ofMillis(15).toNanos();
+
   private final StageServices services;
   private final SliceTable<M> table;
   private final SliceScheduler<M> scheduler;
   private final Map<Integer, Long> remainingNanosByDonor = new TreeMap<>();
+  private boolean hasSentForecast;
   private boolean hasAnnouncedIdle;
   private int requestedDonor = NO_MEMBER;
   private long requestNanos;
@@ -40,17 +46,31 @@ final class SliceThief<M> {
 
   void startRound() {
     remainingNanosByDonor.clear();
+    hasSentForecast = false;
     hasAnnouncedIdle = false;
     requestedDonor = NO_MEMBER;
   }
 
-  /** Makes the next idle announcement go out again, because this member has new replicas. */
+  /** Makes the announcements go out again, because this member has new replicas. */
   void repeatAnnouncement() {
     hasAnnouncedIdle = false;
+    hasSentForecast = false;
   }
 
   boolean isExpectingGrant() {
     return requestedDonor != NO_MEMBER && services.monitor().isResponsive(requestedDonor);
+  }
+
+  /** Sends the round's forecast once a quarter of the estimated time has passed. */
+  void sendForecastIfDue() {
+    RoundProgress progress = scheduler.getProgress();
+    long remainingNanos = progress.estimateNanos(scheduler.getPendingSlices().size());
+    if (!hasSentForecast
+        && remainingNanos > 0
+        && progress.getElapsedNanos() > Math.max(MIN_NANOS_BEFORE_FORECAST, remainingNanos / 3)) {
+      hasSentForecast = true;
+      announceToOwners(thief -> ExactMessage.newBuilder().setForecast(thief));
+    }
   }
 
   void requestWorkIfIdle() {
@@ -59,11 +79,7 @@ final class SliceThief<M> {
     }
     if (!hasAnnouncedIdle) {
       hasAnnouncedIdle = true;
-      groupRemoteSlices()
-          .forEach((owner, slices) ->
-              services
-                  .messenger()
-                  .send(owner, ExactMessage.newBuilder().setIdle(describeThief(slices))));
+      announceToOwners(thief -> ExactMessage.newBuilder().setIdle(thief));
     }
     if (!remainingNanosByDonor.isEmpty()) {
       requestedDonor =
@@ -119,6 +135,12 @@ final class SliceThief<M> {
     scheduler.updatePendingSlices();
   }
 
+  private void announceToOwners(Function<Thief, ExactMessage.Builder> createMessage) {
+    groupRemoteSlices()
+        .forEach((owner, slices) ->
+            services.messenger().send(owner, createMessage.apply(describeThief(slices))));
+  }
+
   private void claimSlices(int owner, List<Slice<M>> slices) {
     slices.forEach(slice -> slice.setClaimed(true));
     List<Integer> ids = slices.stream().map(Slice::getId).toList();
@@ -146,6 +168,8 @@ final class SliceThief<M> {
   private Thief describeThief(List<Slice<M>> slices) {
     long rebuildNanos = scheduler.getProgress().estimateRebuildNanos();
     return Thief.newBuilder()
+        .setRemainingNanos(
+            scheduler.getProgress().estimateNanos(scheduler.getPendingSlices().size()))
         .setRebuildNanos(rebuildNanos)
         .setHandoverNanos(
             handoverNanos > 0 ? Math.min(handoverNanos, rebuildNanos) : rebuildNanos / 4)
