@@ -1,0 +1,49 @@
+# Writing and hedging blocks
+
+## Problem
+
+An import writes every byte twice, with fsync, on workers that have one core. A slow or paused target must not delay it, and a busy healthy
+cluster must not add to its own load with hedges.
+
+## Direct or buffered I/O
+
+`ReplicationBenchmark` with 4 stores that each write 16 blocks of 20 MB in two copies: 2.56 GB on one disk. One cold JVM on 4 cores of a shared
+AMD EPYC virtual machine with ext4 (load average about 40 on 32 cores). Three alternating runs. No block was moved by a hedge in any of them.
+
+| Writes | Wall ms | CPU ms | System CPU s, whole process |
+|---|---|---|---|
+| Direct I/O, then fsync | 2402, 2391, 2361 | 5860, 4390, 4550 | 3.3, 1.7, 1.7 |
+| Buffered, then fsync | 4570, 2822, 3338 | 12540, 6490, 8110 | 9.6, 3.6, 5.4 |
+
+Direct I/O won by 1.4x in wall time and 1.8x in CPU time. Its cost is that the first read of a replica comes from the disk. The buffered path
+remains in `FileDisk` for file systems without direct I/O.
+
+The result, 1.07 GB/s, is two thirds of the 1.6 GB/s that one plain direct write reached on this disk. The remaining CPU time is mostly JVM
+warm-up: the JIT compilers took 38% of the process's samples and the event loops 33%.
+
+Tried with no gain outside the noise (2 stores with 8 blocks each on one core, load average near 100, CPU ms):
+
+| Variant | Four alternating runs |
+|---|---|
+| As shipped | 2420, 1880, 3130, 3290 |
+| Chunks of 1 MiB | 2480, 2890, 2790, 2000 |
+| Socket reads and writes of 512 KiB | 2870, 2410, 3370, 3180 |
+| Netty's pooled allocator | 3100, 3080, 3270, 1880 |
+| No C2 for Netty and storage | 3280, 2910, 3060, 2690 |
+
+These deserve a repeat on a quiet machine.
+
+## Decisions made by reasoning
+
+- **No rename.** Each attempt has its own file name, and the trailer is written last. That saves a metadata update, and a late deletion cannot
+  remove a newer copy. In exchange, the inventory syncs every file, because a crashed process can leave one complete but unsynced.
+- **The receiver pulls.** One class then serves replication, reads and repair, and a request is the credit.
+- **Overtaking, not a deadline.** A deadline from past durations would hedge every write when a shared disk saturates. A write is slow only
+  if writes that started later have finished. The threshold of 5 lies between the 3x straggler, which should keep its replicas, and the
+  10x one. `BlockHedgingTest` holds these cases in virtual time.
+
+## Wrong guesses
+
+- Overtaking alone never hedges a lone read from a holder whose disk has stalled. Reads now also use past durations, after 2 s.
+- Remembering silent peers was meant to make only the first write wait for a paused target. A test showed the second write waiting too: the
+  slowness rule had fired at 0.3 s, before the peer counted as silent. A quiet peer whose transfer was late now counts as silent at once.
