@@ -25,7 +25,9 @@ final class ClusterOrdering {
 
   private static final double MIN_USEFUL_AGREEMENT = 0.25;
   private static final double TARGET_AGREEMENT = 0.64;
-  private static final int LEVEL_KEY_BITS = (Long.SIZE - 1) / ClusterMerger.LEVEL_COUNT;
+  private static final int DEGREE_KEY_BITS = 5;
+  private static final int LEVEL_KEY_BITS =
+      (Long.SIZE - 1 - DEGREE_KEY_BITS) / ClusterMerger.LEVEL_COUNT;
 
   private record SortedKeys(VertexIds keys, int[] keyIndexes, int[] degrees) {}
 
@@ -51,7 +53,7 @@ final class ClusterOrdering {
   }
 
   CompletableFuture<VertexOrder> orderByHash() {
-    return sortByClusters(List.of(graph.idOrder().ownedIndexes()));
+    return sortByClusters(List.of(graph.idOrder().ownedIndexes()), new int[0]);
   }
 
   CompletableFuture<VertexOrder> orderByStreaming(int passCount) {
@@ -59,7 +61,7 @@ final class ClusterOrdering {
         .sampleNeighbors()
         .thenCompose(sample ->
             new StreamingAssignment(lane, sample.adjacency()).assignVertices(0, passCount))
-        .thenCompose(parts -> sortByClusters(List.of(parts)));
+        .thenCompose(parts -> sortByClusters(List.of(parts), new int[0]));
   }
 
   private CompletableFuture<VertexOrder> propagateLabels(
@@ -76,13 +78,13 @@ final class ClusterOrdering {
           }
           return new ClusterMerger(lane, directory.getIdCount())
               .mergeClusters(propagation)
-              .thenCompose(this::sortByClusters);
+              .thenCompose(levels -> sortByClusters(levels, propagation.getDegrees()));
         });
   }
 
   /** Ranks the paths of clusters, and then the vertices by path rank and former index. */
-  private CompletableFuture<VertexOrder> sortByClusters(List<int[]> levels) {
-    return rankKeys(() -> createPathKeys(levels))
+  private CompletableFuture<VertexOrder> sortByClusters(List<int[]> levels, int[] degrees) {
+    return rankKeys(() -> createPathKeys(levels, degrees))
         .thenCompose(paths -> rankKeys(() -> createVertexKeys(paths.ownedIndexes())))
         .thenCompose(order ->
             directory
@@ -91,14 +93,21 @@ final class ClusterOrdering {
                 .thenApply(indexes -> order.withIndexes(indexes, order.ownedIndexes())));
   }
 
-  /** Two clusters whose hashes collide only interleave their subclusters. */
-  private static long[] createPathKeys(List<int[]> levels) {
+  /**
+   * A key is the hash of each cluster from coarse to fine, then the degree class, which puts the
+   * busiest vertices of a cluster first. Two clusters with equal hashes only interleave.
+   */
+  private static long[] createPathKeys(List<int[]> levels, int[] degrees) {
     long[] keys = new long[levels.getFirst().length];
     for (int[] clusters : levels.reversed()) {
       for (int vertex = 0; vertex < keys.length; vertex++) {
         int hash = HashCommon.murmurHash3(clusters[vertex]) >>> (Integer.SIZE - LEVEL_KEY_BITS);
         keys[vertex] = (keys[vertex] << LEVEL_KEY_BITS) | hash;
       }
+    }
+    for (int vertex = 0; vertex < degrees.length; vertex++) {
+      keys[vertex] =
+          (keys[vertex] << DEGREE_KEY_BITS) | Integer.numberOfLeadingZeros(degrees[vertex] | 1);
     }
     return keys;
   }

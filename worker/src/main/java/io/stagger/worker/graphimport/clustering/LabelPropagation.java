@@ -39,6 +39,10 @@ final class LabelPropagation {
     labels = new int[sample.degrees().length];
   }
 
+  int[] getDegrees() {
+    return sample.degrees();
+  }
+
   Adjacency getAdjacency() {
     return sample.adjacency();
   }
