@@ -20,7 +20,6 @@ import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,12 +40,6 @@ public final class PointImportStage implements Stage {
   private static final long LAYOUT_SEQUENCE = 1;
   private static final long FINAL_SEQUENCE = 2;
 
-  /**
-   * Every member waits for the layout commit, so replication does not compete with a slow member's
-   * reading or with that commit's fsync, unless the input takes longer than this to read.
-   */
-  private static final Duration MAX_REPLICATION_DELAY = Duration.ofSeconds(2);
-
   private record PendingWrite(int reader, BlockRef intended, MemorySegment block) {}
 
   private final StageContext context;
@@ -66,7 +59,6 @@ public final class PointImportStage implements Stage {
   private int runningWriteCount;
   private int durableCount;
   private boolean isInputExhausted;
-  private boolean isReplicating;
 
   public PointImportStage(StageContext context) {
     this.context = context;
@@ -87,7 +79,6 @@ public final class PointImportStage implements Stage {
         listing -> PointLayout.estimateResources(listing.estimatePointBytes()),
         listing -> {
           fileNames = listing.listFileNames();
-          context.getEventLoop().schedule(MAX_REPLICATION_DELAY, this::startReplication);
           new PartitionProducer(context, input, listing, new ProducerListener()).start();
         });
   }
@@ -103,7 +94,6 @@ public final class PointImportStage implements Stage {
       case PARTITION_STORED -> onPartitionStored(message.getPartitionStored());
       case CACHED -> addReport(CommitKind.COMMIT_KIND_LAYOUT, message.getCached());
       case DURABLE -> addReport(CommitKind.COMMIT_KIND_FINAL, message.getDurable());
-      case START_REPLICATION -> onLayoutCommitted();
       case KIND_NOT_SET -> throw new InvalidProtocolBufferException("the message has no kind");
     }
   }
@@ -149,22 +139,8 @@ public final class PointImportStage implements Stage {
     startWrites();
   }
 
-  private void onLayoutCommitted() {
-    for (int child : tree.listChildren(member)) {
-      context.send(child, PointImportMessage.newBuilder().setStartReplication(true).build());
-    }
-    startReplication();
-  }
-
-  private void startReplication() {
-    isReplicating = true;
-    startWrites();
-  }
-
   private void startWrites() {
-    while (isReplicating
-        && !pendingWrites.isEmpty()
-        && runningWriteCount < 2 + context.getThreadCount()) {
+    while (!pendingWrites.isEmpty() && runningWriteCount < 2 + context.getThreadCount()) {
       PendingWrite write = pendingWrites.removeFirst();
       runningWriteCount++;
       context
@@ -224,9 +200,7 @@ public final class PointImportStage implements Stage {
                 kind,
                 manifest,
                 isCommitted -> {
-                  if (!isFinal) {
-                    onLayoutCommitted();
-                  } else if (!isCommitted) {
+                  if (isFinal && !isCommitted) {
                     context.restartStage("a block of the point dataset has lost a holder");
                   }
                 }));
