@@ -24,7 +24,7 @@ public final class StageFactory {
       case STAGE_KIND_JOIN -> new VertexJoinStage(context);
       case STAGE_KIND_ITERATE ->
           graph ? new FixedPointStage(context) : new ExactRoundStage(context);
-      case STAGE_KIND_EXPORT -> new ExportStage(context);
+      case STAGE_KIND_EXPORT -> ExportStage.createStage(context);
       case STAGE_KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalArgumentException("unknown stage kind " + assignment.getKindValue());
     };

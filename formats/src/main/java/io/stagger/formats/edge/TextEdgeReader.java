@@ -37,7 +37,12 @@ final class TextEdgeReader implements EdgeReader {
             : layout.delimiter();
     rows =
         new RowCursor(
-            split, layout.dataStart(), delimiter, columnCount, shape.getExtraColumnAdvice());
+            split,
+            layout.dataStart(),
+            delimiter,
+            columnCount,
+            idType == IdType.STRING,
+            shape.getExtraColumnAdvice());
     hasIntegerPairs =
         shape == RowShape.EDGE
             && idType == IdType.INTEGER

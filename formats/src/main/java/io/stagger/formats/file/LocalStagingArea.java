@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -52,8 +53,14 @@ final class LocalStagingArea implements StagingArea {
   }
 
   @Override
-  public void create() throws IOException {
-    Files.createDirectories(directory.resolve(CONTENT_DIRECTORY));
+  public boolean create() throws IOException {
+    Files.createDirectories(directory);
+    try {
+      Files.createDirectory(directory.resolve(CONTENT_DIRECTORY));
+      return true;
+    } catch (FileAlreadyExistsException e) {
+      return false;
+    }
   }
 
   @Override

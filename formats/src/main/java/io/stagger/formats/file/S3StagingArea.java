@@ -42,8 +42,10 @@ final class S3StagingArea implements StagingArea {
   }
 
   @Override
-  public void create() throws IOException {
+  public boolean create() throws IOException {
+    boolean exists = objects.hasObjectsBelow(directory);
     objects.putEmptyObject(directory.resolveName("created"));
+    return !exists;
   }
 
   @Override

@@ -12,8 +12,8 @@ public interface StagingArea {
   /** Returns the names in the target directory. Throws if the target cannot be written. */
   List<String> listTargetNames() throws IOException;
 
-  /** Creates the location and its content directory. Idempotent. */
-  void create() throws IOException;
+  /** Creates the location and its content directory. Returns false if it already exists. */
+  boolean create() throws IOException;
 
   /** Replaces the target. Whenever the target has the file {@code markerName}, it is complete. */
   void replaceTarget(String markerName) throws IOException;

@@ -44,6 +44,11 @@ final class ArrayFile {
     ranges.add(new RowRange(slice.firstRow(), slice.firstRow() + slice.getRowCount()));
   }
 
+  /** Returns whether {@code slice} starts where the last written one ends. */
+  synchronized boolean isContinuedBy(ResultPart.ArraySlice slice) {
+    return slice.name().equals(name) && slice.firstRow() == ranges.getLast().end();
+  }
+
   synchronized void commit() throws IOException {
     ranges.sort(Comparator.comparingLong(RowRange::start).thenComparingLong(RowRange::end));
     long nextRow = firstRow;

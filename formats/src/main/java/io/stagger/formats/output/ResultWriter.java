@@ -9,6 +9,7 @@ import io.stagger.formats.file.PendingFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -112,6 +113,35 @@ public final class ResultWriter {
         if (part instanceof ResultPart.ArraySlice slice) {
           getArrayFile(slice).writeSlice(slice);
         }
+      }
+    } catch (IOException e) {
+      throw createWriteError(stagingLocation, e);
+    }
+  }
+
+  /** Writes each run of consecutive rows of an array as {@code name/part-<first row>.npy}. */
+  public void writeArrayParts(List<ResultPart> parts) {
+    List<ResultPart.ArraySlice> slices =
+        parts.stream()
+            .filter(ResultPart.ArraySlice.class::isInstance)
+            .map(ResultPart.ArraySlice.class::cast)
+            .filter(slice -> slice.getRowCount() > 0)
+            .sorted(
+                Comparator.comparing(ResultPart.ArraySlice::name)
+                    .thenComparingLong(ResultPart.ArraySlice::firstRow))
+            .toList();
+    List<ArrayFile> runs = new ArrayList<>();
+    try {
+      for (ResultPart.ArraySlice slice : slices) {
+        if (runs.isEmpty() || !runs.getLast().isContinuedBy(slice)) {
+          String name =
+              String.format(Locale.ROOT, "%s/part-%012d.npy", slice.name(), slice.firstRow());
+          runs.add(new ArrayFile(createFile(name), slice, slice.firstRow()));
+        }
+        runs.getLast().writeSlice(slice);
+      }
+      for (ArrayFile run : runs) {
+        run.commit();
       }
     } catch (IOException e) {
       throw createWriteError(stagingLocation, e);

@@ -18,6 +18,7 @@ public final class StagedOutput implements AutoCloseable {
   private final String location;
   private final boolean overwrite;
   private final StagingArea staging;
+  private boolean isCreator;
 
   private StagedOutput(FileAccess files, String location, boolean overwrite, String token)
       throws IOException {
@@ -48,11 +49,16 @@ public final class StagedOutput implements AutoCloseable {
     try {
       StagedOutput output = new StagedOutput(files, location, overwrite, token);
       output.checkReplaceable();
-      output.staging.create();
+      output.isCreator = output.staging.create();
       return output;
     } catch (IOException e) {
       throw ResultWriter.createWriteError(location, e);
     }
+  }
+
+  /** Returns whether the staging location did not exist before. */
+  public boolean isCreator() {
+    return isCreator;
   }
 
   /** Returns the location that a {@link ResultWriter} takes. */

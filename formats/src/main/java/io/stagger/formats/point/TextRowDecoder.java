@@ -23,7 +23,9 @@ final class TextRowDecoder implements RowDecoder {
     if (columns.length > 0) {
       RowDecoder.checkDimensionCount(split, columns.length);
     }
-    rows = new RowCursor(split, layout.dataStart(), layout.delimiter(), layout.columnCount(), "");
+    rows =
+        new RowCursor(
+            split, layout.dataStart(), layout.delimiter(), layout.columnCount(), false, "");
   }
 
   @Override

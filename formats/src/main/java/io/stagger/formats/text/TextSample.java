@@ -87,7 +87,9 @@ final class TextSample {
       int splitCount = 0;
       for (Row row : bestCount < lines.size() ? splitRows(candidate) : List.<Row>of()) {
         boolean isInsideUrl = candidate != Delimiter.TAB && hasUrlAndSpace(row.fields());
-        splitCount += row.fields().getTrimmedCount() > 1 && !isInsideUrl ? 1 : 0;
+        int fieldCount =
+            minColumnCount > 1 ? row.fields().getTrimmedCount() : row.fields().getCount();
+        splitCount += fieldCount > 1 && !isInsideUrl ? 1 : 0;
       }
       if (splitCount > bestCount) {
         best = candidate;

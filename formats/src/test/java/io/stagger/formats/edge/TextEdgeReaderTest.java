@@ -71,6 +71,7 @@ class TextEdgeReaderTest {
       quoteCharacter = '`',
       value = {
         "3 x|column 2 is 'x', but must be an integer",
+        "#DIV/0! 4|'#DIV/0!' may start a comment or a row",
         "-3 4|column 1 is '-3'",
         "3 4.0|column 2 is '4.0'",
         "3 9223372036854775808|column 2 is '9223372036854775808'",
@@ -146,6 +147,16 @@ class TextEdgeReaderTest {
     assertThat(readText(longest + "\nc d\n" + longest, RowShape.EDGE)).hasSize(3);
     assertThatThrownBy(() -> readText("c d\n" + longest + "b\n", RowShape.EDGE))
         .hasMessageContaining("line 2: the line exceeds the limit");
+  }
+
+  @Test
+  void neverDropsARowOfStringIdsAsACommentOrHeader() {
+    assertThatThrownBy(() -> readText("# tags\na b\n#java b\n", RowShape.EDGE))
+        .hasMessageContaining("line 3: '#java'");
+    assertThat(
+            readEdges(
+                createFile("alice bob\ncarol 5\n"), RowShape.EDGE, Map.of("ids", "string"), 3))
+        .hasSize(2);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.stagger.formats.file.FileAccess;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.transport.proto.ExportSpec;
+import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.export.proto.ExportMessage;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
@@ -54,14 +55,26 @@ public final class ExportStage implements Stage {
     spec = context.getAssignment().getSpec().getExport();
     member = context.getMemberIndex();
     tasks = ExportTask.listTasks(context);
-    writer =
-        new ResultWriter(
-            context.getFiles(),
-            spec.getLocation(),
-            OutputFormat.parse(spec.getOptionsMap()),
-            context.getAssignment().getSource().getResultScale());
+    writer = createWriter(context, spec.getLocation());
     blocks = new DecodedBlocks(context);
     collector = new ExportCollector(context, tasks, writer);
+  }
+
+  /** Returns the stage for the option {@code on-workers} of the export. */
+  public static Stage createStage(StageContext context) {
+    ExportSpec spec = context.getAssignment().getSpec().getExport();
+    return Boolean.parseBoolean(spec.getOptionsMap().get("on-workers"))
+        ? new WorkerDiskExportStage(context)
+        : new ExportStage(context);
+  }
+
+  static ResultWriter createWriter(StageContext context, String stagingLocation) {
+    StageAssignment assignment = context.getAssignment();
+    return new ResultWriter(
+        context.getFiles(),
+        stagingLocation,
+        OutputFormat.parse(assignment.getSpec().getExport().getOptionsMap()),
+        assignment.getSource().getResultScale());
   }
 
   @Override

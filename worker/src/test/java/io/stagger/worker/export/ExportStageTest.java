@@ -49,6 +49,41 @@ class ExportStageTest {
       output.publish(new byte[0]);
     }
 
+    assertRanks(target);
+    assertThat(NpyArray.read(target.resolve("assignments.npy")).values().toIntArray())
+        .isEqualTo(IntStream.range(0, ROW_COUNT).toArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedExportToWorkerDisksLeavesOneWholeOutput(boolean restartsAfterPublication)
+      throws IOException {
+    Path target = directory.resolve("out");
+    StageAssignment.Builder assignment =
+        createAssignment(
+            harness,
+            ExportSpec.newBuilder()
+                .setLocation(target.toString())
+                .putOptions("on-workers", "true"));
+    harness.startAttempt(assignment, ExportStage::createStage);
+    harness.runUntil(
+        () -> restartsAfterPublication ? Files.exists(target) : !harness.listCommits().isEmpty());
+    assignment.setCheckpoint(harness.listCommits().getFirst().manifest());
+    harness.getProcess(0).kill();
+
+    harness.startAttempt(assignment, ExportStage::createStage);
+    harness.awaitFinalCommit();
+
+    assertRanks(target);
+    assertThat(target.resolve("assignments").toFile().list()).hasSize(BLOCK_COUNT);
+    assertThat(
+            NpyArray.read(target.resolve("assignments/part-000000000050.npy"))
+                .values()
+                .toIntArray())
+        .isEqualTo(IntStream.range(50, 100).toArray());
+  }
+
+  private void assertRanks(Path target) throws IOException {
     List<String> lines = new ArrayList<>();
     try (Stream<Path> parts = Files.list(target.resolve("ranks"))) {
       for (Path part : parts.sorted().toList()) {
@@ -57,8 +92,6 @@ class ExportStageTest {
     }
     assertThat(lines)
         .isEqualTo(IntStream.range(0, ROW_COUNT).mapToObj(id -> id + "\t" + id * 0.5).toList());
-    assertThat(NpyArray.read(target.resolve("assignments.npy")).values().toIntArray())
-        .isEqualTo(IntStream.range(0, ROW_COUNT).toArray());
     assertThat(directory.toFile().list()).containsExactly("out");
   }
 

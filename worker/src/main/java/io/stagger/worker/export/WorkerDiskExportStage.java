@@ -1,0 +1,197 @@
+package io.stagger.worker.export;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.StaggerException;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.output.ResultWriter;
+import io.stagger.formats.output.StagedOutput;
+import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.ExportSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.worker.export.proto.ExportMessage;
+import io.stagger.worker.input.MemberTree;
+import io.stagger.worker.stage.Stage;
+import io.stagger.worker.stage.StageContext;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes each part of a result to the output directory on the disk of a worker that holds it.
+ *
+ * <p>The members on one file system share a staging directory, which the member that created it
+ * publishes. None does so until all have written their parts and the root has committed a
+ * checkpoint. That checkpoint lets a later attempt replace what this one has published.
+ */
+final class WorkerDiskExportStage implements Stage {
+  private final StageContext context;
+  private final StageAssignment assignment;
+  private final ExportSpec spec;
+  private final FileAccess files;
+  private final int member;
+  private final MemberTree tree;
+  private final DecodedBlocks blocks;
+  private final Deque<ExportTask> queue = new ArrayDeque<>();
+  private @Nullable StagedOutput output;
+
+  /** The own writer threads and the children that have not finished writing. */
+  private int writingCount;
+
+  /** This member and the children that have not published. */
+  private int publishingCount;
+
+  WorkerDiskExportStage(StageContext context) {
+    this.context = context;
+    assignment = context.getAssignment();
+    spec = assignment.getSpec().getExport();
+    files = context.getFiles();
+    member = context.getMemberIndex();
+    tree = new MemberTree(context.getGroups());
+    blocks = new DecodedBlocks(context);
+    writingCount = tree.listChildren(member).length + context.getThreadCount();
+    publishingCount = tree.listChildren(member).length + 1;
+  }
+
+  @Override
+  public void start() {
+    if (!Path.of(spec.getLocation()).isAbsolute()) {
+      throw StaggerException.invalidInput(
+          "an output on the workers' disks must be an absolute path, but is " + spec.getLocation());
+    }
+    ExportTask.listTasks(context).stream()
+        .filter(task -> task.candidates().getFirst() == member)
+        .forEach(queue::add);
+    context.runBlocking(
+        this::createOutput,
+        created -> {
+          output = created;
+          ResultWriter writer = ExportStage.createWriter(context, created.getStagingLocation());
+          for (int thread = 0; thread < context.getThreadCount(); thread++) {
+            runNextTask(writer);
+          }
+        });
+  }
+
+  @Override
+  public void onMessage(int sender, byte[] header, ByteBuffer payload)
+      throws InvalidProtocolBufferException {
+    ExportMessage.Kind kind = ExportMessage.parseFrom(header).getKind();
+    switch (kind) {
+      case KIND_WRITTEN -> onWritten();
+      case KIND_PUBLISH -> publishOutput();
+      case KIND_PUBLISHED -> onPublished();
+      default -> throw new InvalidProtocolBufferException("unexpected kind " + kind);
+    }
+  }
+
+  private StagedOutput createOutput() throws IOException {
+    boolean overwrite =
+        assignment.hasCheckpoint() || Boolean.parseBoolean(spec.getOptionsMap().get("overwrite"));
+    String tokenPrefix = assignment.getJobId() + "-";
+    StagedOutput created =
+        StagedOutput.create(
+            files, spec.getLocation(), overwrite, tokenPrefix + assignment.getAttemptId());
+    if (created.isCreator()) {
+      deleteEarlierAttempts(Path.of(created.getStagingLocation()).resolveSibling(""), tokenPrefix);
+    }
+    return created;
+  }
+
+  private void deleteEarlierAttempts(Path parent, String tokenPrefix) throws IOException {
+    Pattern stagingName = Pattern.compile(Pattern.quote(tokenPrefix) + "(\\d{1,18})$");
+    try (DirectoryStream<Path> siblings = Files.newDirectoryStream(parent)) {
+      for (Path sibling : siblings) {
+        Matcher token = stagingName.matcher(sibling.toString());
+        if (token.find() && Long.parseLong(token.group(1)) < assignment.getAttemptId()) {
+          files.getStagingArea(spec.getLocation(), token.group()).delete();
+        }
+      }
+    }
+  }
+
+  private void runNextTask(ResultWriter writer) {
+    ExportTask task = queue.pollFirst();
+    if (task == null) {
+      onWritten();
+      return;
+    }
+    blocks.readParts(
+        task.block(),
+        parts ->
+            context.compute(
+                "write result",
+                () -> {
+                  writer.commitFiles(
+                      writer.writeTables(parts, task.index(), task.chunk(), task.chunkCount()));
+                  if (task.chunk() == 0) {
+                    writer.writeArrayParts(parts);
+                  }
+                  return task;
+                },
+                _ -> runNextTask(writer)));
+  }
+
+  private void onWritten() {
+    if (--writingCount > 0) {
+      return;
+    }
+    if (member == MemberTree.ROOT) {
+      context.commit(
+          CommitKind.COMMIT_KIND_CHECKPOINT,
+          Manifest.getDefaultInstance(),
+          isCommitted -> {
+            if (isCommitted) {
+              publishOutput();
+            } else {
+              context.restartStage("the commit that precedes publication was rejected");
+            }
+          });
+    } else {
+      sendMessage(tree.getParent(member), ExportMessage.Kind.KIND_WRITTEN);
+    }
+  }
+
+  private void publishOutput() {
+    for (int child : tree.listChildren(member)) {
+      sendMessage(child, ExportMessage.Kind.KIND_PUBLISH);
+    }
+    StagedOutput staged = Objects.requireNonNull(output);
+    context.runBlocking(
+        () -> {
+          if (staged.isCreator()) {
+            try (staged) {
+              staged.publish(
+                  spec.getOptionsOrDefault("job-json", "{}").getBytes(StandardCharsets.UTF_8));
+            }
+          }
+          return staged;
+        },
+        _ -> onPublished());
+  }
+
+  private void onPublished() {
+    if (--publishingCount > 0) {
+      return;
+    }
+    if (member == MemberTree.ROOT) {
+      context.commit(
+          CommitKind.COMMIT_KIND_FINAL, Manifest.newBuilder().setSequence(1).build(), _ -> {});
+    } else {
+      sendMessage(tree.getParent(member), ExportMessage.Kind.KIND_PUBLISHED);
+    }
+  }
+
+  private void sendMessage(int receiver, ExportMessage.Kind kind) {
+    context.send(receiver, ExportMessage.newBuilder().setKind(kind).build());
+  }
+}
