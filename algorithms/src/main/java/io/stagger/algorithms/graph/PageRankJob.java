@@ -78,9 +78,10 @@ record PageRankJob(GraphSummary graph, double damping, double tolerance, int rou
   }
 
   @Override
-  public boolean toleratesQuantization() {
-    return true;
-  }
+  public boolean isContraction() { return true; }
+
+/** Constant aggregates turn the problem into {@code y = cv + dPy}, and c only sets the scale. */
+@Override public boolean acceptsConstantAggregates() { return true; }
 
   @Override
   public int getFixedRoundCount() {

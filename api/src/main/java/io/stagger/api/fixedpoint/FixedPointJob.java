@@ -68,10 +68,19 @@ public interface FixedPointJob {
   }
 
   /**
-   * Returns whether later updates repair a slightly wrong contribution, as they do in a
-   * contraction. Exchanges then take one byte a value. Snapshots always use exact contributions.
+   * Returns whether every update shrinks the error by a constant factor, and {@link #measureChange}
+   * is the absolute difference. Later rounds then repair small errors, so the runtime quantizes
+   * contributions to one byte and postpones small changes. Snapshots are always exact.
    */
-  default boolean toleratesQuantization() {
+  default boolean isContraction() {
+    return false;
+  }
+
+  /**
+   * Returns whether sweeps reach a fixed point with the aggregates of any valid state. The runtime
+   * then keeps the aggregates constant, so that they do not disturb converged regions.
+   */
+  default boolean acceptsConstantAggregates() {
     return false;
   }
 

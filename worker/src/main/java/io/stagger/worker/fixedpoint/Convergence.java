@@ -20,6 +20,7 @@ final class Convergence {
   private long freezeNanos;
   private double firstEstimate = Double.NaN;
   private double errorBound;
+private double meanResidual = Double.POSITIVE_INFINITY;
 
   /** {@code checkpoint} is the summary of the global round from which the attempt starts. */
   Convergence(FixedPointJob job, JobSummary checkpoint, long startNanos) {
@@ -58,7 +59,11 @@ final class Convergence {
     errorBound = bound;
   }
 
-  void recordEstimate(double estimate) {
+  /** Returns the latest estimate of the residual per edge, or infinity if there is none. */
+double getMeanResidual() { return meanResidual; }
+
+void recordEstimate(double estimate, double residualPerEdge) {
+meanResidual = residualPerEdge;
     if (recentEstimates.isEmpty()) {
       firstEstimate = estimate;
     } else if (recentEstimates.size() == RATE_SAMPLE_COUNT) {

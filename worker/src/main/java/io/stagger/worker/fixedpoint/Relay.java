@@ -10,14 +10,14 @@ import java.util.List;
 
 /** Combines the streams of a partition group, so that its traffic to a receiver crosses once. */
 final class Relay {
-  private final BatchRunner batches;
+  private final JobRuntime runtime;
   private final InboundStreams inbound;
   private final Publisher publisher;
   private int forwardedRound = -1;
   private boolean forwarding;
 
-  Relay(BatchRunner batches, InboundStreams inbound, Publisher publisher) {
-    this.batches = batches;
+  Relay(JobRuntime runtime, InboundStreams inbound, Publisher publisher) {
+    this.runtime = runtime;
     this.inbound = inbound;
     this.publisher = publisher;
   }
@@ -38,13 +38,13 @@ final class Relay {
     } else if (readyRound > forwardedRound) {
       forwardedRound = readyRound;
       Inputs inputs = inbound.takeVersions(readyRound);
-      forwardInputs(inputs, publisher.prepareVersion(inputs.vectors(), readyRound));
+      forwardInputs(inputs, publisher.prepareVersion(inputs.vectors(), readyRound, runtime.convergence().getMeanResidual()));
     }
   }
 
   private void forwardInputs(Inputs inputs, Publication publication) {
     forwarding = true;
-    batches.submit(
+    runtime.batches().submit(
         "relay",
         List.of(inputs.decoding(), publication.createEncodingPhase()),
         () -> {

@@ -14,6 +14,7 @@ import io.stagger.worker.fixedpoint.kernel.ActivePartition;
 import io.stagger.worker.fixedpoint.kernel.Contributions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 
 /**
  * One member's rounds in one view. A round reads the newest versions of the inbound streams, sweeps
@@ -43,7 +44,8 @@ final class RoundLoop {
 
   private boolean busy;
   private boolean stopped;
-  private int nextEagerPartition;
+  private double[] sweepAggregates = new double[0];
+private List<ActivePartition> eagerPartitions = List.of();
 
   RoundLoop(
       JobRuntime runtime,
@@ -59,13 +61,13 @@ final class RoundLoop {
     job = runtime.getJob();
     outputs = partitions.stream().map(ActivePartition::getOutputs).toList();
     priorRoundCount = runtime.convergence().getRoundCount();
-    nextEagerPartition = partitions.size();
+    
   }
 
   /** Publishes version 0 of every stream in full. */
   void start() {
     busy = true;
-    Publication publication = publisher.prepareVersion(outputs, 0);
+    Publication publication = publisher.prepareVersion(outputs, 0, Double.POSITIVE_INFINITY);
     runtime
         .batches()
         .submit(
@@ -108,14 +110,19 @@ final class RoundLoop {
       // A member that has fallen behind skips to the round of the others.
       round = readyRound + 1;
       Inputs inputs = inbound.takeVersions(readyRound);
-      runRound(inputs);
-      estimateError(inputs.totals());
+      OptionalDouble estimate = estimateError(inputs.totals());
+runRound(inputs);
+estimate.ifPresent(listener::onEstimate);
     }
   }
 
   private void runRound(Inputs inputs) {
-    double[] aggregates = inputs.totals().aggregates();
-    Publication publication = publisher.prepareVersion(outputs, round);
+    if (round == 1 || job.getFixedRoundCount() > 0 || !job.acceptsConstantAggregates()) {
+sweepAggregates = inputs.totals().aggregates();
+}
+double[] aggregates = sweepAggregates;
+double meanResidual = runtime.convergence().getMeanResidual();
+    Publication publication = publisher.prepareVersion(outputs, round, meanResidual);
     List<Phase> phases = new ArrayList<>(List.of(inputs.decoding()));
     if (job.getFixedRoundCount() > 0) {
       phases.add(
@@ -125,7 +132,7 @@ final class RoundLoop {
       phases.add(Phase.of(partitions, ActivePartition::refreshOutputs));
     } else {
       phases.add(
-          Phase.of(partitions, partition -> partition.runRound(listSources(inputs), aggregates)));
+          Phase.of(partitions, partition -> partition.runRound(listSources(inputs), aggregates, meanResidual)));
     }
     phases.add(publication.createEncodingPhase());
     busy = true;
@@ -137,7 +144,8 @@ final class RoundLoop {
             phases,
             () -> {
               publication.send(Totals.ofPartitions(job, partitions));
-              nextEagerPartition = runtime.tuning().maxStaleness() > 0 ? 0 : partitions.size();
+              if (runtime.tuning().maxStaleness() > 0) {
+eagerPartitions = partitions.stream().filter(ActivePartition::needsEagerSweep).toList();}
               onBatchComplete();
               runtime.context().reportProgress(runtime.convergence().toProgress());
             });
@@ -152,27 +160,26 @@ final class RoundLoop {
 
   /** Sweeps one partition on each thread, so that the next round starts soon after its inputs. */
   private void sweepEagerly() {
-    int end = Math.min(partitions.size(), nextEagerPartition + runtime.context().getThreadCount());
-    if (nextEagerPartition < end) {
-      Phase sweep =
-          Phase.of(partitions.subList(nextEagerPartition, end), ActivePartition::sweepEagerly);
-      nextEagerPartition = end;
+    int count = Math.min(eagerPartitions.size(), runtime.context().getThreadCount());
+if (count > 0) {
+double[] aggregates = sweepAggregates;
+Phase sweep = Phase.of(eagerPartitions.subList(0, count), partition -> partition.sweepEagerly(aggregates));
+eagerPartitions = eagerPartitions.subList(count, eagerPartitions.size());
       busy = true;
       runtime.batches().submit("eager sweep", List.of(sweep), this::onBatchComplete);
     }
   }
 
-  private void estimateError(Totals totals) {
+  private OptionalDouble estimateError(Totals totals) {
     if (Double.isNaN(totals.residual())) {
       throw new StaggerException(
           ErrorCode.JOB_FAILED,
           "the job diverged: its residual is NaN in round " + (priorRoundCount + round));
     }
-    if (Double.isFinite(totals.residual())) {
+    if (Double.isInfinite(totals.residual())) { return OptionalDouble.empty(); }
       double estimate =
           job.reduceGlobal(new RoundTotals(totals.residual(), totals.aggregates(), 0)).errorBound();
-      runtime.convergence().recordEstimate(estimate);
-      listener.onEstimate(estimate);
-    }
+      runtime.convergence().recordEstimate(estimate, totals.residual() / (double) Math.max(1, runtime.graph().edgeCount()));
+return OptionalDouble.of(estimate);
   }
 }

@@ -46,8 +46,7 @@ final class ViewSession implements RoundLoop.Listener {
     inbound = new InboundStreams(runtime.getJob(), routes.listSenders(), maxStaleness);
     publisher = createPublisher(routes.getOutboundRanges(), runtime.tuning().grid());
     relay =
-        new Relay(
-            runtime.batches(),
+        new Relay(runtime,
             new InboundStreams(runtime.getJob(), routes.listRelaySenders(), maxStaleness),
             createPublisher(routes.getRelayRanges(), false));
     tree = new ReductionTree(runtime.messenger(), view, member, this::onGlobalReport);

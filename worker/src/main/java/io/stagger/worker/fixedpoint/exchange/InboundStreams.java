@@ -47,6 +47,7 @@ public final class InboundStreams {
   private final Stream[] streams;
   private final List<Contributions> vectors;
   private int frozenCount;
+private boolean started;
 
   /** {@code senders} is ascending. */
   public InboundStreams(FixedPointJob job, int[] senders, int maxStaleness) {
@@ -76,8 +77,8 @@ public final class InboundStreams {
 
   /**
    * Returns the greatest round that most streams have reached and that none trails by more than the
-   * maximum staleness, or -1 until every stream has a version. It is never below the least round
-   * received, so the member that is furthest behind can always run.
+   * maximum staleness, or -1 until every stream has a version. Round 0 is never skipped, so all
+ * members get the same first totals. Afterward, the member that is furthest behind can always run.
    */
   public int getReadyRound() {
     int[] rounds = new int[streams.length];
@@ -86,7 +87,7 @@ public final class InboundStreams {
     }
     Arrays.sort(rounds);
     int lateCount = Math.min(rounds.length - 1, Math.ceilDiv(rounds.length, LATE_STREAM_RATIO));
-    return rounds[0] < 0 ? -1 : Math.min(rounds[lateCount], rounds[0] + maxStaleness);
+    return started ? Math.min(rounds[lateCount], rounds[0] + maxStaleness) : Math.min(rounds[0], 0);
   }
 
   /** Consumes the newest versions. With no staleness, it leaves those after {@code round}. */
@@ -96,7 +97,7 @@ public final class InboundStreams {
     for (Stream stream : streams) {
       List<Message> messages = new ArrayList<>();
       while (!stream.pending.isEmpty()
-          && (maxStaleness > 0 || stream.pending.element().version().getRound() <= round)) {
+          && ((started && maxStaleness > 0) || stream.pending.element().version().getRound() <= round)) {
         messages.add(stream.pending.remove());
       }
       if (!messages.isEmpty()) {
@@ -105,7 +106,8 @@ public final class InboundStreams {
       taken.add(messages);
       totals.add(requireNonNull(stream.totals));
     }
-    Phase decoding = new Phase(taken.size(), index -> decodeVersions(index, taken.get(index)));
+    started = true;
+Phase decoding = new Phase(taken.size(), index -> decodeVersions(index, taken.get(index)));
     return new Inputs(decoding, vectors, Totals.reduce(job, totals));
   }
 

@@ -68,10 +68,10 @@ final class OutboundStream {
     return RawValues.encode(sentValues);
   }
 
-  ByteBuffer encodeNextVersion(List<Contributions> inputs) {
+  ByteBuffer encodeNextVersion(List<Contributions> inputs, double negligibleChange) {
     FixedPointJob job = kernel.getJob();
-    return job.toleratesQuantization() && job.getFixedRoundCount() == 0
-        ? ValueCodec.encodeQuantized(combineInputs(inputs), sentValues)
+    return job.isContraction() && job.getFixedRoundCount() == 0
+        ? ValueCodec.encodeQuantized(combineInputs(inputs), sentValues, negligibleChange)
         : ValueCodec.encodeExact(combineInputs(inputs), sentValues);
   }
 

@@ -11,6 +11,9 @@ import java.util.SortedMap;
 public final class Publisher {
   private static final int WORK_PER_VALUE = 8;
 
+/** A change below this share of the residual per edge waits for a later version. */
+private static final double NEGLIGIBLE_SHARE = 0.25;
+
   /** Delivers one message of a stream. */
   @FunctionalInterface
   public interface Sender {
@@ -30,16 +33,21 @@ public final class Publisher {
         rangeBounds.values().stream().map(bounds -> new OutboundStream(kernel, bounds)).toList();
   }
 
-  /** Returns the next version of every stream. The first one is whole and lists the targets. */
-  public Publication prepareVersion(List<Contributions> inputs, int round) {
-    Publication publication = new Publication(inputs, opened ? Kind.NEXT : Kind.FIRST, round);
+  /**
+   * Returns the next version of every stream. The first one is whole and lists the targets.
+   *
+   * @param meanResidual the job's residual per edge, or infinity if it is unknown
+   */
+  public Publication prepareVersion(List<Contributions> inputs, int round, double meanResidual) {
+    double negligibleChange = Double.isFinite(meanResidual) ? NEGLIGIBLE_SHARE * meanResidual : 0;
+    Publication publication = new Publication(inputs, opened ? Kind.NEXT : Kind.FIRST, round, negligibleChange);
     opened = true;
     return publication;
   }
 
   /** Returns the exact contributions of a snapshot. A version must have been prepared before. */
   public Publication prepareFrozen(List<Contributions> inputs) {
-    return new Publication(inputs, Kind.FROZEN, 0);
+    return new Publication(inputs, Kind.FROZEN, 0, 0);
   }
 
   private enum Kind {
@@ -53,10 +61,12 @@ public final class Publisher {
     private final List<Contributions> inputs;
     private final Kind kind;
     private final int round;
+private final double negligibleChange;
     private final ByteBuffer[] targetPayloads = new ByteBuffer[streams.size()];
     private final ByteBuffer[] valuePayloads = new ByteBuffer[streams.size()];
 
-    private Publication(List<Contributions> inputs, Kind kind, int round) {
+    private Publication(List<Contributions> inputs, Kind kind, int round, double negligibleChange) {
+this.negligibleChange = negligibleChange;
       this.inputs = inputs;
       this.kind = kind;
       this.round = round;
@@ -74,7 +84,7 @@ public final class Publisher {
               targetPayloads[index] = stream.encodeTargets(inputs);
               yield stream.encodeFirstVersion(inputs);
             }
-            case NEXT -> stream.encodeNextVersion(inputs);
+            case NEXT -> stream.encodeNextVersion(inputs, negligibleChange);
             case FROZEN -> stream.encodeFrozen(inputs);
           };
       return (long) WORK_PER_VALUE * stream.getTargetCount();

@@ -27,9 +27,7 @@ final class ValueCodec {
 
   /** Encodes {@code values} without loss, and copies them to {@code previous}. */
   static ByteBuffer encodeExact(double[] values, double[] previous) {
-    int capacity =
-        1 + Math.ceilDiv(values.length, BLOCK_LENGTH) * (Integer.BYTES + BLOCK_LENGTH * Long.BYTES);
-    ByteBuffer payload = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(EXACT);
+    
     int[] masks = new int[Math.ceilDiv(values.length, BLOCK_LENGTH)];
     double[] changed = new double[values.length];
     int changedCount = 0;
@@ -40,36 +38,39 @@ final class ValueCodec {
       }
     }
     System.arraycopy(values, 0, previous, 0, values.length);
-    payload.asIntBuffer().put(masks);
-    payload
-        .position(1 + Integer.BYTES * masks.length)
-        .asDoubleBuffer()
-        .put(changed, 0, changedCount);
-    return payload.limit(payload.position() + Double.BYTES * changedCount).rewind();
+    int valuesOffset = 1 + Integer.BYTES * masks.length;
+ByteBuffer payload = ByteBuffer.allocate(valuesOffset + Double.BYTES * changedCount).order(ByteOrder.LITTLE_ENDIAN);
+payload.put(EXACT).asIntBuffer().put(masks);
+payload.position(valuesOffset).asDoubleBuffer().put(changed, 0, changedCount);
+return payload.rewind();
   }
 
-  /** Encodes an approximation of {@code values}, and stores that in {@code previous}. */
-  static ByteBuffer encodeQuantized(double[] values, double[] previous) {
+  /**
+   * Encodes an approximation of {@code values}, and stores that in {@code previous}. Omits a block
+   * in which no entry differs by more than {@code negligibleChange}.
+   */
+  static ByteBuffer encodeQuantized(double[] values, double[] previous, double negligibleChange) {
     byte[] bytes =
         new byte[1 + values.length + Short.BYTES * Math.ceilDiv(values.length, BLOCK_LENGTH)];
     bytes[0] = QUANTIZED;
     int position = 1;
     for (int from = 0; from < values.length; from += BLOCK_LENGTH) {
-      position = quantizeBlock(values, previous, from, bytes, position);
+      position = quantizeBlock(values, previous, from, negligibleChange, bytes, position);
     }
     return ByteBuffer.wrap(bytes, 0, position);
   }
 
   private static int quantizeBlock(
-      double[] values, double[] previous, int from, byte[] bytes, int start) {
+      double[] values, double[] previous, int from, double negligibleChange, byte[] bytes, int start) {
     int count = Math.min(BLOCK_LENGTH, values.length - from);
     int maxUpperBits = 0;
     for (int i = from; i < from + count; i++) {
       long magnitudeBits = Double.doubleToRawLongBits(values[i] - previous[i]) & Long.MAX_VALUE;
       maxUpperBits = Math.max(maxUpperBits, (int) (magnitudeBits >>> STEP_SHIFT));
     }
-    double minStep = decodeStep(maxUpperBits + 1) / Byte.MAX_VALUE;
-    if (minStep < Double.MIN_NORMAL) {
+    double maxChange = decodeStep(maxUpperBits + 1);
+double minStep = maxChange / Byte.MAX_VALUE;
+if (maxChange <= negligibleChange || minStep < Double.MIN_NORMAL) {
       return start + Short.BYTES;
     }
     int stepBits = (int) (Double.doubleToRawLongBits(minStep) >>> STEP_SHIFT) + 1;

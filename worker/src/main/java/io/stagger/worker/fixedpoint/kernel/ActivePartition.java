@@ -15,15 +15,20 @@ import java.util.Map;
  * a valid state. Methods that return a long return their work, in units of the time for one edge.
  */
 public final class ActivePartition {
-  private static final int MAX_SWEEPS_PER_ROUND = 4;
+  // Thresholds are multiples of the job's residual per edge. See journal/pagerank-sweeps.md.
+  private static final double HOT_THRESHOLD = 0.5;
+  private static final double REPEAT_THRESHOLD = 0.25;
+  private static final double SKIP_THRESHOLD = 0.08;
+  private static final int MAX_REPEATED_SWEEPS = 8;
+  private static final int MAX_CONSECUTIVE_SPARSE_ROUNDS = 4;
 
-  /** A window is swept again while its change per unit of work exceeds this share of the mean. */
-  private static final double SWEEP_THRESHOLD = 0.5;
+  /** Short calls let a sweep switch to compiled code as soon as the JIT compiler has it. */
+private static final int SLICES_PER_CALL = 64;
 
-  private static final int WORK_PER_CONTRIBUTION = 3;
+private static final int WORK_PER_CONTRIBUTION = 3;
 
   final VertexProgram program;
-  final EdgeMatrix localEdges;
+  
   final double[] values;
 
   /** The contribution of each vertex to its out-edges, followed by the identity. */
@@ -36,13 +41,16 @@ public final class ActivePartition {
   private final int index;
   private final int firstVertex;
   private final VertexIds ids;
-  private final EdgeMatrix remoteEdges;
+  private final SliceActivity localSlices;
+private final SliceActivity remoteSlices;
   private final Contributions outputs;
-  private final double[] windowChanges;
+  
   private double[] aggregates = new double[0];
   private boolean outputsStale = true;
   private double residual;
-  private double meanChangePerWork;
+  
+/** The rounds since the last one that included the cold slices. */
+private int sparseRoundCount;
 
   public ActivePartition(
       Kernel kernel, GraphPartition partition, Map<String, double[]> vertexValues) {
@@ -54,11 +62,11 @@ public final class ActivePartition {
     firstVertex = partition.firstVertex();
     ids = partition.ids();
     program = job.createProgram(partition, vertexValues);
-    localEdges = new EdgeMatrix(partition, 0, vertexCount, job.usesWeights());
-    remoteEdges =
-        new EdgeMatrix(partition, vertexCount, vertexCount + targets.length, job.usesWeights());
-    outputs = new Contributions(targets, new double[targets.length]);
-    windowChanges = new double[localEdges.getWindowCount()];
+    localSlices = new SliceActivity(new EdgeMatrix(partition, 0, vertexCount, job.usesWeights()));
+remoteSlices = new SliceActivity(new EdgeMatrix(partition, vertexCount, vertexCount + targets.length, job.usesWeights()));
+
+outputs = new Contributions(targets, new double[targets.length]);
+    
     inbound = new double[vertexCount];
     values = new double[vertexCount];
     Arrays.setAll(values, program::getInitialValue);
@@ -91,7 +99,7 @@ public final class ActivePartition {
   }
 
   public int getReductionDepth() {
-    return Math.max(localEdges.getReductionDepth(), remoteEdges.getReductionDepth());
+    return Math.max(localSlices.getAll().matrix().getReductionDepth(), remoteSlices.getAll().matrix().getReductionDepth());
   }
 
   public void restoreValues(double[] restoredValues) {
@@ -100,45 +108,83 @@ public final class ActivePartition {
     outputsStale = true;
   }
 
-  /** Reads {@code inputs}, sweeps while that pays, and refreshes the outputs. */
-  public long runRound(List<Contributions> inputs, double[] globalAggregates) {
+  /**
+   * Reads {@code inputs}, sweeps while that pays, and recomputes outputs. A sparse round skips the
+   * cold slices, as long as the change that they miss is a small share of the residual.
+   *
+   * @param meanResidual the job's residual per edge, or infinity if it is unknown
+   */
+  public long runRound(List<Contributions> inputs, double[] globalAggregates, double meanResidual) {
     program.setAggregates(globalAggregates);
     Arrays.fill(inbound, kernel.getJob().getIdentity());
     long work = gatherInputs(inputs, inbound);
-    long sweepWork = sweepWindows(-1);
-    residual = 0;
-    for (double change : windowChanges) {
-      residual += change;
+    if (maySkipColdSlices(meanResidual)) {
+      sparseRoundCount++;
+      residual = localSlices.getColdChange() + sweepSlices(localSlices.getHot());
+      work += localSlices.getHot().work() + repeatHotSweeps(meanResidual);
+      return work + combineRows(remoteSlices.getHot(), outputs.values());
     }
-    meanChangePerWork = residual / (double) sweepWork;
-    for (int sweep = 1; sweep < MAX_SWEEPS_PER_ROUND; sweep++) {
-      work += sweepWindows(SWEEP_THRESHOLD * meanChangePerWork);
-    }
-    return work + sweepWork + refreshOutputs();
+    sparseRoundCount = 0;
+    residual = sweepSlices(localSlices.getAll());
+    localSlices.classifySlices(HOT_THRESHOLD * meanResidual);
+    work += localSlices.getAll().work() + repeatHotSweeps(meanResidual) + refreshOutputs();
+    remoteSlices.classifySlices(HOT_THRESHOLD * meanResidual);
+    return work;
   }
 
-  /** Sweeps on the last round's inputs, with a lower threshold since the thread is idle. */
-  public long sweepEagerly() {
-    return sweepWindows(SWEEP_THRESHOLD / 8 * meanChangePerWork);
+  private boolean maySkipColdSlices(double meanResidual) {
+    long fullWork = localSlices.getAll().work() + remoteSlices.getAll().work();
+    long hotWork = localSlices.getHot().work() + remoteSlices.getHot().work();
+    double missedChange =
+        (sparseRoundCount + 1) * (localSlices.getColdChange() + remoteSlices.getColdChange());
+    return kernel.getJob().isContraction()
+        && Double.isFinite(meanResidual)
+        && sparseRoundCount < MAX_CONSECUTIVE_SPARSE_ROUNDS
+        && hotWork < fullWork / 3
+        && missedChange < SKIP_THRESHOLD * meanResidual * (double) fullWork;
   }
 
-  private long sweepWindows(double minChangePerWork) {
+  private long repeatHotSweeps(double meanResidual) {
+    SliceSet hot = localSlices.getHot();
     long work = 0;
-    for (int window = 0; window < windowChanges.length; window++) {
-      long windowWork = localEdges.getWork(window);
-      if (windowChanges[window] > minChangePerWork * (double) windowWork) {
-        windowChanges[window] = kernel.sweepWindow(this, window);
-        outputsStale = true;
-        work += windowWork;
-      }
+    double change = residual - localSlices.getColdChange();
+    for (int sweep = 0;
+        sweep < MAX_REPEATED_SWEEPS
+            && change > REPEAT_THRESHOLD * meanResidual * (double) hot.work()
+            && work < localSlices.getAll().work() / 2;
+        sweep++) {
+      change = sweepSlices(hot);
+      work += hot.work();
     }
     return work;
+  }
+
+  /** Repeats the last round's sweep on the same inputs. */
+  public long sweepEagerly(double[] globalAggregates) {
+    
+    program.setAggregates(globalAggregates);
+    sweepSlices(localSlices.getAll());
+return localSlices.getAll().work();
+  }
+
+  /** Returns whether the last round found enough change for a further sweep to pay. */
+  public boolean needsEagerSweep() {
+    return sparseRoundCount == 0 && residual > 0;
+  }
+
+  private double sweepSlices(SliceSet set) {
+    outputsStale = true;
+    double change = 0;
+    for (int from = 0; from < set.slices().length; from += SLICES_PER_CALL) {
+      change += kernel.sweepSlices(set, from, Math.min(set.slices().length, from + SLICES_PER_CALL), this);
+    }
+    return change;
   }
 
   /** Updates every vertex from the previous values only. Leaves the outputs unchanged. */
   public long runSynchronousRound(List<Contributions> inputs, double[] globalAggregates) {
     program.setAggregates(globalAggregates);
-    long work = combineRows(localEdges, inbound) + gatherInputs(inputs, inbound);
+    long work = combineRows(localSlices.getAll(), inbound) + gatherInputs(inputs, inbound);
     residual = kernel.updateValues(this, values, inbound);
     restoreValues(inbound);
     return work;
@@ -151,17 +197,15 @@ public final class ActivePartition {
     }
     outputsStale = false;
     aggregates = program.aggregate(values);
-    return combineRows(remoteEdges, outputs.values());
+    return combineRows(remoteSlices.getAll(), outputs.values());
   }
 
-  private long combineRows(EdgeMatrix matrix, double[] output) {
-    long work = 0;
-    for (int window = 0; window < matrix.getWindowCount(); window++) {
-      kernel.combineWindow(matrix, window, mapped, output);
-      work += matrix.getWork(window);
+  private long combineRows(SliceSet set, double[] output) {
+    for (int from = 0; from < set.slices().length; from += SLICES_PER_CALL) {
+      kernel.combineSlices(set, from, Math.min(set.slices().length, from + SLICES_PER_CALL), mapped, output);
     }
-    return work;
-  }
+    return set.work();
+}
 
   private long gatherInputs(List<Contributions> inputs, double[] output) {
     long work = 0;
@@ -177,7 +221,7 @@ public final class ActivePartition {
   /** Copies the state. {@code siblingOutputs} are the fresh outputs of this worker's partitions. */
   public Snapshot takeSnapshot(List<Contributions> siblingOutputs) {
     Snapshot snapshot = new Snapshot();
-    combineRows(localEdges, snapshot.combined);
+    combineRows(localSlices.getAll(), snapshot.combined);
     gatherInputs(siblingOutputs, snapshot.combined);
     return snapshot;
   }

@@ -28,12 +28,16 @@ final class EdgeMatrix {
   /** The rows of each window in slice order, as offsets from the window's first row. */
   final char[] sortedRows;
 
-  final int[] shortRowCounts;
-  final int[] firstSlices;
+  /** Each slice's first index in {@link #sortedRows}, followed by the row count. */
+final int[] firstRows;
+
+/** Each slice's first step, followed by the step count. */
   final int[] firstSteps;
   final long[] packedSources;
   final double @Nullable [] weights;
-  private int maxStepCount;
+  private final int[] shortRowCounts;
+private final int[] firstSlices;
+private int maxStepCount;
 
   /** Packs the rows of {@code partition} from {@code firstRow} inclusive to {@code endRow}. */
   EdgeMatrix(GraphPartition partition, int firstRow, int endRow, boolean usesWeights) {
@@ -51,6 +55,7 @@ final class EdgeMatrix {
       sortWindow(partition.rowOffsets(), firstRow, window);
     }
     firstSteps = new int[firstSlices[windowCount] + 1];
+firstRows = new int[firstSteps.length];
     for (int window = 0; window < windowCount; window++) {
       countSteps(partition.rowOffsets(), firstRow, window);
     }
@@ -63,19 +68,18 @@ final class EdgeMatrix {
     }
   }
 
-  int getWindowCount() {
-    return shortRowCounts.length;
-  }
+  int getSliceCount() {
+return firstSteps.length - 1;}
 
-  int getRowCount(int window) {
+  private int getRowCount(int window) {
     return Math.min(WINDOW_ROWS, sortedRows.length - window * WINDOW_ROWS);
   }
 
-  /** Returns the cost of one pass over {@code window}, in units of the time for one edge. */
-  long getWork(int window) {
-    long stepCount = (long) firstSteps[firstSlices[window + 1]] - firstSteps[firstSlices[window]];
-    return LANE_COUNT * (stepCount + getRowCount(window));
-  }
+  /** Returns the cost of a pass over a range of slices, in units of the time for one edge. */
+long getWork(int fromSlice, int toSlice) {
+long stepCount = (long) firstSteps[toSlice] - firstSteps[fromSlice];
+return LANE_COUNT * (stepCount + firstRows[toSlice] - firstRows[fromSlice]);
+}
 
   /** Returns the greatest number of combine calls that one contribution passes through. */
   int getReductionDepth() {
@@ -116,6 +120,7 @@ final class EdgeMatrix {
       int length = offsets[longestRow + 1] - offsets[longestRow];
       int stepCount = isShort ? length : Math.ceilDiv(length, LANE_COUNT);
       firstSteps[slice + 1] = firstSteps[slice] + stepCount;
+firstRows[slice + 1] = start + index;
       maxStepCount = Math.max(maxStepCount, stepCount);
     }
   }

@@ -41,51 +41,57 @@ final class InlinedKernel extends Kernel {
   }
 
   @Override
-  void combineWindow(EdgeMatrix matrix, int window, double[] mapped, double[] output) {
+  void combineSlices(SliceSet set, int from, int to, double[] mapped, double[] output) {
+    EdgeMatrix matrix = set.matrix();
     double[] lanes = new double[LANE_COUNT];
-    int start = window * WINDOW_ROWS;
-    int shortEnd = start + matrix.shortRowCounts[window];
-    int index = start;
-    for (int slice = matrix.firstSlices[window]; slice < matrix.firstSlices[window + 1]; slice++) {
-      int rowCount = combineSlice(matrix, slice, index < shortEnd, mapped, lanes);
+    for (int index = from; index < to; index++) {
+      int rowCount = combineSlice(matrix, set.slices()[index], mapped, lanes);
+      int position = matrix.firstRows[set.slices()[index]];
+      int windowStart = position - position % WINDOW_ROWS;
+      double change = 0;
       for (int lane = 0; lane < rowCount; lane++) {
-        output[start + matrix.sortedRows[index++]] = lanes[lane];
+        int row = windowStart + matrix.sortedRows[position + lane];
+        change += job.measureChange(output[row], lanes[lane]);
+        output[row] = lanes[lane];
       }
+      set.changes()[index] = (float) change;
     }
   }
 
   @Override
-  double sweepWindow(ActivePartition partition, int window) {
-    EdgeMatrix matrix = partition.localEdges;
+  double sweepSlices(SliceSet set, int from, int to, ActivePartition partition) {
+    EdgeMatrix matrix = set.matrix();
     VertexProgram program = partition.program;
     double[] values = partition.values;
     double[] mapped = partition.mapped;
     double[] inbound = partition.inbound;
     double[] lanes = new double[LANE_COUNT];
-    int start = window * WINDOW_ROWS;
-    int shortEnd = start + matrix.shortRowCounts[window];
-    int index = start;
-    double change = 0;
-    for (int slice = matrix.firstSlices[window]; slice < matrix.firstSlices[window + 1]; slice++) {
-      int rowCount = combineSlice(matrix, slice, index < shortEnd, mapped, lanes);
+    double totalChange = 0;
+    for (int index = from; index < to; index++) {
+      int rowCount = combineSlice(matrix, set.slices()[index], mapped, lanes);
+      int position = matrix.firstRows[set.slices()[index]];
+      int windowStart = position - position % WINDOW_ROWS;
+      double change = 0;
       for (int lane = 0; lane < rowCount; lane++) {
-        int vertex = start + matrix.sortedRows[index++];
+        int vertex = windowStart + matrix.sortedRows[position + lane];
         double value = values[vertex];
         double next = program.update(vertex, value, job.combine(lanes[lane], inbound[vertex]));
         change += job.measureChange(value, next);
         values[vertex] = next;
         mapped[vertex] = program.map(vertex, next);
       }
+      set.changes()[index] = (float) change;
+      totalChange += change;
     }
-    return change;
+    return totalChange;
   }
 
   /** Puts the combination of each row of a slice in {@code lanes}, and returns the row count. */
   private int combineSlice(
-      EdgeMatrix matrix, int slice, boolean isShort, double[] mapped, double[] lanes) {
+      EdgeMatrix matrix, int slice, double[] mapped, double[] lanes) {
     int firstStep = matrix.firstSteps[slice];
     int endStep = matrix.firstSteps[slice + 1];
-    if (isShort) {
+    if (matrix.firstRows[slice + 1] - matrix.firstRows[slice] == LANE_COUNT) {
       combineSteps(matrix, firstStep, endStep, mapped, lanes);
       return LANE_COUNT;
     }

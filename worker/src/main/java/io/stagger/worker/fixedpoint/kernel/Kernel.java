@@ -56,11 +56,11 @@ public abstract class Kernel {
       int indexBase,
       double[] output);
 
-  /** Sets {@code output[row]} to the combination of each row of one window. */
-  abstract void combineWindow(EdgeMatrix matrix, int window, double[] mapped, double[] output);
+  /** Sets {@code output[row]} to the combination of each row in a range of {@code set}. */
+  abstract void combineSlices(SliceSet set, int from, int to, double[] mapped, double[] output);
 
-  /** Updates one window's vertices in Gauss-Seidel order, and returns their total change. */
-  abstract double sweepWindow(ActivePartition partition, int window);
+  /** Updates the vertices in a range of {@code set} in place, and returns their total change. */
+  abstract double sweepSlices(SliceSet set, int from, int to, ActivePartition partition);
 
   /** Recomputes the mapped form of every value. */
   abstract void mapValues(ActivePartition partition);
