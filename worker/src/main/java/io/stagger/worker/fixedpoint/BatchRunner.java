@@ -35,11 +35,11 @@ final class BatchRunner {
     startNextBatch();
   }
 
-  /** Drops the queued batches. A running batch finishes, but its callback does not run. */
+  /** Drops every batch and its callback. A running batch stops after its current items. */
   void cancelAll() {
     queuedBatches.clear();
     if (runningBatch != null) {
-      runningBatch.onComplete = () -> {};
+      runningBatch.cancelled = true;
     }
   }
 
@@ -51,22 +51,12 @@ final class BatchRunner {
     }
   }
 
-  private static long processItems(List<Phase> phases, AtomicIntegerArray nextItems) {
-    long work = 0;
-    for (int index = 0; index < phases.size(); index++) {
-      Phase phase = phases.get(index);
-      for (int item; (item = nextItems.getAndIncrement(index)) < phase.itemCount(); ) {
-        work += phase.action().applyAsLong(item);
-      }
-    }
-    return work;
-  }
-
   private final class Batch {
     private final String name;
     private final boolean measured;
     private List<Phase> remainingPhases;
-    private Runnable onComplete;
+    private final Runnable onComplete;
+    private volatile boolean cancelled;
     private long startNanos;
     private long work;
     private int runningTaskCount;
@@ -90,12 +80,24 @@ final class BatchRunner {
       }
     }
 
+    private long processItems(List<Phase> phases, AtomicIntegerArray nextItems) {
+      long taskWork = 0;
+      for (int index = 0; index < phases.size(); index++) {
+        Phase phase = phases.get(index);
+        for (int item;
+            !cancelled && (item = nextItems.getAndIncrement(index)) < phase.itemCount(); ) {
+          taskWork += phase.action().applyAsLong(item);
+        }
+      }
+      return taskWork;
+    }
+
     private void onTaskComplete(long taskWork) {
       work += taskWork;
       if (--runningTaskCount > 0) {
         return;
       }
-      if (!remainingPhases.isEmpty()) {
+      if (!cancelled && !remainingPhases.isEmpty()) {
         startTasks();
         return;
       }
@@ -103,7 +105,9 @@ final class BatchRunner {
         meter.recordWork(work, context.getEventLoop().nanoTime() - startNanos);
       }
       runningBatch = null;
-      onComplete.run();
+      if (!cancelled) {
+        onComplete.run();
+      }
       startNextBatch();
     }
   }

@@ -19,8 +19,9 @@ final class Convergence {
   private long globalRoundCount;
   private long freezeNanos;
   private double firstEstimate = Double.NaN;
+  private double previousEstimate;
   private double errorBound;
-private double meanResidual = Double.POSITIVE_INFINITY;
+  private double meanResidual = Double.POSITIVE_INFINITY;
 
   /** {@code checkpoint} is the summary of the global round from which the attempt starts. */
   Convergence(FixedPointJob job, JobSummary checkpoint, long startNanos) {
@@ -60,10 +61,13 @@ private double meanResidual = Double.POSITIVE_INFINITY;
   }
 
   /** Returns the latest estimate of the residual per edge, or infinity if there is none. */
-double getMeanResidual() { return meanResidual; }
+  double getMeanResidual() {
+    return meanResidual;
+  }
 
-void recordEstimate(double estimate, double residualPerEdge) {
-meanResidual = residualPerEdge;
+  void recordEstimate(double estimate, double residualPerEdge) {
+    meanResidual = residualPerEdge;
+    previousEstimate = recentEstimates.isEmpty() ? estimate : recentEstimates.getLast();
     if (recentEstimates.isEmpty()) {
       firstEstimate = estimate;
     } else if (recentEstimates.size() == RATE_SAMPLE_COUNT) {
@@ -72,8 +76,16 @@ meanResidual = residualPerEdge;
     recentEstimates.add(estimate);
   }
 
+  /**
+   * Predicts the error at the end of the current round. A round on stale inputs changes little and
+   * so understates the error, which makes the greater of two estimates the safer one.
+   */
+  double predictError() {
+    return Math.max(previousEstimate, recentEstimates.getLast()) * getRate();
+  }
+
   /** Returns the recent factor by which a round multiplies the error, or 1 if it is unknown. */
-  double getRate() {
+  private double getRate() {
     if (recentEstimates.size() < 2 || recentEstimates.getFirst() == 0) {
       return 1;
     }

@@ -22,22 +22,21 @@ final class GlobalRounds {
   private static final int SEQUENCE_BITS_PER_VIEW = 24;
   private static final int MIN_ROUNDS_PER_CHECKPOINT = 8;
 
-  /** An estimate describes the state about this many rounds before the snapshot that it starts. */
-  private static final double ESTIMATE_AGE_ROUNDS = 1.5;
+  /** A snapshot that misses the tolerance costs more than a few surplus rounds. */
+  private static final double PREDICTION_MARGIN = 1.9;
 
-  /** This many estimates after a certificate may describe a state from before its snapshot. */
-  private static final int STALE_ESTIMATE_COUNT = 2;
+  private static final int MIN_RETRY_ROUNDS = 4;
+  private static final int MAX_RETRY_ROUNDS = 64;
 
   private static final class Round {
     final Manifest.Builder manifest = Manifest.newBuilder();
     final boolean expectedFinal;
-    final double predictedBound;
+
     boolean certified;
     boolean converged;
 
-    Round(boolean expectedFinal, double predictedBound) {
+    Round(boolean expectedFinal) {
       this.expectedFinal = expectedFinal;
-      this.predictedBound = predictedBound;
     }
   }
 
@@ -48,10 +47,10 @@ final class GlobalRounds {
   private final Consumer<Directive> broadcaster;
   private long nextSequence;
   private @Nullable Round current;
-  private int estimatesSinceCertificate = STALE_ESTIMATE_COUNT;
+  private int estimatesSinceCertificate;
 
-  /** The ratio of the last bound that missed the tolerance to its prediction. */
-  private double predictionFactor = 1;
+  /** Doubles with each snapshot that was expected to meet the tolerance and missed it. */
+  private int retryRounds;
 
   GlobalRounds(JobRuntime runtime, View view, Consumer<Directive> broadcaster) {
     this.runtime = runtime;
@@ -62,19 +61,16 @@ final class GlobalRounds {
     nextSequence = view.getOrdinal() << SEQUENCE_BITS_PER_VIEW;
   }
 
-  void onEstimate(double estimate) {
+  void onEstimate() {
     boolean mayStart = current == null || (current.certified && !current.converged);
     if (!mayStart || job.getFixedRoundCount() > 0) {
       return;
     }
-    if (++estimatesSinceCertificate <= STALE_ESTIMATE_COUNT) {
-      return;
-    }
-    double predictedBound = estimate * Math.pow(convergence.getRate(), ESTIMATE_AGE_ROUNDS);
-    if (predictedBound * predictionFactor <= job.getTolerance()) {
-      startRound(new Round(true, predictedBound));
+    if (++estimatesSinceCertificate > retryRounds
+        && PREDICTION_MARGIN * convergence.predictError() <= job.getTolerance()) {
+      startRound(new Round(true));
     } else if (current == null && isCheckpointDue()) {
-      startRound(new Round(false, predictedBound));
+      startRound(new Round(false));
     }
   }
 
@@ -86,7 +82,7 @@ final class GlobalRounds {
   }
 
   void onRoundLimit() {
-    startRound(new Round(true, 0));
+    startRound(new Round(true));
   }
 
   private void startRound(Round round) {
@@ -140,8 +136,8 @@ final class GlobalRounds {
     if (round.converged) {
       return;
     }
-    if (round.expectedFinal && round.predictedBound > 0) {
-      predictionFactor = Math.min(4 * predictionFactor, 1.2 * bound / round.predictedBound);
+    if (round.expectedFinal) {
+      retryRounds = Math.clamp(2L * retryRounds, MIN_RETRY_ROUNDS, MAX_RETRY_ROUNDS);
     }
     broadcaster.accept(
         Directive.newBuilder()
@@ -159,7 +155,7 @@ final class GlobalRounds {
     if (!round.converged) {
       current = null;
     } else if (!committed) {
-      startRound(new Round(true, round.predictedBound));
+      startRound(new Round(true));
     }
   }
 

@@ -38,19 +38,24 @@ final class Relay {
     } else if (readyRound > forwardedRound) {
       forwardedRound = readyRound;
       Inputs inputs = inbound.takeVersions(readyRound);
-      forwardInputs(inputs, publisher.prepareVersion(inputs.vectors(), readyRound, runtime.convergence().getMeanResidual()));
+      forwardInputs(
+          inputs,
+          publisher.prepareVersion(
+              inputs.vectors(), readyRound, runtime.convergence().getMeanResidual()));
     }
   }
 
   private void forwardInputs(Inputs inputs, Publication publication) {
     forwarding = true;
-    runtime.batches().submit(
-        "relay",
-        List.of(inputs.decoding(), publication.createEncodingPhase()),
-        () -> {
-          publication.send(inputs.totals());
-          forwarding = false;
-          forwardIfReady();
-        });
+    runtime
+        .batches()
+        .submit(
+            "relay",
+            List.of(inputs.decoding(), publication.createEncodingPhase()),
+            () -> {
+              publication.send(inputs.totals());
+              forwarding = false;
+              forwardIfReady();
+            });
   }
 }

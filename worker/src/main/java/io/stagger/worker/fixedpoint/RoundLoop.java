@@ -14,7 +14,6 @@ import io.stagger.worker.fixedpoint.kernel.ActivePartition;
 import io.stagger.worker.fixedpoint.kernel.Contributions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalDouble;
 
 /**
  * One member's rounds in one view. A round reads the newest versions of the inbound streams, sweeps
@@ -24,7 +23,8 @@ import java.util.OptionalDouble;
 final class RoundLoop {
   /** Learns of the events that can start a global round. */
   interface Listener {
-    void onEstimate(double estimate);
+    /** {@link Convergence} has a new estimate. */
+    void onEstimate();
 
     /** Every member has finished the job's fixed number of rounds. */
     void onRoundLimit();
@@ -45,7 +45,7 @@ final class RoundLoop {
   private boolean busy;
   private boolean stopped;
   private double[] sweepAggregates = new double[0];
-private List<ActivePartition> eagerPartitions = List.of();
+  private List<ActivePartition> eagerPartitions = List.of();
 
   RoundLoop(
       JobRuntime runtime,
@@ -61,7 +61,6 @@ private List<ActivePartition> eagerPartitions = List.of();
     job = runtime.getJob();
     outputs = partitions.stream().map(ActivePartition::getOutputs).toList();
     priorRoundCount = runtime.convergence().getRoundCount();
-    
   }
 
   /** Publishes version 0 of every stream in full. */
@@ -110,18 +109,20 @@ private List<ActivePartition> eagerPartitions = List.of();
       // A member that has fallen behind skips to the round of the others.
       round = readyRound + 1;
       Inputs inputs = inbound.takeVersions(readyRound);
-      OptionalDouble estimate = estimateError(inputs.totals());
-runRound(inputs);
-estimate.ifPresent(listener::onEstimate);
+      boolean estimated = estimateError(inputs.totals());
+      runRound(inputs);
+      if (estimated) {
+        listener.onEstimate();
+      }
     }
   }
 
   private void runRound(Inputs inputs) {
     if (round == 1 || job.getFixedRoundCount() > 0 || !job.acceptsConstantAggregates()) {
-sweepAggregates = inputs.totals().aggregates();
-}
-double[] aggregates = sweepAggregates;
-double meanResidual = runtime.convergence().getMeanResidual();
+      sweepAggregates = inputs.totals().aggregates();
+    }
+    double[] aggregates = sweepAggregates;
+    double meanResidual = runtime.convergence().getMeanResidual();
     Publication publication = publisher.prepareVersion(outputs, round, meanResidual);
     List<Phase> phases = new ArrayList<>(List.of(inputs.decoding()));
     if (job.getFixedRoundCount() > 0) {
@@ -132,7 +133,9 @@ double meanResidual = runtime.convergence().getMeanResidual();
       phases.add(Phase.of(partitions, ActivePartition::refreshOutputs));
     } else {
       phases.add(
-          Phase.of(partitions, partition -> partition.runRound(listSources(inputs), aggregates, meanResidual)));
+          Phase.of(
+              partitions,
+              partition -> partition.runRound(listSources(inputs), aggregates, meanResidual)));
     }
     phases.add(publication.createEncodingPhase());
     busy = true;
@@ -145,7 +148,9 @@ double meanResidual = runtime.convergence().getMeanResidual();
             () -> {
               publication.send(Totals.ofPartitions(job, partitions));
               if (runtime.tuning().maxStaleness() > 0) {
-eagerPartitions = partitions.stream().filter(ActivePartition::needsEagerSweep).toList();}
+                eagerPartitions =
+                    partitions.stream().filter(ActivePartition::needsEagerSweep).toList();
+              }
               onBatchComplete();
               runtime.context().reportProgress(runtime.convergence().toProgress());
             });
@@ -161,25 +166,33 @@ eagerPartitions = partitions.stream().filter(ActivePartition::needsEagerSweep).t
   /** Sweeps one partition on each thread, so that the next round starts soon after its inputs. */
   private void sweepEagerly() {
     int count = Math.min(eagerPartitions.size(), runtime.context().getThreadCount());
-if (count > 0) {
-double[] aggregates = sweepAggregates;
-Phase sweep = Phase.of(eagerPartitions.subList(0, count), partition -> partition.sweepEagerly(aggregates));
-eagerPartitions = eagerPartitions.subList(count, eagerPartitions.size());
+    if (count > 0) {
+      double[] aggregates = sweepAggregates;
+      Phase sweep =
+          Phase.of(
+              eagerPartitions.subList(0, count), partition -> partition.sweepEagerly(aggregates));
+      eagerPartitions = eagerPartitions.subList(count, eagerPartitions.size());
       busy = true;
       runtime.batches().submit("eager sweep", List.of(sweep), this::onBatchComplete);
     }
   }
 
-  private OptionalDouble estimateError(Totals totals) {
+  /** Returns false until every member has published a round. */
+  private boolean estimateError(Totals totals) {
     if (Double.isNaN(totals.residual())) {
       throw new StaggerException(
           ErrorCode.JOB_FAILED,
           "the job diverged: its residual is NaN in round " + (priorRoundCount + round));
     }
-    if (Double.isInfinite(totals.residual())) { return OptionalDouble.empty(); }
-      double estimate =
-          job.reduceGlobal(new RoundTotals(totals.residual(), totals.aggregates(), 0)).errorBound();
-      runtime.convergence().recordEstimate(estimate, totals.residual() / (double) Math.max(1, runtime.graph().edgeCount()));
-return OptionalDouble.of(estimate);
+    if (Double.isInfinite(totals.residual())) {
+      return false;
+    }
+    double estimate =
+        job.reduceGlobal(new RoundTotals(totals.residual(), totals.aggregates(), 0)).errorBound();
+    runtime
+        .convergence()
+        .recordEstimate(
+            estimate, totals.residual() / (double) Math.max(1, runtime.graph().edgeCount()));
+    return true;
   }
 }

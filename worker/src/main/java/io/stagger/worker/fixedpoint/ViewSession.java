@@ -46,7 +46,8 @@ final class ViewSession implements RoundLoop.Listener {
     inbound = new InboundStreams(runtime.getJob(), routes.listSenders(), maxStaleness);
     publisher = createPublisher(routes.getOutboundRanges(), runtime.tuning().grid());
     relay =
-        new Relay(runtime,
+        new Relay(
+            runtime,
             new InboundStreams(runtime.getJob(), routes.listRelaySenders(), maxStaleness),
             createPublisher(routes.getRelayRanges(), false));
     tree = new ReductionTree(runtime.messenger(), view, member, this::onGlobalReport);
@@ -124,9 +125,9 @@ final class ViewSession implements RoundLoop.Listener {
   }
 
   @Override
-  public void onEstimate(double estimate) {
+  public void onEstimate() {
     if (globalRounds != null) {
-      globalRounds.onEstimate(estimate);
+      globalRounds.onEstimate();
     }
   }
 

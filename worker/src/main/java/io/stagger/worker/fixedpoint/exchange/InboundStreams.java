@@ -47,7 +47,7 @@ public final class InboundStreams {
   private final Stream[] streams;
   private final List<Contributions> vectors;
   private int frozenCount;
-private boolean started;
+  private boolean started;
 
   /** {@code senders} is ascending. */
   public InboundStreams(FixedPointJob job, int[] senders, int maxStaleness) {
@@ -78,7 +78,8 @@ private boolean started;
   /**
    * Returns the greatest round that most streams have reached and that none trails by more than the
    * maximum staleness, or -1 until every stream has a version. Round 0 is never skipped, so all
- * members get the same first totals. Afterward, the member that is furthest behind can always run.
+   * members get the same first totals. Afterward, the member that is furthest behind can always
+   * run.
    */
   public int getReadyRound() {
     int[] rounds = new int[streams.length];
@@ -97,7 +98,8 @@ private boolean started;
     for (Stream stream : streams) {
       List<Message> messages = new ArrayList<>();
       while (!stream.pending.isEmpty()
-          && ((started && maxStaleness > 0) || stream.pending.element().version().getRound() <= round)) {
+          && ((started && maxStaleness > 0)
+              || stream.pending.element().version().getRound() <= round)) {
         messages.add(stream.pending.remove());
       }
       if (!messages.isEmpty()) {
@@ -107,7 +109,7 @@ private boolean started;
       totals.add(requireNonNull(stream.totals));
     }
     started = true;
-Phase decoding = new Phase(taken.size(), index -> decodeVersions(index, taken.get(index)));
+    Phase decoding = new Phase(taken.size(), index -> decodeVersions(index, taken.get(index)));
     return new Inputs(decoding, vectors, Totals.reduce(job, totals));
   }
 

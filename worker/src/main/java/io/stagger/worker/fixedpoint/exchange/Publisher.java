@@ -11,8 +11,8 @@ import java.util.SortedMap;
 public final class Publisher {
   private static final int WORK_PER_VALUE = 8;
 
-/** A change below this share of the residual per edge waits for a later version. */
-private static final double NEGLIGIBLE_SHARE = 0.25;
+  /** A change below this share of the residual per edge waits for a later version. */
+  private static final double NEGLIGIBLE_SHARE = 0.25;
 
   /** Delivers one message of a stream. */
   @FunctionalInterface
@@ -40,7 +40,8 @@ private static final double NEGLIGIBLE_SHARE = 0.25;
    */
   public Publication prepareVersion(List<Contributions> inputs, int round, double meanResidual) {
     double negligibleChange = Double.isFinite(meanResidual) ? NEGLIGIBLE_SHARE * meanResidual : 0;
-    Publication publication = new Publication(inputs, opened ? Kind.NEXT : Kind.FIRST, round, negligibleChange);
+    Publication publication =
+        new Publication(inputs, opened ? Kind.NEXT : Kind.FIRST, round, negligibleChange);
     opened = true;
     return publication;
   }
@@ -61,12 +62,12 @@ private static final double NEGLIGIBLE_SHARE = 0.25;
     private final List<Contributions> inputs;
     private final Kind kind;
     private final int round;
-private final double negligibleChange;
+    private final double negligibleChange;
     private final ByteBuffer[] targetPayloads = new ByteBuffer[streams.size()];
     private final ByteBuffer[] valuePayloads = new ByteBuffer[streams.size()];
 
     private Publication(List<Contributions> inputs, Kind kind, int round, double negligibleChange) {
-this.negligibleChange = negligibleChange;
+      this.negligibleChange = negligibleChange;
       this.inputs = inputs;
       this.kind = kind;
       this.round = round;

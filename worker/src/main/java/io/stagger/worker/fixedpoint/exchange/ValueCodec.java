@@ -27,7 +27,7 @@ final class ValueCodec {
 
   /** Encodes {@code values} without loss, and copies them to {@code previous}. */
   static ByteBuffer encodeExact(double[] values, double[] previous) {
-    
+
     int[] masks = new int[Math.ceilDiv(values.length, BLOCK_LENGTH)];
     double[] changed = new double[values.length];
     int changedCount = 0;
@@ -39,10 +39,12 @@ final class ValueCodec {
     }
     System.arraycopy(values, 0, previous, 0, values.length);
     int valuesOffset = 1 + Integer.BYTES * masks.length;
-ByteBuffer payload = ByteBuffer.allocate(valuesOffset + Double.BYTES * changedCount).order(ByteOrder.LITTLE_ENDIAN);
-payload.put(EXACT).asIntBuffer().put(masks);
-payload.position(valuesOffset).asDoubleBuffer().put(changed, 0, changedCount);
-return payload.rewind();
+    ByteBuffer payload =
+        ByteBuffer.allocate(valuesOffset + Double.BYTES * changedCount)
+            .order(ByteOrder.LITTLE_ENDIAN);
+    payload.put(EXACT).asIntBuffer().put(masks);
+    payload.position(valuesOffset).asDoubleBuffer().put(changed, 0, changedCount);
+    return payload.rewind();
   }
 
   /**
@@ -61,7 +63,12 @@ return payload.rewind();
   }
 
   private static int quantizeBlock(
-      double[] values, double[] previous, int from, double negligibleChange, byte[] bytes, int start) {
+      double[] values,
+      double[] previous,
+      int from,
+      double negligibleChange,
+      byte[] bytes,
+      int start) {
     int count = Math.min(BLOCK_LENGTH, values.length - from);
     int maxUpperBits = 0;
     for (int i = from; i < from + count; i++) {
@@ -69,8 +76,8 @@ return payload.rewind();
       maxUpperBits = Math.max(maxUpperBits, (int) (magnitudeBits >>> STEP_SHIFT));
     }
     double maxChange = decodeStep(maxUpperBits + 1);
-double minStep = maxChange / Byte.MAX_VALUE;
-if (maxChange <= negligibleChange || minStep < Double.MIN_NORMAL) {
+    double minStep = maxChange / Byte.MAX_VALUE;
+    if (maxChange <= negligibleChange || minStep < Double.MIN_NORMAL) {
       return start + Short.BYTES;
     }
     int stepBits = (int) (Double.doubleToRawLongBits(minStep) >>> STEP_SHIFT) + 1;

@@ -23,12 +23,12 @@ public final class ActivePartition {
   private static final int MAX_CONSECUTIVE_SPARSE_ROUNDS = 4;
 
   /** Short calls let a sweep switch to compiled code as soon as the JIT compiler has it. */
-private static final int SLICES_PER_CALL = 64;
+  private static final int SLICES_PER_CALL = 64;
 
-private static final int WORK_PER_CONTRIBUTION = 3;
+  private static final int WORK_PER_CONTRIBUTION = 3;
 
   final VertexProgram program;
-  
+
   final double[] values;
 
   /** The contribution of each vertex to its out-edges, followed by the identity. */
@@ -42,15 +42,15 @@ private static final int WORK_PER_CONTRIBUTION = 3;
   private final int firstVertex;
   private final VertexIds ids;
   private final SliceActivity localSlices;
-private final SliceActivity remoteSlices;
+  private final SliceActivity remoteSlices;
   private final Contributions outputs;
-  
+
   private double[] aggregates = new double[0];
   private boolean outputsStale = true;
   private double residual;
-  
-/** The rounds since the last one that included the cold slices. */
-private int sparseRoundCount;
+
+  /** The rounds since the last one that included the cold slices. */
+  private int sparseRoundCount;
 
   public ActivePartition(
       Kernel kernel, GraphPartition partition, Map<String, double[]> vertexValues) {
@@ -63,10 +63,13 @@ private int sparseRoundCount;
     ids = partition.ids();
     program = job.createProgram(partition, vertexValues);
     localSlices = new SliceActivity(new EdgeMatrix(partition, 0, vertexCount, job.usesWeights()));
-remoteSlices = new SliceActivity(new EdgeMatrix(partition, vertexCount, vertexCount + targets.length, job.usesWeights()));
+    remoteSlices =
+        new SliceActivity(
+            new EdgeMatrix(
+                partition, vertexCount, vertexCount + targets.length, job.usesWeights()));
 
-outputs = new Contributions(targets, new double[targets.length]);
-    
+    outputs = new Contributions(targets, new double[targets.length]);
+
     inbound = new double[vertexCount];
     values = new double[vertexCount];
     Arrays.setAll(values, program::getInitialValue);
@@ -99,7 +102,9 @@ outputs = new Contributions(targets, new double[targets.length]);
   }
 
   public int getReductionDepth() {
-    return Math.max(localSlices.getAll().matrix().getReductionDepth(), remoteSlices.getAll().matrix().getReductionDepth());
+    return Math.max(
+        localSlices.getAll().matrix().getReductionDepth(),
+        remoteSlices.getAll().matrix().getReductionDepth());
   }
 
   public void restoreValues(double[] restoredValues) {
@@ -161,10 +166,10 @@ outputs = new Contributions(targets, new double[targets.length]);
 
   /** Repeats the last round's sweep on the same inputs. */
   public long sweepEagerly(double[] globalAggregates) {
-    
+
     program.setAggregates(globalAggregates);
     sweepSlices(localSlices.getAll());
-return localSlices.getAll().work();
+    return localSlices.getAll().work();
   }
 
   /** Returns whether the last round found enough change for a further sweep to pay. */
@@ -176,7 +181,9 @@ return localSlices.getAll().work();
     outputsStale = true;
     double change = 0;
     for (int from = 0; from < set.slices().length; from += SLICES_PER_CALL) {
-      change += kernel.sweepSlices(set, from, Math.min(set.slices().length, from + SLICES_PER_CALL), this);
+      change +=
+          kernel.sweepSlices(
+              set, from, Math.min(set.slices().length, from + SLICES_PER_CALL), this);
     }
     return change;
   }
@@ -202,10 +209,11 @@ return localSlices.getAll().work();
 
   private long combineRows(SliceSet set, double[] output) {
     for (int from = 0; from < set.slices().length; from += SLICES_PER_CALL) {
-      kernel.combineSlices(set, from, Math.min(set.slices().length, from + SLICES_PER_CALL), mapped, output);
+      kernel.combineSlices(
+          set, from, Math.min(set.slices().length, from + SLICES_PER_CALL), mapped, output);
     }
     return set.work();
-}
+  }
 
   private long gatherInputs(List<Contributions> inputs, double[] output) {
     long work = 0;

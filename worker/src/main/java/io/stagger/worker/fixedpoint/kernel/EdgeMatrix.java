@@ -29,15 +29,16 @@ final class EdgeMatrix {
   final char[] sortedRows;
 
   /** Each slice's first index in {@link #sortedRows}, followed by the row count. */
-final int[] firstRows;
+  final int[] firstRows;
 
-/** Each slice's first step, followed by the step count. */
+  /** Each slice's first step, followed by the step count. */
   final int[] firstSteps;
+
   final long[] packedSources;
   final double @Nullable [] weights;
   private final int[] shortRowCounts;
-private final int[] firstSlices;
-private int maxStepCount;
+  private final int[] firstSlices;
+  private int maxStepCount;
 
   /** Packs the rows of {@code partition} from {@code firstRow} inclusive to {@code endRow}. */
   EdgeMatrix(GraphPartition partition, int firstRow, int endRow, boolean usesWeights) {
@@ -55,7 +56,7 @@ private int maxStepCount;
       sortWindow(partition.rowOffsets(), firstRow, window);
     }
     firstSteps = new int[firstSlices[windowCount] + 1];
-firstRows = new int[firstSteps.length];
+    firstRows = new int[firstSteps.length];
     for (int window = 0; window < windowCount; window++) {
       countSteps(partition.rowOffsets(), firstRow, window);
     }
@@ -69,17 +70,18 @@ firstRows = new int[firstSteps.length];
   }
 
   int getSliceCount() {
-return firstSteps.length - 1;}
+    return firstSteps.length - 1;
+  }
 
   private int getRowCount(int window) {
     return Math.min(WINDOW_ROWS, sortedRows.length - window * WINDOW_ROWS);
   }
 
   /** Returns the cost of a pass over a range of slices, in units of the time for one edge. */
-long getWork(int fromSlice, int toSlice) {
-long stepCount = (long) firstSteps[toSlice] - firstSteps[fromSlice];
-return LANE_COUNT * (stepCount + firstRows[toSlice] - firstRows[fromSlice]);
-}
+  long getWork(int fromSlice, int toSlice) {
+    long stepCount = (long) firstSteps[toSlice] - firstSteps[fromSlice];
+    return LANE_COUNT * (stepCount + firstRows[toSlice] - firstRows[fromSlice]);
+  }
 
   /** Returns the greatest number of combine calls that one contribution passes through. */
   int getReductionDepth() {
@@ -120,7 +122,7 @@ return LANE_COUNT * (stepCount + firstRows[toSlice] - firstRows[fromSlice]);
       int length = offsets[longestRow + 1] - offsets[longestRow];
       int stepCount = isShort ? length : Math.ceilDiv(length, LANE_COUNT);
       firstSteps[slice + 1] = firstSteps[slice] + stepCount;
-firstRows[slice + 1] = start + index;
+      firstRows[slice + 1] = start + index;
       maxStepCount = Math.max(maxStepCount, stepCount);
     }
   }

@@ -87,8 +87,7 @@ final class InlinedKernel extends Kernel {
   }
 
   /** Puts the combination of each row of a slice in {@code lanes}, and returns the row count. */
-  private int combineSlice(
-      EdgeMatrix matrix, int slice, double[] mapped, double[] lanes) {
+  private int combineSlice(EdgeMatrix matrix, int slice, double[] mapped, double[] lanes) {
     int firstStep = matrix.firstSteps[slice];
     int endStep = matrix.firstSteps[slice + 1];
     if (matrix.firstRows[slice + 1] - matrix.firstRows[slice] == LANE_COUNT) {
