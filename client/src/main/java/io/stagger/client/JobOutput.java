@@ -14,6 +14,13 @@ public record JobOutput(String location, Map<String, String> options, boolean ov
     options = Map.copyOf(options);
   }
 
+  /**
+   * Returns whether each worker writes its parts to its own disk, by the option {@code on-workers}.
+   */
+  boolean isOnWorkers() {
+    return Boolean.parseBoolean(options.get("on-workers"));
+  }
+
   public static JobOutput of(String location) {
     return new JobOutput(location, Map.of(), false);
   }

@@ -95,7 +95,8 @@ final class JobSubmitter {
     return request.listInputs().stream().map(input -> resolveLocation(input.location())).toList();
   }
 
-  private static String resolveLocation(String location) {
+  /** Workers have another working directory, so they get absolute paths. */
+  static String resolveLocation(String location) {
     return FileAccess.isS3Location(location)
         ? location
         : Path.of(location).toAbsolutePath().toString();

@@ -13,8 +13,6 @@ final class JobWatcher {
   /** The interval between progress reports. The leader answers at once when the job ends. */
   private static final int PROGRESS_INTERVAL_MILLIS = 200;
 
-  private static final int BLOCKED_EXPORT_SECONDS = 5;
-
   private final LeaderConnection leader;
   private final Duration outageTimeout;
 
@@ -29,13 +27,9 @@ final class JobWatcher {
     return pollJob(job, job, condition, onProgress);
   }
 
-  /** Returns once {@code export}, an export of {@code job}, has ended or has long been blocked. */
-  JobStatus waitForExport(JobStatus job, JobStatus export) {
-    return pollJob(
-        job,
-        export,
-        status -> status.waitReason() != null && status.seconds().total() > BLOCKED_EXPORT_SECONDS,
-        _ -> {});
+  /** Like {@link #waitUntil} for {@code export}, but an error names {@code job} and its key. */
+  JobStatus waitForExport(JobStatus job, JobStatus export, Predicate<JobStatus> condition) {
+    return pollJob(job, export, condition, _ -> {});
   }
 
   private JobStatus pollJob(

@@ -16,16 +16,22 @@ import io.stagger.formats.output.ResultWriter;
 import io.stagger.formats.output.StagedOutput;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /** One export of one job. Each attempt writes to a staging location of its own. */
 final class ResultExporter {
+  private static final int BLOCKED_TIMEOUT_SECONDS = 15;
+
   private final long startNanos = System.nanoTime();
   private final LeaderConnection leader;
   private final JobWatcher watcher;
   private final JobStatus job;
   private final JobOutput output;
+  private double lastUnblockedSeconds;
 
   ResultExporter(LeaderConnection leader, JobWatcher watcher, JobStatus job, JobOutput output) {
     this.leader = leader;
@@ -42,12 +48,16 @@ final class ResultExporter {
           "job %s has no final result, because it is %s%s"
               .formatted(job.id(), job.state(), error == null ? "" : ": " + error.message()));
     }
-    return exportThroughWorkers().orElseGet(() -> downloadRound("final"));
+    return output.isOnWorkers()
+        ? exportToWorkerDisks()
+        : exportThroughWorkers().orElseGet(() -> downloadRound("final"));
   }
 
   /** A running job's round is downloaded, since only a lease ties {@code job.json} to one round. */
   JobStatus exportLatestRound() {
-    return job.state() == JobState.COMPLETE ? exportResult() : downloadRound("latest");
+    return job.state() == JobState.COMPLETE || output.isOnWorkers()
+        ? exportResult()
+        : downloadRound("latest");
   }
 
   /**
@@ -57,14 +67,8 @@ final class ResultExporter {
    */
   private Optional<JobStatus> exportThroughWorkers() {
     try (StagedOutput staged = StagedOutput.create(output.location(), output.overwrite())) {
-      ApiRequest request =
-          ApiRequest.of("POST", "/v1/jobs/%s/exports", job.id())
-              .withJson(
-                  new ExportSubmission(
-                      UUID.randomUUID().toString(), staged.getStagingLocation(), output.options()));
       JobStatus export =
-          watcher.retryThroughOutage(job, () -> leader.sendRequest(request, JobStatus.class));
-      export = watcher.waitForExport(job, export);
+          runExportJob(staged.getStagingLocation(), output.options(), this::isBlocked);
       if (!export.state().hasEnded()) {
         leader.trySendRequest(ApiRequest.of("POST", "/v1/jobs/%s/cancel", export.id()));
       }
@@ -77,6 +81,38 @@ final class ResultExporter {
       }
       throw e;
     }
+  }
+
+  private JobStatus exportToWorkerDisks() {
+    Map<String, String> options = new TreeMap<>(output.options());
+    options.put("overwrite", Boolean.toString(output.overwrite()));
+    options.put("job-json", Json.formatIndented(job) + "\n");
+    JobStatus export =
+        runExportJob(JobSubmitter.resolveLocation(output.location()), options, _ -> false);
+    if (export.state() != JobState.COMPLETE) {
+      throw export.error() == null
+          ? new StaggerException(
+              ErrorCode.JOB_FAILED, "the export of job %s was cancelled".formatted(job.id()))
+          : export.error().toException();
+    }
+    return addExportTime(job);
+  }
+
+  private JobStatus runExportJob(
+      String location, Map<String, String> options, Predicate<JobStatus> abandonCondition) {
+    ApiRequest request =
+        ApiRequest.of("POST", "/v1/jobs/%s/exports", job.id())
+            .withJson(new ExportSubmission(UUID.randomUUID().toString(), location, options));
+    JobStatus export =
+        watcher.retryThroughOutage(job, () -> leader.sendRequest(request, JobStatus.class));
+    return watcher.waitForExport(job, export, abandonCondition);
+  }
+
+  private boolean isBlocked(JobStatus export) {
+    if (export.waitReason() == null) {
+      lastUnblockedSeconds = export.seconds().total();
+    }
+    return export.seconds().total() - lastUnblockedSeconds > BLOCKED_TIMEOUT_SECONDS;
   }
 
   private JobStatus downloadRound(String round) {
@@ -125,10 +161,13 @@ final class ResultExporter {
     }
   }
 
+  private JobStatus addExportTime(JobStatus status) {
+    return status.withExportSeconds(
+        Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1e3);
+  }
+
   private JobStatus publishOutput(StagedOutput staged, JobStatus exportedRound) {
-    JobStatus status =
-        exportedRound.withExportSeconds(
-            Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1e3);
+    JobStatus status = addExportTime(exportedRound);
     staged.publish((Json.formatIndented(status) + "\n").getBytes(UTF_8));
     return status;
   }

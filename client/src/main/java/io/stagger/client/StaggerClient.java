@@ -91,7 +91,9 @@ public final class StaggerClient {
   /** Throws if a result could not be exported to {@code output}. Call it before a long job. */
   public static void checkOutput(JobOutput output) {
     OutputFormat.parse(output.options());
-    StagedOutput.checkTarget(output.location(), output.overwrite());
+    if (!output.isOnWorkers()) {
+      StagedOutput.checkTarget(output.location(), output.overwrite());
+    }
   }
 
   /**

@@ -190,6 +190,17 @@ class StaggerClientTest {
   }
 
   @Test
+  void exportToWorkerDisksNeverFallsBackToTheClientsDisk() {
+    addJobWithResult(JobState.JOB_STATE_COMPLETE);
+    var output =
+        new JobOutput(directory.resolve("output").toString(), Map.of("on-workers", "true"), false);
+    assertFailsWith(() -> client.exportResult("job-0", output), ErrorCode.PATH_NOT_VISIBLE);
+    assertThat(api.service.submissions.getLast().getExport().getLocation())
+        .isEqualTo(output.location());
+    assertThat(directory.toFile().list()).containsExactly("edges");
+  }
+
+  @Test
   void namesReachTheServiceUnchanged() {
     String name = "a b+c/../%2F?é\r\n#";
     client.deleteDataset(name);
