@@ -3,28 +3,35 @@ package io.stagger.worker.fixedpoint;
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.StageProgress;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /** One member's record of how far the job has converged, and its forecast. */
 final class Convergence {
   static final String ERROR_BOUND = "errorBound";
   private static final String ERROR_ESTIMATE = "errorEstimate";
-  private static final int RATE_SAMPLE_COUNT = 4;
 
   private final double tolerance;
   private final int fixedRoundCount;
-  private final Deque<Double> recentEstimates = new ArrayDeque<>();
+
+  /** A change can be in flight, and so absent from the estimates, for nearly this many rounds. */
+  private final int windowLength;
+
+  /** At most two windows of estimates, oldest first. */
+  private final List<Double> recentEstimates = new ArrayList<>();
+
   private long roundCount;
   private long globalRoundCount;
   private long freezeNanos;
   private double firstEstimate = Double.NaN;
-  private double previousEstimate;
+
   private double errorBound;
   private double meanResidual = Double.POSITIVE_INFINITY;
 
   /** {@code checkpoint} is the summary of the global round from which the attempt starts. */
-  Convergence(FixedPointJob job, JobSummary checkpoint, long startNanos) {
+  Convergence(FixedPointJob job, Tuning tuning, JobSummary checkpoint, long startNanos) {
+    windowLength = 2 + tuning.maxStaleness() * (tuning.grid() ? 2 : 1);
     tolerance = job.getTolerance();
     fixedRoundCount = job.getFixedRoundCount();
     freezeNanos = startNanos;
@@ -67,37 +74,44 @@ final class Convergence {
 
   void recordEstimate(double estimate, double residualPerEdge) {
     meanResidual = residualPerEdge;
-    previousEstimate = recentEstimates.isEmpty() ? estimate : recentEstimates.getLast();
+
     if (recentEstimates.isEmpty()) {
       firstEstimate = estimate;
-    } else if (recentEstimates.size() == RATE_SAMPLE_COUNT) {
+    } else if (recentEstimates.size() == 2 * windowLength) {
       recentEstimates.removeFirst();
     }
     recentEstimates.add(estimate);
   }
 
-  /**
-   * Predicts the error at the end of the current round. A round on stale inputs changes little and
-   * so understates the error, which makes the greater of two estimates the safer one.
-   */
+  /** Predicts the error at the end of the current round, from the worst estimate of the window. */
   double predictError() {
-    return Math.max(previousEstimate, recentEstimates.getLast()) * getRate();
+    double rate = getRate();
+    int count = recentEstimates.size();
+    double prediction = 0;
+    for (double estimate : recentEstimates.subList(Math.max(0, count - windowLength), count)) {
+      prediction = Math.max(prediction, estimate) * rate;
+    }
+    return prediction;
   }
 
   /** Returns the recent factor by which a round multiplies the error, or 1 if it is unknown. */
   private double getRate() {
-    if (recentEstimates.size() < 2 || recentEstimates.getFirst() == 0) {
+    int count = recentEstimates.size();
+    if (count < 2) {
       return 1;
     }
-    double ratio = recentEstimates.getLast() / recentEstimates.getFirst();
-    return Math.min(1, Math.pow(ratio, 1.0 / (recentEstimates.size() - 1)));
+    double olderPeak = Collections.max(recentEstimates.subList(0, count / 2));
+    double newerPeak = Collections.max(recentEstimates.subList(count / 2, count));
+    return newerPeak >= olderPeak
+        ? 1
+        : Math.pow(newerPeak / olderPeak, 1.0 / Math.floorDiv(count, 2));
   }
 
   double estimateRemainingRounds() {
     double rate = getRate();
     return rate == 1
         ? Double.POSITIVE_INFINITY
-        : Math.log(tolerance / recentEstimates.getLast()) / Math.log(rate);
+        : Math.log(tolerance / predictError()) / Math.log(rate);
   }
 
   JobSummary.Builder toSummary() {

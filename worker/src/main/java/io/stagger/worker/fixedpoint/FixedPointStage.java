@@ -60,15 +60,16 @@ public final class FixedPointStage implements Stage {
     GraphSummary graph = summarizeGraph(assignment);
     FixedPointJob job =
         ((FixedPointAlgorithm) context.getAlgorithm()).createJob(context.getParameters(), graph);
+    Tuning tuning = Tuning.of(assignment, job);
     runtime =
         new JobRuntime(
             context,
             graph.metadata(),
             Kernel.create(job),
-            Tuning.of(assignment, job),
+            tuning,
             new BatchRunner(context, meter),
             new Messenger(context),
-            new Convergence(job, assignment.getCheckpoint().getSummary(), startNanos));
+            new Convergence(job, tuning, assignment.getCheckpoint().getSummary(), startNanos));
     loader = new PartitionLoader(context, runtime.kernel());
     partitions = new OwnedPartitions(runtime, loader);
     view = createView(LoadPolicy.getDefaultInstance());
