@@ -3,6 +3,7 @@ package io.stagger.formats.file;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -62,6 +63,14 @@ public final class FileAccess {
     } catch (IOException | IllegalArgumentException e) {
       throw createReadError(location, e);
     }
+  }
+
+  /** Returns whether a local {@code location} is invisible although it may exist. */
+  public boolean isForbidden(String location) {
+    int globStart = findGlobStart(location);
+    return !isS3Location(location)
+        && !isVisible(location)
+        && !Files.notExists(Path.of(globStart < 0 ? location : location.substring(0, globStart)));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.stagger.formats.file;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Locale;
@@ -14,6 +15,7 @@ public enum FileFormat {
   FVECS,
   PARQUET;
 
+  private static final int HEAD_BYTES = 128;
   private static final int NPY_MAGIC = 0x4D554E93;
   private static final int PARQUET_MAGIC = 0x31524150;
   private static final Pattern COMPRESSION_SUFFIX = Pattern.compile("\\.(gz|gzip|zst|zstd)$");
@@ -37,18 +39,18 @@ public enum FileFormat {
     return hasCompressionSuffix(fileName) || fileName.endsWith(".parquet");
   }
 
-  /**
-   * Returns whether a reader of any split of the file that starts with {@code head} may read all.
-   */
-  public static boolean needsWholeFile(ByteBuffer head) {
-    int magic = head.remaining() < 4 ? 0 : head.slice().order(ByteOrder.LITTLE_ENDIAN).getInt();
+  /** Returns whether the reader of a split of {@code file} may read far outside that split. */
+  public static boolean needsWholeFile(InputFile file) {
+    ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    try (ByteSource source = file.opener().open()) {
+      source.read(0, head);
+    } catch (IOException e) {
+      throw FileAccess.createReadError(file.name(), e);
+    }
+    int magic = head.getInt(0);
     // The only boolean in a .npy header is fortran_order.
     boolean isColumnMajor =
-        magic == NPY_MAGIC
-            && ISO_8859_1
-                .decode(head.slice(head.position(), Math.min(128, head.remaining())))
-                .toString()
-                .contains("True");
+        magic == NPY_MAGIC && ISO_8859_1.decode(head.flip()).toString().contains("True");
     return isColumnMajor || magic == PARQUET_MAGIC || Compression.detect(magic) != Compression.NONE;
   }
 

@@ -58,6 +58,7 @@ class FileAccessTest {
             "node/key")) {
       String location = root + "/" + name;
       assertThat(files.isVisible(location)).isFalse();
+      assertThat(files.isForbidden(location)).isTrue();
       assertThatThrownBy(() -> files.getFile(location, 1, 0).opener().open())
           .hasMessageContaining("outside the allowed roots");
       assertThatThrownBy(() -> files.getStagingArea(location + "-new/out", "token"))

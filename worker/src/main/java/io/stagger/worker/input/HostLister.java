@@ -6,6 +6,7 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.point.PointReader;
@@ -73,7 +74,10 @@ final class HostLister {
     } else if (files.isVisible(spec.getLocation())) {
       found = files.listFiles(spec.getLocation());
     } else {
-      return input.build();
+      return input
+          .setForbiddingHost(
+              files.isForbidden(spec.getLocation()) ? hosts.getFirstName(hostSet) : "")
+          .build();
     }
     for (InputFile file : found) {
       input.addFiles(
@@ -112,6 +116,9 @@ final class HostLister {
   private Optional<ListedInput> inspectFile(InputFile file, DatasetKind kind) {
     ReadOptions options = ReadOptions.parse(specs.getFirst().getOptionsMap());
     ListedInput.Builder properties = ListedInput.newBuilder();
+    if (specs.getFirst().getUploadedFilesCount() > 0) {
+      properties.setNeedsWholeFiles(FileFormat.needsWholeFile(file));
+    }
     if (kind != DatasetKind.DATASET_KIND_POINTS) {
       RowShape shape = options.weighted() ? RowShape.WEIGHTED_EDGE : RowShape.EDGE;
       return EdgeReader.detectIdType(List.of(file), shape, options)

@@ -116,6 +116,7 @@ public final class InputListing {
     String name = listing.getInputs(range.getInputIndex()).getFiles(range.getFileIndex()).getName();
     return rules.specs().get(range.getInputIndex()).getUploadedFilesCount() > 0
         ? !FileFormat.isEncoded(name)
+            && !listing.getInputs(range.getInputIndex()).getNeedsWholeFiles()
         : !FileFormat.hasCompressionSuffix(name);
   }
 
@@ -127,6 +128,12 @@ public final class InputListing {
   /** Returns the names of the files of the first input. */
   public List<String> listFileNames() {
     return listing.getInputs(0).getFilesList().stream().map(ListedFile::getName).toList();
+  }
+
+  /** Returns whether a range of the first input may hold far more rows than its size suggests. */
+  public boolean hasUnevenSplits() {
+    return listing.getInputs(0).getNeedsWholeFiles()
+        || listFileNames().stream().anyMatch(FileFormat::isEncoded);
   }
 
   public long getTotalBytes() {

@@ -35,15 +35,15 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
 
   private ListedInput mergeInputs(ListedInput first, ListedInput second) {
     if (!first.getVisible() || !second.getVisible()) {
-      return first.getVisible() ? first : second;
+      return first.toBuilder().mergeFrom(second).build();
     }
     Map<String, ListedFile> files = new TreeMap<>();
     first.getFilesList().forEach(file -> files.put(file.getName(), file));
     second.getFilesList().forEach(file -> files.merge(file.getName(), file, this::mergeFiles));
-    return ListedInput.newBuilder()
-        .setVisible(true)
+    return first.toBuilder()
+        .mergeFrom(second)
+        .clearFiles()
         .addAllFiles(files.values())
-        .setHasStringIds(first.getHasStringIds() || second.getHasStringIds())
         .setPointExpansion(Math.max(first.getPointExpansion(), second.getPointExpansion()))
         .build();
   }
@@ -80,6 +80,11 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
       throw new StaggerException(
           ErrorCode.PATH_NOT_VISIBLE,
           location + " does not exist on any worker, or is outside the workers' allowed roots");
+    }
+    if (!input.getForbiddingHost().isEmpty()) {
+      throw StaggerException.invalidInput(
+          "%s is unreadable or outside the allowed roots on host %s, so shards may be missing"
+              .formatted(location, input.getForbiddingHost()));
     }
     ByteString allHosts = hosts.getAllHostsSet();
     if (assignment.getAbsentFailureDomainsCount() > 0

@@ -63,7 +63,7 @@ final class SplitResolver {
           content.addBlock(0, head);
           // The last row of the range ends within one maximal line after it, in every format.
           int[] indexes =
-              FileFormat.needsWholeFile(head.asByteBuffer())
+              FileFormat.needsWholeFile(content.toFile())
                   ? content.listBlocks(0, Long.MAX_VALUE)
                   : content.listBlocks(
                       range.getStart() - 1, range.getEnd() + 2L * LineBuffer.MAX_LINE_BYTES);

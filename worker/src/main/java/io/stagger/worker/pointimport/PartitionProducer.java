@@ -2,7 +2,6 @@ package io.stagger.worker.pointimport;
 
 import io.stagger.api.JobParameters;
 import io.stagger.formats.ReadOptions;
-import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.transport.proto.StageProgress;
 import io.stagger.worker.input.InputListing;
@@ -72,7 +71,7 @@ final class PartitionProducer {
             ? OwnerSelector.createScattering(capacities)
             : OwnerSelector.createBalancing(member, readBytes, capacities);
     initialPartitionBytes =
-        names.stream().anyMatch(FileFormat::isEncoded)
+        listing.hasUnevenSplits()
             ? Math.max(
                 listing.getMinSplitBytes(),
                 listing.estimatePointBytes() / PARTITIONS_PER_MEMBER / memberCount)

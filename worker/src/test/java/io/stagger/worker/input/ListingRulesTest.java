@@ -61,6 +61,18 @@ class ListingRulesTest {
     assertThat(rules.validateListing(shared).getTotalBytes()).isEqualTo(FILE_BYTES);
   }
 
+  @Test
+  void rejectsShardsThatOneHostMayNotRead() {
+    ListingRules rules = createRules();
+    Listing forbidden =
+        Listing.newBuilder()
+            .addInputs(ListedInput.newBuilder().setForbiddingHost("host-1"))
+            .build();
+    Listing merged = rules.mergeListings(List.of(forbidden, createListing(rules, 0, "a", 1)));
+
+    assertThatThrownBy(() -> rules.validateListing(merged)).hasMessageContaining("on host host-1");
+  }
+
   private static ListingRules createRules(String... absentDomains) {
     StageAssignment.Builder assignment =
         StageAssignment.newBuilder().addAllAbsentFailureDomains(List.of(absentDomains));
