@@ -63,6 +63,34 @@ build_module() {
   ) >&2 9>"$STAGGER_HOME/target/build.lock"
 }
 
+# Creates the class data sharing archives, which halve the start-up time of a JVM. They are specific
+# to the jars and the JDK. Without them, everything still works.
+archive_classes() {
+  if [[ -n ${STAGGER_SKIP_CDS:-} || $archive_directory/stamp -nt $cli_jar ]] ||
+    ! mkdir -p "$archive_directory" 2>/dev/null || [[ ! -w $archive_directory ]]; then
+    return
+  fi
+  touch "$archive_directory/stamp"
+  echo "Archiving classes for faster starts (once for each build)" >&2
+  local class_list=$archive_directory/classes.list
+  (
+    if [[ ! -f $class_list ]]; then
+      (run_java $VECTOR_MODULE -XX:DumpLoadedClassList="$class_list.$$" -cp "$cli_jar" \
+        io.stagger.cli.StartupTraining) && mv "$class_list.$$" "$class_list"
+    fi
+    dump_archive client &
+    dump_archive worker $VECTOR_MODULE
+    wait
+  ) </dev/null >"$archive_directory/log" 2>&1 || echo "That failed; see $archive_directory/log" >&2
+}
+
+# dump_archive NAME JVM_OPTION...
+dump_archive() {
+  local archive=$archive_directory/$1.jsa
+  (run_java "${@:2}" -Xshare:dump -XX:SharedClassListFile="$class_list" \
+    -XX:SharedArchiveFile="$archive.$$" -cp "$cli_jar") && mv -f "$archive.$$" "$archive"
+}
+
 # run_java ARGUMENT...: replaces this process with a JVM that has the common options.
 run_java() {
   local terminal=false
@@ -71,8 +99,15 @@ run_java() {
   case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in C | POSIX) export LC_ALL=C.UTF-8 ;; esac
   # STAGGER_JAVA_OPTIONS is split into words.
   exec "$JAVA_HOME/bin/java" "@$STAGGER_HOME/bin/lib/jvm.options" -Dstagger.home="$STAGGER_HOME" \
-    -Dstagger.terminal=$terminal -Djava.io.tmpdir="${TMPDIR:-/tmp}" ${STAGGER_JAVA_OPTIONS:-} "$@"
+    -Dstagger.terminal=$terminal -Djava.io.tmpdir="${TMPDIR:-/tmp}" \
+    -Dstagger.classArchives="$archive_directory" ${STAGGER_JAVA_OPTIONS:-} "$@"
 }
 
 STAGGER_HOME=${BASH_SOURCE[0]%/bin/lib/*}
 find_jdk
+# The JVM prints a warning about this module, so only workers get it.
+VECTOR_MODULE=--add-modules=jdk.incubator.vector
+product_directory=$STAGGER_HOME
+if [[ -f $STAGGER_HOME/pom.xml ]]; then product_directory=$STAGGER_HOME/cli/target; fi
+cli_jar=$product_directory/lib/stagger-cli.jar
+archive_directory=$product_directory/cds

@@ -14,6 +14,7 @@ import io.stagger.cli.job.PageRankCommand;
 import io.stagger.cli.job.RunCommand;
 import io.stagger.cli.job.SubmitCommand;
 import io.stagger.cli.job.TraversalCommands;
+import io.stagger.cli.launcher.ClassPreloading;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine;
@@ -66,8 +67,15 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
-    System.exit(runCommand(arguments));
+    ClassPreloading.preloadClient(List.of(arguments).contains("--local"));
+    int exitCode = runCommand(arguments);
+    // An exiting JVM waits 300 ms for a thread in native code, such as the HTTP client's selector.
+    Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("HttpClient"))
+        .forEach(Thread::interrupt);
+    System.exit(exitCode);
   }
 
   static int runCommand(String... arguments) {

@@ -38,7 +38,7 @@ final class WorkerOptions extends NamedOptions {
       names = "--bind-host",
       paramLabel = "HOST",
       description =
-          "The address on which workers listen. Default: all, or loopback for a local cluster.")
+          "The address on which nodes listen. Default: all, or loopback for a local cluster.")
   @Nullable String bindHost;
 
   @Option(

@@ -1,5 +1,6 @@
 package io.stagger.cli.launcher;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -31,6 +32,13 @@ final class NodeCommandLine {
             "@" + Path.of(System.getProperty("stagger.home"), "bin", "lib", "jvm.options"),
             "-Dorg.slf4j.simpleLogger.defaultLogLevel=info",
             "-D" + NodeMain.ATTACHED_PROPERTY + "=" + attached));
+    Path classArchive =
+        Path.of(
+            System.getProperty("stagger.classArchives", ""),
+            isWorker ? "worker.jsa" : "client.jsa");
+    if (classArchive.isAbsolute() && Files.exists(classArchive)) {
+      command.add("-XX:SharedArchiveFile=" + classArchive);
+    }
     if (isWorker) {
       addWorkerOptions(builder, settings);
     } else {

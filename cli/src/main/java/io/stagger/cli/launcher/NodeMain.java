@@ -29,6 +29,7 @@ public final class NodeMain {
     if (Boolean.getBoolean(ATTACHED_PROPERTY)) {
       Thread.ofPlatform().daemon().name("launcher-watch").start(NodeMain::haltAtEndOfInput);
     }
+    ClassPreloading.preloadNode();
     try {
       Path nodeDirectory = Path.of(arguments[2]);
       var cluster = new ClusterDirectory(nodeDirectory.resolve("../..").normalize());
@@ -55,18 +56,30 @@ public final class NodeMain {
 
   public static CoordinatorServer startCoordinator(
       ClusterDirectory cluster, Node node, Settings settings) throws IOException {
+    // A machine's own name may resolve to a loopback address, so TLS ports listen on all addresses.
+    boolean usesTls =
+        settings.getCoordinators().stream()
+            .allMatch(address -> address.toUrl().getScheme().equals("https"));
     return CoordinatorServer.start(
         new CoordinatorConfig(
             node.id(),
             settings.getCoordinators(),
             getDataDirectory(node, settings),
             cluster.getCredentialsDirectory(),
-            Boolean.parseBoolean(settings.values().get("force-vote"))));
+            Boolean.parseBoolean(settings.values().get("force-vote")),
+            settings.values().getOrDefault("bind-host", usesTls ? "0.0.0.0" : null)));
   }
 
   /** Runs a worker until the process ends. */
   public static void runWorker(ClusterDirectory cluster, Node node, Settings settings)
       throws IOException, InterruptedException {
+    try (var _ = startWorker(cluster, node, settings)) {
+      Thread.currentThread().join();
+    }
+  }
+
+  public static WorkerServer startWorker(ClusterDirectory cluster, Node node, Settings settings)
+      throws IOException {
     String host = settings.getHost();
     String bindHost = settings.values().getOrDefault("bind-host", settings.isLocal() ? host : null);
     int port = settings.getWorkerPort(node.index());
@@ -85,9 +98,7 @@ public final class NodeMain {
             settings.getWorkerThreadCount(),
             (long) (JOB_MEMORY_FRACTION * settings.getWorkerDataBytes()),
             settings.getList("allowed-root"));
-    try (var _ = WorkerServer.start(config)) {
-      Thread.currentThread().join();
-    }
+    return WorkerServer.start(config);
   }
 
   private static Path getDataDirectory(Node node, Settings settings) {

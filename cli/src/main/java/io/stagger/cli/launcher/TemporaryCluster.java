@@ -25,8 +25,10 @@ public final class TemporaryCluster implements AutoCloseable {
   private volatile @Nullable CoordinatorServer embeddedCoordinator;
 
   private TemporaryCluster(int coordinatorCount) throws IOException {
+
     files = new TemporaryDirectory("stagger-cluster-");
     directory = ClusterDirectory.createLocal(files.getPath(), coordinatorCount);
+
     launcher = new NodeLauncher(directory, true);
     files.runBeforeDeletion(this::stopNodes);
   }
@@ -49,6 +51,7 @@ public final class TemporaryCluster implements AutoCloseable {
     TemporaryCluster cluster = new TemporaryCluster(coordinatorCount);
     try {
       cluster.startNodes(coordinatorCount == 1, settings);
+
       return cluster;
     } catch (IOException | InterruptedException | RuntimeException e) {
       cluster.close();
@@ -79,16 +82,20 @@ public final class TemporaryCluster implements AutoCloseable {
     directory.updateMachineSettings(settings);
     List<Node> nodes = directory.listNodes();
     launcher.startNodes(nodes.subList(embedCoordinator ? 1 : 0, nodes.size()));
+
     if (embedCoordinator) {
       embeddedCoordinator =
           NodeMain.startCoordinator(directory, nodes.getFirst(), directory.readSettings());
     }
+
     client = futureClient.join();
     launcher.waitUntilReady(client, START_TIMEOUT);
   }
 
   private void stopNodes() throws IOException, InterruptedException {
+
     launcher.stopNodes(directory.listNodes());
+
     CoordinatorServer coordinator = embeddedCoordinator;
     if (coordinator != null) {
       coordinator.close();

@@ -28,6 +28,7 @@ public final class TemporaryDirectory implements AutoCloseable {
   @Override
   public void close() {
     deleteFiles();
+
     hook.close();
   }
 
@@ -37,6 +38,7 @@ public final class TemporaryDirectory implements AutoCloseable {
     }
     try {
       writer.close();
+
       try (Stream<Path> files = Files.walk(path)) {
         for (Path file : files.toList().reversed()) {
           Files.delete(file);

@@ -1,0 +1,73 @@
+package io.stagger.cli.launcher;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.OpenSsl;
+import io.stagger.client.ClientConfig;
+import io.stagger.client.model.ClusterStatus;
+import io.stagger.client.model.CoordinatorStatus;
+import io.stagger.client.model.JobStatus;
+import io.stagger.client.model.JobSubmission;
+import io.stagger.client.model.Json;
+import io.stagger.transport.proto.JobSpec;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.Signature;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import javax.net.ssl.SSLContext;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/**
+ * Initializes, on spare cores, the libraries that a starting process would otherwise initialize one
+ * after another. journal/process-launch.md has the gain.
+ */
+public final class ClassPreloading {
+  private static final int MIN_CORE_COUNT = 4;
+
+  private ClassPreloading() {}
+
+  /** Prepares a client; with {@code hostsCluster}, also the credentials and a coordinator. */
+  public static void preloadClient(boolean hostsCluster) {
+    startTask(
+        Executors.callable(() ->
+            Json.preloadCodecs(
+                ClientConfig.class,
+                CoordinatorStatus.class,
+                ClusterStatus.class,
+                JobSubmission.class,
+                JobStatus.class)));
+    startTask(() -> SSLContext.getInstance("TLSv1.3"));
+    if (hostsCluster) {
+      startTask(() -> new JcaContentSignerBuilder("SHA256withECDSA"));
+      preloadNode();
+    }
+  }
+
+  static void preloadNode() {
+    startTask(OpenSsl::isAvailable);
+    startTask(() -> ByteBufAllocator.DEFAULT.directBuffer().release());
+    startTask(ClassPreloading::verifySignature);
+    startTask(
+        () -> JobSpec.parseFrom(JobSpec.newBuilder().putTuning("", "").build().toByteArray()));
+  }
+
+  private static boolean verifySignature() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(256);
+    KeyPair keys = generator.generateKeyPair();
+    Signature signature = Signature.getInstance("SHA256withECDSA");
+    signature.initSign(keys.getPrivate());
+    byte[] signed = signature.sign();
+    signature.initVerify(keys.getPublic());
+    return signature.verify(signed);
+  }
+
+  // A failure is not reported here, since the first real use of the library repeats it.
+  private static void startTask(Callable<?> task) {
+    if (Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT) {
+      Thread.ofPlatform().daemon().name("preload").start(new FutureTask<>(task));
+    }
+  }
+}
