@@ -47,7 +47,7 @@ final class AttemptBlocks implements StageBlocks {
     this.store = store;
     this.activity = activity;
     members = context.getAssignment().getMembersList();
-    replicaChooser = new ReplicaChooser(members, context.getGroups());
+    replicaChooser = new ReplicaChooser(members);
     for (int member = 0; member < members.size(); member++) {
       membersByIncarnation.put(members.get(member).getIncarnation(), member);
     }

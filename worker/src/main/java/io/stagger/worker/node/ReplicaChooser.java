@@ -1,29 +1,34 @@
 package io.stagger.worker.node;
 
 import io.stagger.transport.proto.WorkerInfo;
-import io.stagger.worker.stage.PartitionGroups;
 import io.stagger.worker.stage.Placement;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Scatters a member's second copies over other failure domains. They stay in the member's partition
- * group when it is large enough, so that a reassignment does not cross groups.
+ * Scatters a member's second copies over other failure domains. Consecutive copies, and the copies
+ * of one machine's workers, go to different domains: replication then uses many links at once, and
+ * the load of a slow or lost machine is shared by many.
  */
 final class ReplicaChooser {
-  /** A slow worker's load is shared by the members that hold its second copies. */
-  private static final int MIN_SCATTER_WIDTH = 15;
+  /** The distance, in domains, between the first copies of two neighbours in one domain. */
+  private static final int NEIGHBOUR_STRIDE = 3;
 
-  private final List<WorkerInfo> members;
-  private final PartitionGroups groups;
+  private final List<List<Integer>> domains;
   private final Map<Integer, int[]> candidatesByOwner = new HashMap<>();
 
-  ReplicaChooser(List<WorkerInfo> members, PartitionGroups groups) {
-    this.members = members;
-    this.groups = groups;
+  ReplicaChooser(List<WorkerInfo> members) {
+    Map<String, List<Integer>> membersByDomain = new LinkedHashMap<>();
+    for (int member = 0; member < members.size(); member++) {
+      membersByDomain
+          .computeIfAbsent(members.get(member).getFailureDomain(), _ -> new ArrayList<>())
+          .add(member);
+    }
+    domains = List.copyOf(membersByDomain.values());
   }
 
   int chooseMember(int owner, int ordinal, Placement placement) {
@@ -34,31 +39,28 @@ final class ReplicaChooser {
         return candidate;
       }
     }
-    int[] remaining = listOtherDomains(owner, placement.listLiveMembers());
-    return remaining.length == 0 ? owner : remaining[Math.floorMod(ordinal, remaining.length)];
+    return owner;
   }
 
+  /** With equal domains, each position in this list maps the owners one-to-one onto holders. */
   private int[] listCandidates(int owner) {
-    int[] inGroup = listOtherDomains(owner, groups.listMembers(groups.getGroup(owner)));
-    return inGroup.length >= MIN_SCATTER_WIDTH
-        ? inGroup
-        : listOtherDomains(owner, IntStream.range(0, members.size()).toArray());
-  }
-
-  /**
-   * Lists {@code ring} without the owner's domain. The list starts one domain size after the owner,
-   * so with equal domains each ordinal maps the owners one-to-one onto holders.
-   */
-  private int[] listOtherDomains(int owner, int[] ring) {
-    long domainSize = Arrays.stream(ring).filter(member -> shareDomain(member, owner)).count();
-    long start = Math.max(0, Arrays.binarySearch(ring, owner)) + domainSize;
-    return IntStream.range(0, ring.length)
-        .map(offset -> ring[Math.floorMod(start + offset, ring.length)])
-        .filter(member -> !shareDomain(member, owner))
-        .toArray();
-  }
-
-  private boolean shareDomain(int first, int second) {
-    return members.get(first).getFailureDomain().equals(members.get(second).getFailureDomain());
+    int ownerDomain = 0;
+    while (!domains.get(ownerDomain).contains(owner)) {
+      ownerDomain++;
+    }
+    int rank = domains.get(ownerDomain).indexOf(owner);
+    int otherCount = domains.size() - 1;
+    int passCount = domains.stream().mapToInt(List::size).max().orElseThrow();
+    IntStream.Builder candidates = IntStream.builder();
+    for (int pass = 0; pass < passCount; pass++) {
+      for (int step = 0; step < otherCount; step++) {
+        int distance = 1 + (step + NEIGHBOUR_STRIDE * rank) % otherCount;
+        List<Integer> domain = domains.get((ownerDomain + distance) % domains.size());
+        if (pass < domain.size()) {
+          candidates.add(domain.get((rank + pass) % domain.size()));
+        }
+      }
+    }
+    return candidates.build().toArray();
   }
 }

@@ -1,0 +1,43 @@
+package io.stagger.worker.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.worker.stage.Placement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReplicaChooserTest {
+  private static final int PARTITIONS_PER_WORKER = 16;
+
+  @ParameterizedTest
+  @CsvSource({"24, 1", "3, 8", "13, 8", "100, 8"})
+  void everyWorkerHoldsAnEqualShareFromOtherDomains(int domainCount, int domainSize) {
+    List<WorkerInfo> members =
+        IntStream.range(0, domainCount * domainSize)
+            .mapToObj(member ->
+                WorkerInfo.newBuilder().setFailureDomain("host-" + member / domainSize).build())
+            .toList();
+    Placement placement = Placement.of(StageAssignment.newBuilder().addAllMembers(members).build());
+    ReplicaChooser chooser = new ReplicaChooser(members);
+    int[] copyCounts = new int[members.size()];
+
+    for (int owner : placement.listLiveMembers()) {
+      int[] holders =
+          IntStream.range(0, PARTITIONS_PER_WORKER)
+              .map(ordinal -> chooser.chooseMember(owner, ordinal, placement))
+              .toArray();
+      assertThat(holders).doesNotHaveDuplicates();
+      assertThat(Arrays.stream(holders).map(holder -> holder / domainSize).distinct())
+          .doesNotContain(owner / domainSize)
+          .hasSize(Math.min(PARTITIONS_PER_WORKER, domainCount - 1));
+      Arrays.stream(holders).forEach(holder -> copyCounts[holder]++);
+    }
+
+    assertThat(copyCounts).containsOnly(PARTITIONS_PER_WORKER);
+  }
+}
