@@ -57,7 +57,7 @@ final class CentroidIndex {
       int centroid = groups.getCentroid(column);
       System.arraycopy(
           centroids.getValues(), centroid * dimensionCount, paddedRow, 0, dimensionCount);
-      float norm = kernel.packRow(paddedRow, scale, origin, packedRows[column], 0);
+      float norm = kernel.packRow(paddedRow, scale, origin, packedRows[column]);
       margins[column] = DistanceKernel.computeMargin(norm, dimensionCount);
       if (!centroids.isDuplicate(centroid)) {
         reducedNorms[column] = norm - margins[column];

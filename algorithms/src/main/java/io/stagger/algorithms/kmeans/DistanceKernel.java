@@ -9,12 +9,12 @@ package io.stagger.algorithms.kmeans;
  *
  * <ul>
  *   <li>5 for rounding the coordinates, which moves the distance by at most u(|x| + |c|);
- *   <li>d/2 + 17 for 2 x.c, whose terms total at most N and pass through that many roundings;
- *   <li>d/4 + 17 for the two norms, likewise;
+ *   <li>d + 17 for the sum, whose terms total at most 2N and pass through half as many roundings;
+ *   <li>d/4 + 17 for the two norms, which are summed in at least four lanes;
  *   <li>12 for the remaining additions, whose results are at most 2N.
  * </ul>
  *
- * <p>The <em>margin</em> (d + 64) uN + 2^-119 exceeds that sum. The excess covers second-order
+ * <p>The <em>margin</em> (5d/4 + 64) uN + 2^-119 exceeds that sum. The excess covers second-order
  * terms, underflow, and the rounding of the float64 reference rule. A <em>score</em> is the
  * computed value minus the margin. The true and the reference squared distance therefore lie
  * strictly between the score and the score plus twice the margin.
@@ -39,20 +39,20 @@ interface DistanceKernel {
 
   /** Returns the share of the margin that belongs to one point or centroid. */
   static float computeMargin(float squaredNorm, int dimensionCount) {
-    return (dimensionCount + 64) * 0x1p-24f * squaredNorm + 0x1p-120f;
+    return (1.25f * dimensionCount + 64) * 0x1p-24f * squaredNorm + 0x1p-120f;
   }
 
   /** Returns the number of columns in a block of {@link CentroidIndex#blocks}. It is even. */
   int getBlockWidth();
 
   /**
-   * Writes {@code values * scale - origin} to {@code pairs[offset...]}, two float32 in each element
+   * Writes {@code values * scale - origin} to {@code pairs}, two float32 in each element
    * with the even dimension in the low half. Returns the squared norm.
    */
-  float packRow(float[] values, float scale, float[] origin, long[] pairs, int offset);
+  float packRow(float[] values, float scale, float[] origin, long[] pairs);
 
-  /** Returns the dot product of two packed rows, of which {@code right} is one whole array. */
-  float computeDotProduct(long[] left, int leftOffset, long[] right);
+  /** Returns the dot product of two packed rows. */
+  float computeDotProduct(long[] left, long[] right);
 
   /**
    * Scores the tile's rows {@code rows[fromIndex, toIndex)} against {@code batch}'s column range,
@@ -66,12 +66,6 @@ interface DistanceKernel {
       int toIndex,
       CentroidIndex index,
       ScoreBatch batch);
-
-  /**
-   * Removes the minimum score of the batch's row {@code position}, updates that row's minimum and
-   * returns the column of the removed score.
-   */
-  int removeMinimum(ScoreBatch batch, int position);
 
   /**
    * Lists in {@code rows} each row whose {@code level * steps[row] - drift} is below {@code

@@ -11,6 +11,9 @@ final class PartitionBounds {
   /** Levels are requantized when the mean drift has used up this share of their range. */
   private static final float MAX_DRIFT_SHARE = 0.15f;
 
+  /** Above this share of flagged rows, flagging costs more than loading the other rows. */
+  private static final double MAX_FLAGGED_SHARE = 0.8;
+
   /** Lets an upper bound fall a little and still prune the groups just above it. */
   private static final int LEVELS_BELOW_BOUND = 8;
 
@@ -54,15 +57,17 @@ final class PartitionBounds {
     int[] flags = new int[tileCapacity];
     if (requantizes) {
       Arrays.fill(drifts, 0);
-      Arrays.fill(flags, -1);
     }
+    boolean skipsRows = !requantizes;
     long pairCount = 0;
     for (int tile = 0; tile < tiles.length; tile++) {
       search.beginTile(partition, tile * tileCapacity, index);
-      if (!requantizes) {
+      if (skipsRows) {
         flagUnconfirmedRows(tile, thresholds, flags);
+      } else {
+        Arrays.fill(flags, -1);
       }
-      loadFlaggedRows(tile, flags, labels, search);
+      skipsRows = loadFlaggedRows(tile, flags, labels, search) < MAX_FLAGGED_SHARE * getRowCount(tile);
       if (requantizes) {
         requantizeTile(tile, previousDrifts);
       }
@@ -122,14 +127,23 @@ final class PartitionBounds {
     tiles[tile].flagRows(drifts, thresholds, flags);
   }
 
-  private void loadFlaggedRows(int tile, int[] flags, int[] labels, TileSearch search) {
+  /** Returns the number of rows loaded. */
+  private int loadFlaggedRows(int tile, int[] flags, int[] labels, TileSearch search) {
+    int loadedCount = 0;
     int firstRow = tile * tileCapacity;
     for (int row = 0; row < getRowCount(tile); row++) {
       if (flags[row] < 0) {
-        search.loadRow(row, labels[firstRow + row]);
+        search.loadRow(row);
+        loadedCount++;
+      }
+    }
+    for (int row = 0; row < getRowCount(tile); row++) {
+      if (flags[row] < 0) {
+        search.setBestCentroid(row, labels[firstRow + row]);
         upperBounds[firstRow + row] = search.getUpperBound(row);
       }
     }
+    return loadedCount;
   }
 
   private int searchFlaggedRows(

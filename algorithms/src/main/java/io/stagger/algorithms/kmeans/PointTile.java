@@ -6,10 +6,8 @@ import io.stagger.api.points.PointPartition;
 final class PointTile {
   private static final int TARGET_BYTES = 256 << 10;
 
-  /** Packed rows, {@link #stride} elements apart. */
-  final long[] pairs;
-
-  final int stride;
+  /** One array per row, which saves the kernel an address computation for each load. */
+  final long[][] packedRows;
 
   /** Each row's squared norm minus its margin. */
   final float[] reducedNorms;
@@ -21,8 +19,7 @@ final class PointTile {
   PointTile(int dimensionCount) {
     int capacity = getRowCapacity(dimensionCount);
     paddedRow = new float[DistanceKernel.padLength(dimensionCount)];
-    stride = paddedRow.length / 2;
-    pairs = new long[capacity * stride];
+    packedRows = new long[capacity][paddedRow.length / 2];
     reducedNorms = new float[capacity];
     margins = new float[capacity];
   }
@@ -34,7 +31,7 @@ final class PointTile {
 
   void loadRow(int row, PointPartition partition, int partitionRow, CentroidIndex index) {
     partition.copyRow(partitionRow, paddedRow, 0);
-    float norm = index.kernel.packRow(paddedRow, index.scale, index.origin, pairs, row * stride);
+    float norm = index.kernel.packRow(paddedRow, index.scale, index.origin, packedRows[row]);
     margins[row] = DistanceKernel.computeMargin(norm, partition.dimensionCount());
     reducedNorms[row] = norm - margins[row];
   }

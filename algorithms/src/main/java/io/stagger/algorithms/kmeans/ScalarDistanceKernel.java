@@ -8,12 +8,12 @@ final class ScalarDistanceKernel implements DistanceKernel {
   }
 
   @Override
-  public float packRow(float[] values, float scale, float[] origin, long[] pairs, int offset) {
+  public float packRow(float[] values, float scale, float[] origin, long[] pairs) {
     double norm = 0;
     for (int pair = 0; pair < values.length / 2; pair++) {
       float even = values[2 * pair] * scale - origin[2 * pair];
       float odd = values[2 * pair + 1] * scale - origin[2 * pair + 1];
-      pairs[offset + pair] =
+      pairs[pair] =
           Integer.toUnsignedLong(Float.floatToRawIntBits(even))
               | ((long) Float.floatToRawIntBits(odd) << 32);
       norm += even * even + odd * odd;
@@ -22,10 +22,10 @@ final class ScalarDistanceKernel implements DistanceKernel {
   }
 
   @Override
-  public float computeDotProduct(long[] left, int leftOffset, long[] right) {
+  public float computeDotProduct(long[] left, long[] right) {
     double sum = 0;
     for (int pair = 0; pair < right.length; pair++) {
-      long leftPair = left[leftOffset + pair];
+      long leftPair = left[pair];
       sum += getEven(leftPair) * getEven(right[pair]) + getOdd(leftPair) * getOdd(right[pair]);
     }
     return (float) sum;
@@ -47,23 +47,15 @@ final class ScalarDistanceKernel implements DistanceKernel {
         float evenSum = 0;
         float oddSum = 0;
         for (int pair = 0; pair < block.length / 4; pair++) {
-          long point = tile.pairs[row * tile.stride + pair];
+          long point = tile.packedRows[row][pair];
           evenSum += getEven(point) * block[4 * pair + 2 * (column & 1)];
           oddSum += getOdd(point) * block[4 * pair + 3 - 2 * (column & 1)];
         }
-        batch.scores[position * batch.columnCount + offset] =
-            evenSum + oddSum + index.reducedNorms[column] + tile.reducedNorms[row];
+        float score = evenSum + oddSum + index.reducedNorms[column] + tile.reducedNorms[row];
+        batch.scores[position * batch.columnCount + offset] = score;
+        batch.lowerMinimum(position, Float.floatToRawIntBits(score));
       }
-      batch.minima[position] = batch.scores[findMinimumIndex(batch, position)];
     }
-  }
-
-  @Override
-  public int removeMinimum(ScoreBatch batch, int position) {
-    int removedIndex = findMinimumIndex(batch, position);
-    batch.scores[removedIndex] = Float.POSITIVE_INFINITY;
-    batch.minima[position] = batch.scores[findMinimumIndex(batch, position)];
-    return batch.firstColumn + removedIndex - position * batch.columnCount;
   }
 
   @Override
@@ -76,16 +68,6 @@ final class ScalarDistanceKernel implements DistanceKernel {
       }
     }
     return count;
-  }
-
-  private static int findMinimumIndex(ScoreBatch batch, int position) {
-    int minIndex = position * batch.columnCount;
-    for (int index = minIndex + 1; index < (position + 1) * batch.columnCount; index++) {
-      if (batch.scores[index] < batch.scores[minIndex]) {
-        minIndex = index;
-      }
-    }
-    return minIndex;
   }
 
   private static float getEven(long pair) {

@@ -3,9 +3,10 @@ package io.stagger.algorithms.kmeans;
 /** The scores of a few rows against a range of columns. Small enough to stay in the L1 cache. */
 final class ScoreBatch {
   /** A multiple of the row count of every kernel's register block. */
-  static final int ROW_CAPACITY = 24;
+  static final int ROW_CAPACITY = 96;
 
-  final float[] minima = new float[ROW_CAPACITY];
+  /** Compared as integers, which avoids the NaN handling of a floating-point minimum. */
+  final int[] minimumBits = new int[ROW_CAPACITY];
 
   /** Row-major, with {@link #columnCount} scores in each row. */
   float[] scores = new float[0];
@@ -23,5 +24,9 @@ final class ScoreBatch {
 
   boolean containsColumn(int column) {
     return column >= firstColumn && column < firstColumn + columnCount;
+  }
+
+  void lowerMinimum(int position, int scoreBits) {
+    minimumBits[position] = Math.min(minimumBits[position], scoreBits);
   }
 }

@@ -9,14 +9,13 @@ import org.jspecify.annotations.Nullable;
  * disjoint, and the reference rule decides otherwise. Holds scratch space for one thread.
  */
 final class TileSearch {
-  /** Without bounds, a batch covers this many bytes of centroids, which stay in the L1 cache. */
-  private static final int UNPRUNED_RANGE_BYTES = 32 << 10;
-
-  private static final int MAX_UNPRUNED_RANGE_LENGTH = 256;
-
   private final PointTile tile;
   private final ScoreBatch batch = new ScoreBatch();
   private final int[] selectedRows;
+
+  /** For each selected row, its minimum score over the columns other than its best. */
+  private final int[] minimumBits;
+
   private final int[] bestColumns;
   private final float[] bestScores;
 
@@ -37,6 +36,7 @@ final class TileSearch {
     int capacity = PointTile.getRowCapacity(dimensionCount);
     tile = new PointTile(dimensionCount);
     selectedRows = new int[capacity + DistanceKernel.MAX_EXTRA_ROW_COUNT];
+    minimumBits = new int[capacity];
     bestColumns = new int[capacity];
     bestScores = new float[capacity];
     bestLimits = new float[capacity];
@@ -50,12 +50,15 @@ final class TileSearch {
     this.index = index;
   }
 
-  /** Adds {@code row} to the search, with {@code centroid} as its best so far. */
-  void loadRow(int row, int centroid) {
+  void loadRow(int row) {
     tile.loadRow(row, partition, firstRow + row, index);
+  }
+
+  /** Makes {@code centroid} the best so far of a loaded {@code row}. */
+  void setBestCentroid(int row, int centroid) {
     int column = index.groups.getColumn(index.centroids.getCanonical(centroid));
     float product =
-        index.kernel.computeDotProduct(tile.pairs, row * tile.stride, index.packedRows[column]);
+        index.kernel.computeDotProduct(tile.packedRows[row], index.packedRows[column]);
     setBest(row, column, index.reducedNorms[column] - 2 * product + tile.reducedNorms[row]);
   }
 
@@ -71,15 +74,12 @@ final class TileSearch {
   /** Labels the tile's first {@code rowCount} rows by comparing them with every centroid. */
   void labelRows(int[] labels, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      loadRow(row, Math.min(labels[firstRow + row], index.centroids.getCount() - 1));
+      loadRow(row);
+      setBestCentroid(row, Math.min(labels[firstRow + row], index.centroids.getCount() - 1));
     }
     Arrays.setAll(selectedRows, row -> Math.min(row, rowCount - 1));
-    int rangeLength =
-        DistanceKernel.padLength(
-            Math.clamp(
-                UNPRUNED_RANGE_BYTES / (point.length * Float.BYTES), 1, MAX_UNPRUNED_RANGE_LENGTH));
-    for (int column = 0; column < index.getColumnCount(); column += rangeLength) {
-      searchColumns(column, rangeLength, rowCount, null, new float[0]);
+    for (int group = 0; group < index.groups.getCount(); group++) {
+      searchGroup(group, rowCount, null, new float[0]);
     }
     for (int row = 0; row < rowCount; row++) {
       labels[firstRow + row] = getBestCentroid(row);
@@ -91,62 +91,78 @@ final class TileSearch {
    * Returns the number of such pairs of a row and a group.
    */
   int searchGroups(TileBounds bounds, float[] drifts, float[] thresholds) {
-    int groupSize = index.groups.getGroupSize();
     int pairCount = 0;
     for (int group = 0; group < drifts.length; group++) {
       int count = bounds.selectRows(index.kernel, group, drifts[group], thresholds, selectedRows);
-      searchColumns(group * groupSize, groupSize, count, bounds, drifts);
+      searchGroup(group, count, bounds, drifts);
+ bounds.setLevels(group, drifts[group], selectedRows, minimumBits, count);
       pairCount += count;
     }
     return pairCount;
   }
 
-  private void searchColumns(
-      int firstColumn, int maxCount, int rowCount, @Nullable TileBounds bounds, float[] drifts) {
-    batch.setColumnRange(firstColumn, Math.min(maxCount, index.getColumnCount() - firstColumn));
-    int group = index.groups.getGroup(firstColumn);
+  /** Compares the selected rows with {@code group}, and fills {@link #minimumBits}. */
+  private void searchGroup(int group, int rowCount, @Nullable TileBounds bounds, float[] drifts) {
+    int groupSize = index.groups.getGroupSize();
+    int firstColumn = group * groupSize;
+    batch.setColumnRange(firstColumn, Math.min(groupSize, index.getColumnCount() - firstColumn));
     for (int fromIndex = 0; fromIndex < rowCount; fromIndex += ScoreBatch.ROW_CAPACITY) {
       int count = Math.min(ScoreBatch.ROW_CAPACITY, rowCount - fromIndex);
+      Arrays.fill(batch.minimumBits, Integer.MAX_VALUE);
       index.kernel.computeScores(tile, selectedRows, fromIndex, fromIndex + count, index, batch);
       for (int position = 0; position < count; position++) {
         int row = selectedRows[fromIndex + position];
-        float minimum = batch.minima[position];
-        if (minimum <= bestLimits[row]) {
-          minimum = compareCandidates(row, position, bounds, drifts);
-        }
-        if (bounds != null) {
-          bounds.setLevel(row, group, bounds.computeLevel(row, minimum, drifts[group]));
-        }
+        int bits = batch.minimumBits[position];
+        minimumBits[fromIndex + position] =
+            bits <= Float.floatToRawIntBits(bestLimits[row])
+                ? compareCandidates(row, position, bounds, drifts)
+                : bits;
       }
     }
   }
 
   /** Updates the best column of {@code row}. Returns the batch's minimum over the other columns. */
-  private float compareCandidates(
+  private int compareCandidates(
       int row, int position, @Nullable TileBounds bounds, float[] drifts) {
-    float minRejectedScore = Float.POSITIVE_INFINITY;
-    while (batch.minima[position] <= bestLimits[row]) {
-      float score = batch.minima[position];
-      int column = index.kernel.removeMinimum(batch, position);
-      if (column == bestColumns[row]) {
-        continue;
-      }
-      int rejectedColumn = column;
-      float rejectedScore = score;
-      if (isNearerThanBest(row, column, score)) {
-        rejectedColumn = bestColumns[row];
-        rejectedScore = bestScores[row];
-        setBest(row, column, score);
-      }
-      if (batch.containsColumn(rejectedColumn)) {
-        minRejectedScore = Math.min(minRejectedScore, rejectedScore);
-      } else if (bounds != null) {
-        int group = index.groups.getGroup(rejectedColumn);
-        int level = bounds.computeLevel(row, rejectedScore, drifts[group]);
-        bounds.setLevel(row, group, Math.min(level, bounds.getLevel(row, group)));
-      }
+    // No column with a score above the minimum's limit can be nearest.
+    int scoreOffset = position * batch.columnCount;
+    int minOffset = 0;
+    for (int offset = 0; offset < batch.columnCount; offset++) {
+      int difference = Float.floatToRawIntBits(batch.scores[scoreOffset + offset]) ^ batch.minimumBits[position];
+      minOffset = Math.max(minOffset, offset | ((difference | -difference) >> 31));
     }
-    return Math.min(minRejectedScore, batch.minima[position]);
+    float limit = Math.min(bestLimits[row], computeLimit(row, batch.firstColumn + minOffset, batch.scores[scoreOffset + minOffset]));
+    int minRejectedBits = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
+    for (int offset = 0; offset < batch.columnCount; offset++) {
+      float score = batch.scores[position * batch.columnCount + offset];
+      if (score <= limit) {
+        score = compareCandidate(row, batch.firstColumn + offset, score, bounds, drifts);
+      }
+      minRejectedBits = Math.min(minRejectedBits, Float.floatToRawIntBits(score));
+    }
+    return minRejectedBits;
+  }
+
+  /** Returns the score of the rejected column if the batch contains it, or else infinity. */
+  private float compareCandidate(
+      int row, int column, float score, @Nullable TileBounds bounds, float[] drifts) {
+    int previousColumn = bestColumns[row];
+    float previousScore = bestScores[row];
+    if (column == previousColumn) {
+      return Float.POSITIVE_INFINITY;
+    }
+    if (!isNearerThanBest(row, column, score)) {
+      return score;
+    }
+    setBest(row, column, score);
+    if (batch.containsColumn(previousColumn)) {
+      return previousScore;
+    }
+    if (bounds != null) {
+      int group = index.groups.getGroup(previousColumn);
+      bounds.lowerLevel(group, drifts[group], row, previousScore);
+    }
+    return Float.POSITIVE_INFINITY;
   }
 
   private boolean isNearerThanBest(int row, int column, float score) {

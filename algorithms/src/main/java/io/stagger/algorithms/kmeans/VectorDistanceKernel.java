@@ -39,7 +39,7 @@ final class VectorDistanceKernel implements DistanceKernel {
   }
 
   @Override
-  public float packRow(float[] values, float scale, float[] origin, long[] pairs, int offset) {
+  public float packRow(float[] values, float scale, float[] origin, long[] pairs) {
     FloatVector scales = FloatVector.broadcast(FLOATS, scale);
     FloatVector squares = FloatVector.zero(FLOATS);
     for (int pair = 0; pair < values.length / 2; pair += LANES / 2) {
@@ -47,120 +47,48 @@ final class VectorDistanceKernel implements DistanceKernel {
           FloatVector.fromArray(FLOATS, values, 2 * pair)
               .mul(scales)
               .sub(FloatVector.fromArray(FLOATS, origin, 2 * pair));
-      centered.reinterpretAsLongs().intoArray(pairs, offset + pair);
+      centered.reinterpretAsLongs().intoArray(pairs, pair);
       squares = centered.fma(centered, squares);
     }
     return squares.reduceLanes(VectorOperators.ADD);
   }
 
   @Override
-  public float computeDotProduct(long[] left, int leftOffset, long[] right) {
+  public float computeDotProduct(long[] left, long[] right) {
     FloatVector sums = FloatVector.zero(FLOATS);
     for (int pair = 0; pair < right.length; pair += LANES / 2) {
       sums =
-          LongVector.fromArray(LONGS, left, leftOffset + pair)
+          LongVector.fromArray(LONGS, left, pair)
               .reinterpretAsFloats()
               .fma(LongVector.fromArray(LONGS, right, pair).reinterpretAsFloats(), sums);
     }
-    return sums.reduceLanes(VectorOperators.ADD);
+    return sums.reduceLanes(VectorOperators.ADD) ;
   }
 
   @Override
   public void computeScores(
-      PointTile tile,
-      int[] rows,
-      int fromIndex,
-      int toIndex,
-      CentroidIndex index,
-      ScoreBatch batch) {
-    int columnCount = batch.columnCount;
-    for (int offset = 0; offset < columnCount; offset += LANES) {
-      float[] block = index.blocks[(batch.firstColumn + offset) / LANES];
-      for (int next = fromIndex; next < toIndex; next += 4) {
-        multiplyFourRows(tile, rows, next, block, batch, (next - fromIndex) * columnCount + offset);
+      PointTile tile, int[] rows, int fromIndex, int toIndex, CentroidIndex index, ScoreBatch batch) {
+    for (int offset = 0; offset < batch.columnCount; offset += LANES) {
+      for (int position = 0; position < toIndex - fromIndex; position += 6) {
+        scoreRows(tile, rows, fromIndex + position, index, offset, batch, position);
       }
-    }
-    for (int position = 0; position < toIndex - fromIndex; position++) {
-      addNorms(tile.reducedNorms[rows[fromIndex + position]], index.reducedNorms, batch, position);
     }
   }
 
-  private static void multiplyFourRows(
-      PointTile tile, int[] rows, int first, float[] block, ScoreBatch batch, int scoreOffset) {
-    long[] pairs = tile.pairs;
-    int offset0 = rows[first] * tile.stride;
-    int offset1 = rows[first + 1] * tile.stride;
-    int offset2 = rows[first + 2] * tile.stride;
-    int offset3 = rows[first + 3] * tile.stride;
-    FloatVector direct0 = FloatVector.zero(FLOATS);
-    FloatVector direct1 = direct0;
-    FloatVector direct2 = direct0;
-    FloatVector direct3 = direct0;
-    FloatVector swapped0 = direct0;
-    FloatVector swapped1 = direct0;
-    FloatVector swapped2 = direct0;
-    FloatVector swapped3 = direct0;
+  private static void scoreRows(
+      PointTile tile, int[] rows, int first, CentroidIndex index, int offset, ScoreBatch batch, int position) {
+    int column = batch.firstColumn + offset;
+    float[] block = index.blocks[column / LANES];
+long[] pairs0 = tile.packedRows[rows[first]];long[] pairs1 = tile.packedRows[rows[first + 1]];long[] pairs2 = tile.packedRows[rows[first + 2]];long[] pairs3 = tile.packedRows[rows[first + 3]];long[] pairs4 = tile.packedRows[rows[first + 4]];long[] pairs5 = tile.packedRows[rows[first + 5]];
+FloatVector direct0 = FloatVector.fromArray(FLOATS, index.reducedNorms, column);FloatVector direct1 = direct0;FloatVector direct2 = direct0;FloatVector direct3 = direct0;FloatVector direct4 = direct0;FloatVector direct5 = direct0;
+FloatVector swapped0 = FloatVector.broadcast(FLOATS, tile.reducedNorms[rows[first]]);FloatVector swapped1 = FloatVector.broadcast(FLOATS, tile.reducedNorms[rows[first + 1]]);FloatVector swapped2 = FloatVector.broadcast(FLOATS, tile.reducedNorms[rows[first + 2]]);FloatVector swapped3 = FloatVector.broadcast(FLOATS, tile.reducedNorms[rows[first + 3]]);FloatVector swapped4 = FloatVector.broadcast(FLOATS, tile.reducedNorms[rows[first + 4]]);FloatVector swapped5 = FloatVector.broadcast(FLOATS, tile.reducedNorms[rows[first + 5]]);
     int pairCount = block.length / (2 * LANES);
     for (int pair = 0; pair < pairCount; pair++) {
       FloatVector direct = FloatVector.fromArray(FLOATS, block, pair * 2 * LANES);
       FloatVector swapped = FloatVector.fromArray(FLOATS, block, pair * 2 * LANES + LANES);
-      FloatVector point = LongVector.broadcast(LONGS, pairs[offset0 + pair]).reinterpretAsFloats();
-      direct0 = point.fma(direct, direct0);
-      swapped0 = point.fma(swapped, swapped0);
-      point = LongVector.broadcast(LONGS, pairs[offset1 + pair]).reinterpretAsFloats();
-      direct1 = point.fma(direct, direct1);
-      swapped1 = point.fma(swapped, swapped1);
-      point = LongVector.broadcast(LONGS, pairs[offset2 + pair]).reinterpretAsFloats();
-      direct2 = point.fma(direct, direct2);
-      swapped2 = point.fma(swapped, swapped2);
-      point = LongVector.broadcast(LONGS, pairs[offset3 + pair]).reinterpretAsFloats();
-      direct3 = point.fma(direct, direct3);
-      swapped3 = point.fma(swapped, swapped3);
+      FloatVector point = LongVector.broadcast(LONGS, pairs0[pair]).reinterpretAsFloats(); direct0 = point.fma(direct, direct0); swapped0 = point.fma(swapped, swapped0);point = LongVector.broadcast(LONGS, pairs1[pair]).reinterpretAsFloats(); direct1 = point.fma(direct, direct1); swapped1 = point.fma(swapped, swapped1);point = LongVector.broadcast(LONGS, pairs2[pair]).reinterpretAsFloats(); direct2 = point.fma(direct, direct2); swapped2 = point.fma(swapped, swapped2);point = LongVector.broadcast(LONGS, pairs3[pair]).reinterpretAsFloats(); direct3 = point.fma(direct, direct3); swapped3 = point.fma(swapped, swapped3);point = LongVector.broadcast(LONGS, pairs4[pair]).reinterpretAsFloats(); direct4 = point.fma(direct, direct4); swapped4 = point.fma(swapped, swapped4);point = LongVector.broadcast(LONGS, pairs5[pair]).reinterpretAsFloats(); direct5 = point.fma(direct, direct5); swapped5 = point.fma(swapped, swapped5);
     }
-    int stride = batch.columnCount;
-    direct0.add(swapped0.rearrange(SWAP_PAIRS)).intoArray(batch.scores, scoreOffset);
-    direct1.add(swapped1.rearrange(SWAP_PAIRS)).intoArray(batch.scores, scoreOffset + stride);
-    direct2.add(swapped2.rearrange(SWAP_PAIRS)).intoArray(batch.scores, scoreOffset + 2 * stride);
-    direct3.add(swapped3.rearrange(SWAP_PAIRS)).intoArray(batch.scores, scoreOffset + 3 * stride);
-  }
-
-  /** Minima compare bit patterns as integers, which avoids the NaN handling of a float minimum. */
-  private static void addNorms(
-      float pointNorm, float[] columnNorms, ScoreBatch batch, int position) {
-    FloatVector pointNorms = FloatVector.broadcast(FLOATS, pointNorm);
-    IntVector minima = IntVector.broadcast(INTS, Integer.MAX_VALUE);
-    int scoreOffset = position * batch.columnCount;
-    for (int offset = 0; offset < batch.columnCount; offset += LANES) {
-      FloatVector scores =
-          FloatVector.fromArray(FLOATS, batch.scores, scoreOffset + offset)
-              .add(FloatVector.fromArray(FLOATS, columnNorms, batch.firstColumn + offset))
-              .add(pointNorms);
-      scores.intoArray(batch.scores, scoreOffset + offset);
-      minima = minima.min(scores.reinterpretAsInts());
-    }
-    batch.minima[position] = Float.intBitsToFloat(minima.reduceLanes(VectorOperators.MIN));
-  }
-
-  @Override
-  public int removeMinimum(ScoreBatch batch, int position) {
-    int scoreOffset = position * batch.columnCount;
-    FloatVector minimum = FloatVector.broadcast(FLOATS, batch.minima[position]);
-    int removedIndex = scoreOffset;
-    int lane;
-    do {
-      lane = FloatVector.fromArray(FLOATS, batch.scores, removedIndex).eq(minimum).firstTrue();
-      removedIndex += lane;
-    } while (lane == LANES);
-    batch.scores[removedIndex] = Float.POSITIVE_INFINITY;
-    IntVector minima = IntVector.broadcast(INTS, Integer.MAX_VALUE);
-    for (int offset = 0; offset < batch.columnCount; offset += LANES) {
-      minima =
-          minima.min(
-              FloatVector.fromArray(FLOATS, batch.scores, scoreOffset + offset)
-                  .reinterpretAsInts());
-    }
-    batch.minima[position] = Float.intBitsToFloat(minima.reduceLanes(VectorOperators.MIN));
-    return batch.firstColumn + removedIndex - scoreOffset;
+direct0 = direct0.add(swapped0.rearrange(SWAP_PAIRS)); direct0.intoArray(batch.scores, position * batch.columnCount + offset); batch.lowerMinimum(position, direct0.reinterpretAsInts().reduceLanes(VectorOperators.MIN));direct1 = direct1.add(swapped1.rearrange(SWAP_PAIRS)); direct1.intoArray(batch.scores, (position + 1) * batch.columnCount + offset); batch.lowerMinimum(position + 1, direct1.reinterpretAsInts().reduceLanes(VectorOperators.MIN));direct2 = direct2.add(swapped2.rearrange(SWAP_PAIRS)); direct2.intoArray(batch.scores, (position + 2) * batch.columnCount + offset); batch.lowerMinimum(position + 2, direct2.reinterpretAsInts().reduceLanes(VectorOperators.MIN));direct3 = direct3.add(swapped3.rearrange(SWAP_PAIRS)); direct3.intoArray(batch.scores, (position + 3) * batch.columnCount + offset); batch.lowerMinimum(position + 3, direct3.reinterpretAsInts().reduceLanes(VectorOperators.MIN));direct4 = direct4.add(swapped4.rearrange(SWAP_PAIRS)); direct4.intoArray(batch.scores, (position + 4) * batch.columnCount + offset); batch.lowerMinimum(position + 4, direct4.reinterpretAsInts().reduceLanes(VectorOperators.MIN));direct5 = direct5.add(swapped5.rearrange(SWAP_PAIRS)); direct5.intoArray(batch.scores, (position + 5) * batch.columnCount + offset); batch.lowerMinimum(position + 5, direct5.reinterpretAsInts().reduceLanes(VectorOperators.MIN));
   }
 
   @Override
