@@ -78,10 +78,15 @@ record PageRankJob(GraphSummary graph, double damping, double tolerance, int rou
   }
 
   @Override
-  public boolean isContraction() { return true; }
+  public boolean isContraction() {
+    return true;
+  }
 
-/** Constant aggregates turn the problem into {@code y = cv + dPy}, and c only sets the scale. */
-@Override public boolean acceptsConstantAggregates() { return true; }
+  /** Constant aggregates turn the problem into {@code y = cv + dPy}, and c only sets the scale. */
+  @Override
+  public boolean acceptsConstantAggregates() {
+    return true;
+  }
 
   @Override
   public int getFixedRoundCount() {

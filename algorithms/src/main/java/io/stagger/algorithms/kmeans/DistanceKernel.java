@@ -46,8 +46,8 @@ interface DistanceKernel {
   int getBlockWidth();
 
   /**
-   * Writes {@code values * scale - origin} to {@code pairs}, two float32 in each element
-   * with the even dimension in the low half. Returns the squared norm.
+   * Writes {@code values * scale - origin} to {@code pairs}, two float32 in each element with the
+   * even dimension in the low half. Returns the squared norm.
    */
   float packRow(float[] values, float scale, float[] origin, long[] pairs);
 
@@ -68,10 +68,23 @@ interface DistanceKernel {
       ScoreBatch batch);
 
   /**
+   * Removes the minimum score of the batch's row {@code position}, updates that row's minimum and
+   * returns the column of the removed score.
+   */
+  int removeMinimum(ScoreBatch batch, int position);
+
+  /**
    * Lists in {@code rows} each row whose {@code level * steps[row] - drift} is below {@code
    * thresholds[row]}, where the level is the byte at bit {@code shift} of {@code levels[row]}.
    * Returns their count. The length of {@code levels} is a multiple of 64.
    */
   int selectRows(
       int[] levels, int shift, float[] steps, float drift, float[] thresholds, int[] rows);
+
+  /**
+   * Stores {@link TileBounds#computeLevel}, or the level below, in the byte at bit {@code shift} of
+   * each row of {@code levels} whose score is not negative.
+   */
+  void storeLevels(
+      int[] levels, int shift, float[] bases, float[] steps, float drift, float[] scores);
 }

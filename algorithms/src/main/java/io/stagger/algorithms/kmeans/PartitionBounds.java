@@ -67,9 +67,10 @@ final class PartitionBounds {
       } else {
         Arrays.fill(flags, -1);
       }
-      skipsRows = loadFlaggedRows(tile, flags, labels, search) < MAX_FLAGGED_SHARE * getRowCount(tile);
+      skipsRows =
+          loadFlaggedRows(tile, flags, labels, search) < MAX_FLAGGED_SHARE * getRowCount(tile);
       if (requantizes) {
-        requantizeTile(tile, previousDrifts);
+        requantizeTile(index.kernel, tile, previousDrifts);
       }
       pairCount += searchFlaggedRows(tile, flags, thresholds, labels, search);
     }
@@ -169,7 +170,7 @@ final class PartitionBounds {
    * Fits each row's levels to the distances just above its upper bound. Before the first search,
    * that bound belongs to an arbitrary centroid, so the levels start at distance 0 instead.
    */
-  private void requantizeTile(int tile, float[] previousDrifts) {
+  private void requantizeTile(DistanceKernel kernel, int tile, float[] previousDrifts) {
     int firstRow = tile * tileCapacity;
     float meanBound = computeMean(upperBounds, firstRow, firstRow + getRowCount(tile));
     float range = searchCount == 0 ? relativeRange + 0.5f : relativeRange;
@@ -180,7 +181,7 @@ final class PartitionBounds {
       steps[row] = Math.max(upperBound, meanBound) * range / TileBounds.MAX_LEVEL;
       bases[row] = searchCount == 0 ? 0 : Math.max(0, upperBound - LEVELS_BELOW_BOUND * steps[row]);
     }
-    tiles[tile].requantizeLevels(previousDrifts, bases, steps);
+    tiles[tile].requantizeLevels(kernel, previousDrifts, bases, steps);
   }
 
   private int getRowCount(int tile) {

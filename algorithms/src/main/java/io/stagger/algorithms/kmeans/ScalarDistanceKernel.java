@@ -1,5 +1,7 @@
 package io.stagger.algorithms.kmeans;
 
+import static io.stagger.algorithms.kmeans.TileBounds.MAX_LEVEL;
+
 /** The kernel for a JVM without the Vector API, or a CPU without SIMD or FMA. */
 final class ScalarDistanceKernel implements DistanceKernel {
   @Override
@@ -59,15 +61,41 @@ final class ScalarDistanceKernel implements DistanceKernel {
   }
 
   @Override
+  public int removeMinimum(ScoreBatch batch, int position) {
+    int scoreOffset = position * batch.columnCount;
+    int removedIndex = scoreOffset;
+    while (batch.scores[removedIndex] != batch.getMinimum(position)) {
+      removedIndex++;
+    }
+    batch.scores[removedIndex] = Float.POSITIVE_INFINITY;
+    batch.minimumBits[position] = Integer.MAX_VALUE;
+    for (int offset = 0; offset < batch.columnCount; offset++) {
+      batch.lowerMinimum(position, Float.floatToRawIntBits(batch.scores[scoreOffset + offset]));
+    }
+    return batch.firstColumn + removedIndex - scoreOffset;
+  }
+
+  @Override
   public int selectRows(
       int[] levels, int shift, float[] steps, float drift, float[] thresholds, int[] rows) {
     int count = 0;
     for (int row = 0; row < levels.length; row++) {
-      if (((levels[row] >>> shift) & 0xff) * steps[row] - drift < thresholds[row]) {
+      if (((levels[row] >>> shift) & MAX_LEVEL) * steps[row] - drift < thresholds[row]) {
         rows[count++] = row;
       }
     }
     return count;
+  }
+
+  @Override
+  public void storeLevels(
+      int[] levels, int shift, float[] bases, float[] steps, float drift, float[] scores) {
+    for (int row = 0; row < levels.length; row++) {
+      if (scores[row] >= 0) {
+        int level = TileBounds.computeLevel(scores[row], drift, bases[row], steps[row]);
+        levels[row] = (levels[row] & ~(MAX_LEVEL << shift)) | (level << shift);
+      }
+    }
   }
 
   private static float getEven(long pair) {

@@ -3,7 +3,7 @@ package io.stagger.algorithms.kmeans;
 /** The scores of a few rows against a range of columns. Small enough to stay in the L1 cache. */
 final class ScoreBatch {
   /** A multiple of the row count of every kernel's register block. */
-  static final int ROW_CAPACITY = 96;
+  static final int ROW_CAPACITY = 24;
 
   /** Compared as integers, which avoids the NaN handling of a floating-point minimum. */
   final int[] minimumBits = new int[ROW_CAPACITY];
@@ -28,5 +28,9 @@ final class ScoreBatch {
 
   void lowerMinimum(int position, int scoreBits) {
     minimumBits[position] = Math.min(minimumBits[position], scoreBits);
+  }
+
+  float getMinimum(int position) {
+    return Float.intBitsToFloat(minimumBits[position]);
   }
 }

@@ -17,12 +17,7 @@ final class TileBounds {
    * Subtracted before a level is rounded down. Every operand of a useful bound is below 512 steps,
    * so the float32 errors of storing and of testing it are below 2^-11 steps together.
    */
-  private static final float LEVEL_SLACK = 0x1p-7f;
-
-  /** Adding this rounds a small number to the nearest integer, in the low mantissa bits. */
-  private static final float ROUNDING_OFFSET = 0x1.8p23f;
-
-  private static final int ROUNDING_OFFSET_BITS = Float.floatToRawIntBits(ROUNDING_OFFSET);
+  static final float LEVEL_SLACK = 0x1p-7f;
 
   /** Indexed by {@code group / 4} and row. Each element holds the levels of four groups. */
   private final int[][] levels;
@@ -65,61 +60,42 @@ final class TileBounds {
     return kernel.selectRows(levels[group >> 2], getShift(group), steps, drift, thresholds, rows);
   }
 
-  /** Sets the bounds of the first {@code count} of {@code rows} from their {@code scoreBits}. */
-  void setLevels(int group, float drift, int[] rows, int[] scoreBits, int count) {
-    int[] packed = levels[group >> 2];
-    int shift = getShift(group);
-    for (int index = 0; index < count; index++) {
-      int row = rows[index];
-      int level = computeLevel(row, scoreBits[index], drift);
-      packed[row] = (packed[row] & ~(MAX_LEVEL << shift)) | (level << shift);
-    }
+  /** Sets each row's bound for {@code group} from its score, unless that is negative. */
+  void storeLevels(DistanceKernel kernel, int group, float drift, float[] scores) {
+    kernel.storeLevels(levels[group >> 2], getShift(group), bases, steps, drift, scores);
   }
 
   /** Extends a bound to one more centroid of {@code group}. */
   void lowerLevel(int group, float drift, int row, float score) {
     int level = (levels[group >> 2][row] >>> getShift(group)) & MAX_LEVEL;
-    int newLevel = Math.min(level, computeLevel(row, Float.floatToRawIntBits(score), drift));
+    int newLevel = Math.min(level, computeLevel(score, drift, bases[row], steps[row]));
     levels[group >> 2][row] ^= (level ^ newLevel) << getShift(group);
   }
 
-  private int computeLevel(int row, int scoreBits, float drift) {
-    float distance = (float) Math.sqrt(Float.intBitsToFloat(Math.max(0, scoreBits)));
-    return roundToLevel((distance + drift - bases[row]) / steps[row]);
-  }
-
-  /** Rounds down and saturates without a branch or a conversion instruction. */
-  private static int roundToLevel(float stepCount) {
-    int bits = Float.floatToRawIntBits(stepCount - (0.5f + LEVEL_SLACK) + ROUNDING_OFFSET);
-    return Math.min(MAX_LEVEL, Math.max(bits, ROUNDING_OFFSET_BITS) - ROUNDING_OFFSET_BITS);
+  /** Returns the highest level that is valid for a squared distance of at least {@code score}. */
+  static int computeLevel(float score, float drift, float base, float step) {
+    // A negative score gives NaN, which converts to 0.
+    int level = (int) (((float) Math.sqrt(score) + drift - base) / step - LEVEL_SLACK);
+    return Math.clamp(level, 0, MAX_LEVEL);
   }
 
   /** Converts all levels to {@code newBases}, {@code newSteps} and a drift of 0. */
-  void requantizeLevels(float[] drifts, float[] newBases, float[] newSteps) {
-    float[] stepCounts = new float[bases.length];
+  void requantizeLevels(DistanceKernel kernel, float[] drifts, float[] newBases, float[] newSteps) {
+    float[] scores = new float[bases.length];
     for (int group = 0; group < drifts.length; group++) {
-      int[] packed = levels[group >> 2];
-      // The compiler vectorizes these two loops, but not their fusion.
-      convertLevels(packed, getShift(group), drifts[group], newBases, newSteps, stepCounts);
-      replaceLevels(packed, getShift(group), stepCounts);
+      convertToScores(levels[group >> 2], getShift(group), drifts[group], scores);
+      kernel.storeLevels(levels[group >> 2], getShift(group), newBases, newSteps, 0, scores);
     }
     System.arraycopy(newBases, 0, bases, 0, bases.length);
     System.arraycopy(newSteps, 0, steps, 0, steps.length);
   }
 
-  private void convertLevels(
-      int[] packed, int shift, float drift, float[] newBases, float[] newSteps, float[] stepCounts) {
+  /** Has no branch for level 0, so that the compiler vectorizes it. */
+  private void convertToScores(int[] packed, int shift, float drift, float[] scores) {
     for (int row = 0; row < packed.length; row++) {
-      float bound = bases[row] + ((packed[row] >>> shift) & MAX_LEVEL) * steps[row] - drift;
-      stepCounts[row] = (bound - newBases[row]) / newSteps[row];
-    }
-  }
-
-  private static void replaceLevels(int[] packed, int shift, float[] stepCounts) {
-    for (int row = 0; row < packed.length; row++) {
-      int level = (packed[row] >>> shift) & MAX_LEVEL;
-      int newLevel = roundToLevel(stepCounts[row]) & (-level >> 31);
-      packed[row] ^= (level ^ newLevel) << shift;
+      float level = (packed[row] >>> shift) & MAX_LEVEL;
+      float bound = Math.max(0, bases[row] + level * steps[row] - drift) * Math.min(1, level);
+      scores[row] = bound * bound;
     }
   }
 

@@ -9,12 +9,17 @@ import org.jspecify.annotations.Nullable;
  * disjoint, and the reference rule decides otherwise. Holds scratch space for one thread.
  */
 final class TileSearch {
+  /** Without bounds, a batch covers this many bytes of centroids, which stay in the L1 cache. */
+  private static final int UNPRUNED_RANGE_BYTES = 32 << 10;
+
+  private static final int MAX_UNPRUNED_RANGE_LENGTH = 128;
+
   private final PointTile tile;
   private final ScoreBatch batch = new ScoreBatch();
   private final int[] selectedRows;
 
-  /** For each selected row, its minimum score over the columns other than its best. */
-  private final int[] minimumBits;
+  /** Each row's minimum score over a group's columns other than its best; -1 if not selected. */
+  private final float[] groupScores;
 
   private final int[] bestColumns;
   private final float[] bestScores;
@@ -36,7 +41,7 @@ final class TileSearch {
     int capacity = PointTile.getRowCapacity(dimensionCount);
     tile = new PointTile(dimensionCount);
     selectedRows = new int[capacity + DistanceKernel.MAX_EXTRA_ROW_COUNT];
-    minimumBits = new int[capacity];
+    groupScores = new float[capacity];
     bestColumns = new int[capacity];
     bestScores = new float[capacity];
     bestLimits = new float[capacity];
@@ -57,8 +62,7 @@ final class TileSearch {
   /** Makes {@code centroid} the best so far of a loaded {@code row}. */
   void setBestCentroid(int row, int centroid) {
     int column = index.groups.getColumn(index.centroids.getCanonical(centroid));
-    float product =
-        index.kernel.computeDotProduct(tile.packedRows[row], index.packedRows[column]);
+    float product = index.kernel.computeDotProduct(tile.packedRows[row], index.packedRows[column]);
     setBest(row, column, index.reducedNorms[column] - 2 * product + tile.reducedNorms[row]);
   }
 
@@ -78,8 +82,12 @@ final class TileSearch {
       setBestCentroid(row, Math.min(labels[firstRow + row], index.centroids.getCount() - 1));
     }
     Arrays.setAll(selectedRows, row -> Math.min(row, rowCount - 1));
-    for (int group = 0; group < index.groups.getCount(); group++) {
-      searchGroup(group, rowCount, null, new float[0]);
+    int rangeLength =
+        DistanceKernel.padLength(
+            Math.clamp(
+                UNPRUNED_RANGE_BYTES / (point.length * Float.BYTES), 1, MAX_UNPRUNED_RANGE_LENGTH));
+    for (int column = 0; column < index.getColumnCount(); column += rangeLength) {
+      searchColumns(column, rangeLength, rowCount, null, new float[0]);
     }
     for (int row = 0; row < rowCount; row++) {
       labels[firstRow + row] = getBestCentroid(row);
@@ -91,21 +99,29 @@ final class TileSearch {
    * Returns the number of such pairs of a row and a group.
    */
   int searchGroups(TileBounds bounds, float[] drifts, float[] thresholds) {
+    int groupSize = index.groups.getGroupSize();
     int pairCount = 0;
     for (int group = 0; group < drifts.length; group++) {
       int count = bounds.selectRows(index.kernel, group, drifts[group], thresholds, selectedRows);
-      searchGroup(group, count, bounds, drifts);
- bounds.setLevels(group, drifts[group], selectedRows, minimumBits, count);
+      if (count > 0) {
+        Arrays.fill(groupScores, -1);
+        searchColumns(group * groupSize, groupSize, count, bounds, drifts);
+        bounds.storeLevels(index.kernel, group, drifts[group], groupScores);
+      }
       pairCount += count;
     }
     return pairCount;
   }
 
-  /** Compares the selected rows with {@code group}, and fills {@link #minimumBits}. */
-  private void searchGroup(int group, int rowCount, @Nullable TileBounds bounds, float[] drifts) {
-    int groupSize = index.groups.getGroupSize();
-    int firstColumn = group * groupSize;
-    batch.setColumnRange(firstColumn, Math.min(groupSize, index.getColumnCount() - firstColumn));
+  /** Compares the selected rows with a range of columns, and fills {@link #groupScores}. */
+  private void searchColumns(
+      int firstColumn,
+      int maxColumnCount,
+      int rowCount,
+      @Nullable TileBounds bounds,
+      float[] drifts) {
+    batch.setColumnRange(
+        firstColumn, Math.min(maxColumnCount, index.getColumnCount() - firstColumn));
     for (int fromIndex = 0; fromIndex < rowCount; fromIndex += ScoreBatch.ROW_CAPACITY) {
       int count = Math.min(ScoreBatch.ROW_CAPACITY, rowCount - fromIndex);
       Arrays.fill(batch.minimumBits, Integer.MAX_VALUE);
@@ -113,10 +129,10 @@ final class TileSearch {
       for (int position = 0; position < count; position++) {
         int row = selectedRows[fromIndex + position];
         int bits = batch.minimumBits[position];
-        minimumBits[fromIndex + position] =
-            bits <= Float.floatToRawIntBits(bestLimits[row])
-                ? compareCandidates(row, position, bounds, drifts)
-                : bits;
+        if (bits <= Float.floatToRawIntBits(bestLimits[row])) {
+          bits = Math.max(0, compareCandidates(row, position, bounds, drifts));
+        }
+        groupScores[row] = Float.intBitsToFloat(bits);
       }
     }
   }
@@ -124,23 +140,14 @@ final class TileSearch {
   /** Updates the best column of {@code row}. Returns the batch's minimum over the other columns. */
   private int compareCandidates(
       int row, int position, @Nullable TileBounds bounds, float[] drifts) {
-    // No column with a score above the minimum's limit can be nearest.
-    int scoreOffset = position * batch.columnCount;
-    int minOffset = 0;
-    for (int offset = 0; offset < batch.columnCount; offset++) {
-      int difference = Float.floatToRawIntBits(batch.scores[scoreOffset + offset]) ^ batch.minimumBits[position];
-      minOffset = Math.max(minOffset, offset | ((difference | -difference) >> 31));
-    }
-    float limit = Math.min(bestLimits[row], computeLimit(row, batch.firstColumn + minOffset, batch.scores[scoreOffset + minOffset]));
-    int minRejectedBits = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
-    for (int offset = 0; offset < batch.columnCount; offset++) {
-      float score = batch.scores[position * batch.columnCount + offset];
-      if (score <= limit) {
-        score = compareCandidate(row, batch.firstColumn + offset, score, bounds, drifts);
-      }
-      minRejectedBits = Math.min(minRejectedBits, Float.floatToRawIntBits(score));
-    }
-    return minRejectedBits;
+    int minRejectedBits = Integer.MAX_VALUE;
+    do {
+      float score = batch.getMinimum(position);
+      int column = index.kernel.removeMinimum(batch, position);
+      float rejectedScore = compareCandidate(row, column, score, bounds, drifts);
+      minRejectedBits = Math.min(minRejectedBits, Float.floatToRawIntBits(rejectedScore));
+    } while (batch.getMinimum(position) <= bestLimits[row]);
+    return Math.min(minRejectedBits, batch.minimumBits[position]);
   }
 
   /** Returns the score of the rejected column if the batch contains it, or else infinity. */
