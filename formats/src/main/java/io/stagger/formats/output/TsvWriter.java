@@ -1,64 +1,83 @@
 package io.stagger.formats.output;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.stagger.api.graph.VertexIds;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 
-/** Writes {@code id<TAB>value} lines, with the shortest decimal that parses to the same double. */
+/** Writes {@code id<TAB>value} lines. */
 final class TsvWriter {
-  private static final int BUFFER_BYTES = 64 * 1024;
+  private static final int FLUSH_BYTES = 64 * 1024;
+  private static final int MAX_NUMERIC_ROW_BYTES = 2 * (DecimalEncoder.MAX_BYTES + 1);
+
+  private byte[] buffer = new byte[FLUSH_BYTES + MAX_NUMERIC_ROW_BYTES];
+  private int length;
 
   private TsvWriter() {}
 
   static void writeTable(Path path, List<TableRows> batches) throws IOException {
-    // Each char holds one byte, so string ids pass through without being decoded.
-    StringBuilder text = new StringBuilder(2 * BUFFER_BYTES);
+    TsvWriter writer = new TsvWriter();
     try (OutputStream output = Files.newOutputStream(path)) {
       for (TableRows rows : batches) {
-        for (int row = 0; row < rows.values().length; row++) {
-          appendRow(rows, row, text);
-          if (text.length() >= BUFFER_BYTES) {
-            output.write(text.toString().getBytes(ISO_8859_1));
-            text.setLength(0);
-          }
+        for (int row = 0; row < rows.values().length; ) {
+          row = writer.fillBuffer(rows, row);
+          output.write(writer.buffer, 0, writer.length);
         }
       }
-      output.write(text.toString().getBytes(ISO_8859_1));
     }
   }
 
-  private static void appendRow(TableRows rows, int row, StringBuilder text) {
-    if (rows.ids() instanceof VertexIds.Text ids) {
-      int start = ids.offsets()[row];
-      appendTextId(new String(ids.utf8(), start, ids.offsets()[row + 1] - start, ISO_8859_1), text);
-    } else {
-      text.append(((VertexIds.Numeric) rows.ids()).values()[row]);
+  /** Encodes rows from index {@code row} on, and returns the index of the first that is left. */
+  private int fillBuffer(TableRows rows, int row) {
+    for (length = 0; length < FLUSH_BYTES && row < rows.values().length; row++) {
+      if (rows.ids() instanceof VertexIds.Text ids) {
+        appendTextId(ids.utf8(), ids.offsets()[row], ids.offsets()[row + 1]);
+      } else {
+        length =
+            DecimalEncoder.encodeLong(
+                ((VertexIds.Numeric) rows.ids()).values()[row], buffer, length);
+      }
+      buffer[length++] = '\t';
+      long value = rows.values()[row];
+      length =
+          rows.isFloat()
+              ? DecimalEncoder.encodeDouble(Double.longBitsToDouble(value), buffer, length)
+              : DecimalEncoder.encodeLong(value, buffer, length);
+      buffer[length++] = '\n';
     }
-    text.append('\t');
-    if (rows.isFloat()) {
-      text.append(Double.longBitsToDouble(rows.values()[row]));
-    } else {
-      text.append(rows.values()[row]);
-    }
-    text.append('\n');
+    return row;
   }
 
-  /** Quotes only an id that would otherwise read back differently. */
-  private static void appendTextId(String id, StringBuilder text) {
-    if (id.isEmpty()
-        || "\"# ".indexOf(id.charAt(0)) >= 0
-        || id.endsWith(" ")
-        || id.indexOf('\t') >= 0
-        || id.indexOf('\n') >= 0
-        || id.indexOf('\r') >= 0) {
-      text.append('"').append(id.replace("\"", "\"\"")).append('"');
-    } else {
-      text.append(id);
+  private void appendTextId(byte[] utf8, int start, int end) {
+    int capacity = FLUSH_BYTES + 2 * (end - start) + MAX_NUMERIC_ROW_BYTES;
+    if (capacity > buffer.length) {
+      buffer = Arrays.copyOf(buffer, 2 * capacity);
     }
+    if (!needsQuotes(utf8, start, end)) {
+      System.arraycopy(utf8, start, buffer, length, end - start);
+      length += end - start;
+      return;
+    }
+    buffer[length++] = '"';
+    for (int index = start; index < end; index++) {
+      buffer[length++] = utf8[index];
+      if (utf8[index] == '"') {
+        buffer[length++] = '"';
+      }
+    }
+    buffer[length++] = '"';
+  }
+
+  /** Returns whether the id would read back differently without quotes. */
+  private static boolean needsQuotes(byte[] utf8, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (utf8[index] == '\t' || utf8[index] == '\n' || utf8[index] == '\r') {
+        return true;
+      }
+    }
+    return start == end || "\"# ".indexOf(utf8[start]) >= 0 || utf8[end - 1] == ' ';
   }
 }
