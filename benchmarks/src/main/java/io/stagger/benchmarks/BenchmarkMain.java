@@ -1,7 +1,10 @@
 package io.stagger.benchmarks;
 
+import io.stagger.benchmarks.machines.DigestCommands;
 import io.stagger.benchmarks.machines.StragglersCommand;
 import io.stagger.benchmarks.nightly.NightlyCommand;
+import io.stagger.benchmarks.peers.PeersCommand;
+import io.stagger.benchmarks.timeline.TimelineCommand;
 import io.stagger.cli.console.CommandRunner;
 import java.util.Locale;
 import picocli.CommandLine;
@@ -13,7 +16,12 @@ public final class BenchmarkMain {
   public static void main(String[] arguments) {
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     CommandLine parser =
-        new CommandLine(new NightlyCommand()).addSubcommand(new StragglersCommand());
+        new CommandLine(new NightlyCommand())
+            .addSubcommand(new StragglersCommand())
+            .addSubcommand(new DigestCommands.Digest())
+            .addSubcommand(new DigestCommands.Compare())
+            .addSubcommand(new PeersCommand())
+            .addSubcommand(new TimelineCommand());
     System.exit(CommandRunner.runCommand(parser, arguments));
   }
 }

@@ -13,7 +13,6 @@ import io.stagger.client.StaggerClient;
 import io.stagger.client.model.InputKind;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
-import io.stagger.client.model.Sync;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -67,11 +66,7 @@ final class ClusterExecutor implements JobExecutor {
       currentCluster = cluster;
       for (int warmup = 0; warmup < warmupCount; warmup++) {
         System.err.println("Warming up");
-        runJobs(
-            cluster,
-            inputs,
-            new Configuration(Sync.PARTIAL, StragglerSchedule.NONE, List.of()),
-            outputDirectory);
+        runJobs(cluster, inputs, Configuration.DEFAULT, outputDirectory);
       }
     }
     SequencedMap<String, TimedJob> jobs = runJobs(cluster, inputs, configuration, outputDirectory);

@@ -99,12 +99,6 @@ public final class NightlyCommand extends BaseCommand {
   int warmupCount = 1;
 
   @Option(
-      names = "--verify",
-      description =
-          "k-means check: 'full' repeats every round in the reference; 'labels' checks the final labels, and that all runs are identical. Default: full.")
-  ResultChecker.Mode verifyMode = ResultChecker.Mode.FULL;
-
-  @Option(
       names = "--traces",
       paramLabel = "DIR",
       description = "Keep the node logs, and each configuration's last trace and job.json.")
@@ -113,7 +107,7 @@ public final class NightlyCommand extends BaseCommand {
   @Override
   public Integer call() throws Exception {
     SequencedMap<String, Path> inputs = workload.prepareInputs();
-    ResultChecker checker = new ResultChecker(workload, verifyMode);
+    ResultChecker checker = new ResultChecker(workload);
     Map<String, Samples> rows = new LinkedHashMap<>();
     Samples totals = new Samples();
     try (JobExecutor executor = createExecutor()) {
@@ -206,7 +200,7 @@ public final class NightlyCommand extends BaseCommand {
     StringBuilder text =
         new StringBuilder(
             "Every result was verified (--verify %s).\n"
-                .formatted(verifyMode.name().toLowerCase(Locale.ROOT)));
+                .formatted(workload.verifyMode.name().toLowerCase(Locale.ROOT)));
     text.append(
         TextFormat.formatTable(
             headings,
@@ -216,9 +210,6 @@ public final class NightlyCommand extends BaseCommand {
                         Stream.of(row.getKey()),
                         headings.stream().skip(1).map(row.getValue()::formatSummary))
                     .toList()));
-    for (String label : totals.getValues().keySet()) {
-      text.append("\nnightly %s: %s s".formatted(label, totals.formatSummary(label)));
-    }
-    return text.toString();
+    return text + "\n" + totals.formatLines("nightly ", " s");
   }
 }

@@ -36,9 +36,9 @@ public final class ResultChecker {
   private @Nullable ExpectedRanks expectedRanks;
   private @Nullable String clusteringDigest;
 
-  public ResultChecker(Workload workload, Mode mode) {
+  public ResultChecker(Workload workload) {
     this.workload = workload;
-    this.mode = mode;
+    this.mode = workload.verifyMode;
   }
 
   /** Throws unless {@code outputDirectory} holds the right answer for each input. */

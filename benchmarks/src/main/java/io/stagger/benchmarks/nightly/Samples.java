@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Repeated measurements, by name in the order of their first appearance. */
 public final class Samples {
@@ -27,6 +28,13 @@ public final class Samples {
   public String formatSummary(String name) {
     List<Double> values = sortValues(name);
     return "%.2f (%.2f-%.2f)".formatted(getMedian(name), values.getFirst(), values.getLast());
+  }
+
+  /** Returns one line for each name. */
+  public String formatLines(String prefix, String unit) {
+    return valuesByName.keySet().stream()
+        .map(name -> prefix + name + ": " + formatSummary(name) + unit)
+        .collect(Collectors.joining("\n"));
   }
 
   private List<Double> sortValues(String name) {

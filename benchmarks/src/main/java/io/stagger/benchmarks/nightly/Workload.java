@@ -74,7 +74,7 @@ public final class Workload {
   @Nullable Path pointInput;
 
   @Option(names = "--dimensions", description = "Default: 128.")
-  int dimensionCount = 128;
+  public int dimensionCount = 128;
 
   @Option(names = "--k", description = "Default: 2000.")
   public int clusterCount = 2000;
@@ -86,6 +86,12 @@ public final class Workload {
       names = "--seed",
       description = "Seeds the inputs and the straggler schedules. Default: 1.")
   long seed = 1;
+
+  @Option(
+      names = "--verify",
+      description =
+          "k-means check: 'full' repeats every round in the reference; 'labels' checks the final labels, and that all runs are identical. Default: full.")
+  ResultChecker.Mode verifyMode = ResultChecker.Mode.FULL;
 
   @Option(
       names = "--cache",

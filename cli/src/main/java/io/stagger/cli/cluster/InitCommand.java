@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
     },
     footer = {
       "%nExample:",
-      "  stagger cluster init --cluster prod --coordinator-hosts node0,node1,node2 --allowed-root /data"
+      "  stagger cluster init --cluster prod --coordinator-hosts host-a,host-b,host-c --allowed-root /data"
     })
 final class InitCommand extends ClusterCommand {
   @Option(

@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
     footer = {
       "%nExamples:",
       "  stagger cluster start --cluster my-cluster --workers 16 --worker-cpus 8-23",
-      "  stagger cluster start --cluster /var/lib/stagger --host node7 --no-wait"
+      "  stagger cluster start --cluster /var/lib/stagger --host host-a --no-wait"
     })
 final class StartCommand extends ClusterCommand {
   private static final Duration RESTART_INTERVAL = Duration.ofSeconds(5);

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
     },
     footer = {
       "%nExample:",
-      "  stagger worker --cluster /var/lib/stagger --host node7 --worker-threads 8"
+      "  stagger worker --cluster /var/lib/stagger --host host-a --worker-threads 8"
     })
 public final class WorkerCommand extends ClusterCommand {
   @Option(

@@ -73,7 +73,9 @@ final class NodeCommandLine {
       command.addAll(List.of("-Xms16m", "-Xmn8m", "-XX:TrimNativeHeapInterval=10000"));
       builder.environment().put("MALLOC_ARENA_MAX", "1");
     } else {
-      command.add("-Xms" + Math.min(dataBytes / 2 / MIB, 768L * threadCount) + "m");
+      // Parsed edges are short-lived, so the young generation should hold a whole import.
+      long initialMib = Math.min(dataBytes / 2 / MIB, 768L * threadCount);
+      command.addAll(List.of("-Xms" + initialMib + "m", "-Xmn" + initialMib * 2 / 3 + "m"));
       command.add("-XX:+UseTransparentHugePages");
       builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     }

@@ -1,0 +1,74 @@
+package io.stagger.benchmarks.machines;
+
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.InputFile;
+import io.stagger.formats.npy.NpyArray;
+import java.io.IOException;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * A summary of the result files on one machine, by path below the output directory. A part that two
+ * machines have written therefore counts once.
+ */
+record ResultDigest(Map<String, RankSketch> rankParts, Map<String, ArrayPart> arrayParts) {
+  private static final Pattern ARRAY_FILE = Pattern.compile("([^/]+)(?:/part-(\\d+))?\\.npy");
+
+  /** The {@code checksum} is a sum over elements and their indexes in the whole array. */
+  record ArrayPart(String array, long rowCount, long checksum) {
+    ArrayPart addPart(ArrayPart other) {
+      return new ArrayPart(array, rowCount + other.rowCount, checksum + other.checksum);
+    }
+  }
+
+  static ResultDigest readDirectory(Path directory) throws IOException {
+    Map<String, InputFile> rankFiles = new HashMap<>();
+    Map<String, ArrayPart> arrayParts = new HashMap<>();
+    Path root = directory.toRealPath();
+    for (InputFile file : FileAccess.createUnrestricted().listFiles(root.toString())) {
+      String name = root.relativize(Path.of(file.name())).toString();
+      Matcher matcher = ARRAY_FILE.matcher(name);
+      if (matcher.matches()) {
+        long firstRow = matcher.group(2) == null ? 0 : Long.parseLong(matcher.group(2));
+        arrayParts.put(name, readArrayPart(matcher.group(1), firstRow, Path.of(file.name())));
+      } else if (name.startsWith("ranks/")) {
+        rankFiles.put(name, file);
+      }
+    }
+    return new ResultDigest(
+        List.copyOf(rankFiles.entrySet()).parallelStream()
+            .collect(
+                Collectors.toMap(Map.Entry::getKey, file -> RankSketch.readFile(file.getValue()))),
+        arrayParts);
+  }
+
+  RankSketch sumRanks() {
+    return rankParts.values().stream().reduce(RankSketch.EMPTY, RankSketch::addSketch);
+  }
+
+  Map<String, ArrayPart> sumArrays() {
+    return arrayParts.values().stream()
+        .collect(
+            Collectors.toMap(ArrayPart::array, part -> part, ArrayPart::addPart, TreeMap::new));
+  }
+
+  private static ArrayPart readArrayPart(String name, long firstRow, Path file) throws IOException {
+    NpyArray array = NpyArray.read(file);
+    int[] words = array.values().content().toArray(ValueLayout.JAVA_INT_UNALIGNED);
+    long rowCount = array.shape()[0];
+    long index = firstRow * (words.length / Math.max(1, rowCount));
+    long checksum = 0;
+    for (int word : words) {
+      checksum += (word + 1L) * (new SplittableRandom(index++).nextLong() | 1);
+    }
+    return new ArrayPart(name, rowCount, checksum);
+  }
+}

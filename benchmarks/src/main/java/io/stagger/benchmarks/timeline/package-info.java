@@ -1,0 +1,2 @@
+/** Draws job traces. */
+package io.stagger.benchmarks.timeline;
