@@ -5,9 +5,7 @@ import io.stagger.transport.proto.BlockRef;
 import io.stagger.worker.pointimport.PointLayout;
 import io.stagger.worker.stage.StageContext;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Provides the points of partitions, from the job cache or else from their blocks. */
@@ -23,12 +21,6 @@ final class PartitionLoader {
 
   boolean isLocal(int partition) {
     return context.getBlocks().isLocal(points.getBlock(partition).getId());
-  }
-
-  /** Returns the other members that the dataset names as holders of {@code partition}. */
-  IntStream streamOtherHolders(int partition) {
-    return Arrays.stream(context.getBlocks().listHolderMembers(points.getBlock(partition)))
-        .filter(member -> member != context.getMemberIndex());
   }
 
   /** Returns the points, or starts to read them, once, and returns null. */

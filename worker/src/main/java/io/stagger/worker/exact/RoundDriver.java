@@ -36,9 +36,9 @@ final class RoundDriver<M> implements AllReduce.Listener {
     publisher = new BatchPublisher(services, allReduce, table);
     scheduler =
         new SliceScheduler<>(
-            services, table, loader, firstState, publisher::publishBatch, this::advanceWork);
+            services, table, loader, firstState, publisher::publishBatch, this::onProgress);
     thief = new SliceThief<>(services, table, scheduler);
-    donor = new SliceDonor<>(services, table, loader, scheduler);
+    donor = new SliceDonor<>(services, table, scheduler);
     snapshots = new SnapshotExchange<>(services, firstState, this::onNextState);
     checkpoints = new CheckpointCommitter<>(services);
     result = new ResultCommitter<>(services);
@@ -149,11 +149,16 @@ final class RoundDriver<M> implements AllReduce.Listener {
     return services.options().speculates() && state.getPhase() == Phase.ITERATION;
   }
 
+  private void onProgress() {
+    advanceWork();
+    donor.serveThieves();
+  }
+
   /** Takes every step that the current state allows. Runs after each event. */
   private void advanceWork() {
     scheduler.startTasks();
     if (services.options().reassigns()) {
-      donor.offerWorkIfLagging();
+
       thief.sendForecastIfDue();
       thief.requestWorkIfIdle();
     }
@@ -182,6 +187,6 @@ final class RoundDriver<M> implements AllReduce.Listener {
       }
     }
     checkpoints.commitIfResponsible();
-    advanceWork();
+    onProgress();
   }
 }

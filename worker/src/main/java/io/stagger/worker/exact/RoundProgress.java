@@ -11,6 +11,7 @@ final class RoundProgress {
   private long sliceNanos;
   private long peakSliceNanos;
   private long rebuildNanos;
+  private long lastTaskEndNanos;
 
   RoundProgress(StageServices services) {
     this.services = services;
@@ -24,6 +25,11 @@ final class RoundProgress {
     }
     taskCount = 0;
     roundStartNanos = services.getNanoTime();
+    lastTaskEndNanos = roundStartNanos;
+  }
+
+  void recordTaskStart(boolean isRebuild) {
+    lastTaskEndNanos = services.getNanoTime() + (isRebuild ? estimateRebuildNanos() : sliceNanos);
   }
 
   void recordTask(long durationNanos) {
@@ -38,10 +44,10 @@ final class RoundProgress {
   }
 
   void recordRebuild(long durationNanos) {
-    rebuildNanos = durationNanos;
+    rebuildNanos = (estimateRebuildNanos() + durationNanos) / 2;
   }
 
-  /** Returns the duration of the last rebuild, or else of a slice in the most expensive round. */
+  /** Until it is measured, a rebuild counts as a slice of the most expensive round. */
   long estimateRebuildNanos() {
     return rebuildNanos > 0 ? rebuildNanos : peakSliceNanos;
   }
@@ -50,10 +56,11 @@ final class RoundProgress {
     return services.getNanoTime() - roundStartNanos;
   }
 
-  /**
-   * Returns the time for {@code sliceCount} more slices, or 0 until the round has a measurement.
-   */
+  /** Returns the time for the running tasks and {@code sliceCount} more, or 0 if unmeasured. */
   long estimateNanos(int sliceCount) {
-    return taskCount == 0 ? 0 : sliceCount * sliceNanos / services.context().getThreadCount();
+    long runningNanos = Math.max(0, lastTaskEndNanos - services.getNanoTime());
+    return taskCount == 0 && sliceCount > 0
+        ? 0
+        : (runningNanos + sliceCount * sliceNanos) / services.context().getThreadCount();
   }
 }

@@ -63,6 +63,9 @@ final class RowCodec {
 
   /** Returns the remaining bytes of all {@code buffers}, whose positions do not change. */
   static ByteBuffer concatenateBuffers(List<ByteBuffer> buffers) {
+    if (buffers.size() == 1) {
+      return buffers.getFirst();
+    }
     ByteBuffer output = allocateBuffer(buffers.stream().mapToInt(ByteBuffer::remaining).sum());
     buffers.forEach(buffer -> output.put(buffer.duplicate()));
     return output.flip();

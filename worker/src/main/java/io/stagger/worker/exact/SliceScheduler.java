@@ -155,6 +155,10 @@ final class SliceScheduler<M> {
     return state.round();
   }
 
+  long estimateRemainingNanos() {
+    return isWaiting() ? 0 : progress.estimateNanos(pendingSlices.size());
+  }
+
   RoundProgress getProgress() {
     return progress;
   }
@@ -193,6 +197,7 @@ final class SliceScheduler<M> {
     busySlices.set(id);
     batch.slices().set(id);
     runningCount++;
+    progress.recordTaskStart(needsReplay);
     services
         .lanes()
         .runMap(

@@ -33,10 +33,6 @@ final class SliceThief<M> {
   private boolean hasSentForecast;
   private boolean hasAnnouncedIdle;
   private int requestedDonor = NO_MEMBER;
-  private long requestNanos;
-
-  /** The last measured time to receive one cache, or 0. */
-  private long handoverNanos;
 
   SliceThief(StageServices services, SliceTable<M> table, SliceScheduler<M> scheduler) {
     this.services = services;
@@ -64,7 +60,7 @@ final class SliceThief<M> {
   /** Sends the round's forecast once a quarter of the estimated time has passed. */
   void sendForecastIfDue() {
     RoundProgress progress = scheduler.getProgress();
-    long remainingNanos = progress.estimateNanos(scheduler.getPendingSlices().size());
+    long remainingNanos = scheduler.estimateRemainingNanos();
     if (!hasSentForecast
         && remainingNanos > 0
         && progress.getElapsedNanos() > Math.max(MIN_NANOS_BEFORE_FORECAST, remainingNanos / 3)) {
@@ -85,7 +81,7 @@ final class SliceThief<M> {
       requestedDonor =
           Collections.max(remainingNanosByDonor.entrySet(), Map.Entry.comparingByValue()).getKey();
       remainingNanosByDonor.remove(requestedDonor);
-      requestNanos = services.getNanoTime();
+
       Thief thief = describeThief(groupRemoteSlices().getOrDefault(requestedDonor, List.of()));
       services.messenger().send(requestedDonor, ExactMessage.newBuilder().setStealRequest(thief));
     }
@@ -126,9 +122,6 @@ final class SliceThief<M> {
           grant.getSlicesList().stream().map(GrantedSlice::getSlice).toList(), donor);
       if (donor == requestedDonor) {
         requestedDonor = NO_MEMBER;
-        if (caches.hasRemaining()) {
-          handoverNanos = (services.getNanoTime() - requestNanos) / grant.getSlicesCount();
-        }
       }
       onOffer(donor, round, grant.getRemainingNanos());
     }
@@ -168,11 +161,8 @@ final class SliceThief<M> {
   private Thief describeThief(List<Slice<M>> slices) {
     long rebuildNanos = scheduler.getProgress().estimateRebuildNanos();
     return Thief.newBuilder()
-        .setRemainingNanos(
-            scheduler.getProgress().estimateNanos(scheduler.getPendingSlices().size()))
+        .setRemainingNanos(scheduler.estimateRemainingNanos())
         .setRebuildNanos(rebuildNanos)
-        .setHandoverNanos(
-            handoverNanos > 0 ? Math.min(handoverNanos, rebuildNanos) : rebuildNanos / 4)
         .addAllPartitions(slices.stream().map(table::getPartition).distinct().toList())
         .setSliceNanos(scheduler.getProgress().getSliceNanos())
         .setThreadCount(services.context().getThreadCount())
