@@ -27,6 +27,7 @@ final class Convergence {
   private double firstEstimate = Double.NaN;
 
   private double errorBound;
+  private double[] constantAggregates = new double[0];
   private double meanResidual = Double.POSITIVE_INFINITY;
 
   /** {@code checkpoint} is the summary of the global round from which the attempt starts. */
@@ -51,6 +52,15 @@ final class Convergence {
 
   long getGlobalRoundCount() {
     return globalRoundCount;
+  }
+
+  /** Returns the aggregates that sweeps use in every view, or an empty array if none are set. */
+  double[] getConstantAggregates() {
+    return constantAggregates;
+  }
+
+  void setConstantAggregates(double[] aggregates) {
+    constantAggregates = aggregates;
   }
 
   void recordFreeze(long nowNanos) {

@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * view. Reassignment, a pause and a crash are all handled as a change of view.
  */
 public final class FixedPointStage implements Stage {
-  /** A view change costs about this many rounds. */
-  private static final int VIEW_CHANGE_ROUNDS = 3;
 
   private record Message(int sender, Envelope envelope, ByteBuffer payload) {}
 
@@ -204,14 +202,16 @@ public final class FixedPointStage implements Stage {
           .toProgress()
           .setMember(runtime.getMember())
           .setLoadedFraction(loadNanos > 0 ? 1 : partitions.getLoadedFraction())
-          .setElapsedNanos(getLoadNanos())
+          .setLoadNanos(getLoadNanos())
           .build();
     }
 
     @Override
-    public boolean isWorthRebalancing() {
-      return (view.getOrdinal() == 0 || requireNonNull(session).getRound() >= VIEW_CHANGE_ROUNDS)
-          && runtime.convergence().estimateRemainingRounds() > VIEW_CHANGE_ROUNDS;
+    public double estimateRemainingRounds() {
+      return view.getOrdinal() == 0
+              || requireNonNull(session).getRound() >= LagMonitor.VIEW_CHANGE_ROUNDS
+          ? runtime.convergence().estimateRemainingRounds()
+          : 0;
     }
 
     @Override

@@ -36,6 +36,7 @@ final class RoundLoop {
   private final List<Contributions> outputs;
   private final InboundStreams inbound;
   private final Publisher publisher;
+  private final boolean eager;
   private final Listener listener;
   private final long priorRoundCount;
 
@@ -52,7 +53,9 @@ final class RoundLoop {
       List<ActivePartition> partitions,
       InboundStreams inbound,
       Publisher publisher,
+      boolean eager,
       Listener listener) {
+    this.eager = eager;
     this.runtime = runtime;
     this.partitions = partitions;
     this.inbound = inbound;
@@ -76,7 +79,11 @@ final class RoundLoop {
                 publication.createEncodingPhase()),
             () -> {
               double[] aggregates = Totals.ofPartitions(job, partitions).aggregates();
-              publication.send(new Totals(Double.POSITIVE_INFINITY, aggregates));
+              publication.send(
+                  new Totals(
+                      Double.POSITIVE_INFINITY,
+                      aggregates,
+                      runtime.convergence().getConstantAggregates()));
               onBatchComplete();
             });
   }
@@ -118,9 +125,7 @@ final class RoundLoop {
   }
 
   private void runRound(Inputs inputs) {
-    if (round == 1 || job.getFixedRoundCount() > 0 || !job.acceptsConstantAggregates()) {
-      sweepAggregates = inputs.totals().aggregates();
-    }
+    updateSweepAggregates(inputs.totals());
     double[] aggregates = sweepAggregates;
     double meanResidual = runtime.convergence().getMeanResidual();
     Publication publication = publisher.prepareVersion(outputs, round, meanResidual);
@@ -147,13 +152,24 @@ final class RoundLoop {
             phases,
             () -> {
               publication.send(Totals.ofPartitions(job, partitions));
-              if (runtime.tuning().maxStaleness() > 0) {
+              if (eager) {
                 eagerPartitions =
                     partitions.stream().filter(ActivePartition::needsEagerSweep).toList();
               }
               onBatchComplete();
               runtime.context().reportProgress(runtime.convergence().toProgress());
             });
+  }
+
+  private void updateSweepAggregates(Totals totals) {
+    if (job.getFixedRoundCount() > 0 || !job.acceptsConstantAggregates()) {
+      sweepAggregates = totals.aggregates();
+    } else if (round == 1) {
+      // All members of a view get the same totals of round 0, so they solve the same problem.
+      double[] earlier = totals.constantAggregates();
+      sweepAggregates = earlier.length > 0 ? earlier : totals.aggregates();
+      runtime.convergence().setConstantAggregates(sweepAggregates);
+    }
   }
 
   /** Includes the outputs of this member, so that its partitions are swept as one. */

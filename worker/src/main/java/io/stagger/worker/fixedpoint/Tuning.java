@@ -12,9 +12,15 @@ import java.util.Map;
  * The engine switches of a fixed-point job.
  *
  * @param maxStaleness the rounds by which a stream may trail when its receiver proceeds
+ * @param eagerSweeps whether a member sweeps again while it waits for inputs
  * @param grid whether relays combine each group's contributions
  */
-record Tuning(int maxStaleness, boolean reassignment, boolean grid, Duration checkpointInterval) {
+record Tuning(
+    int maxStaleness,
+    boolean eagerSweeps,
+    boolean reassignment,
+    boolean grid,
+    Duration checkpointInterval) {
   /**
    * The grid is off up to this many members. It cuts a member's messages per round from N to about
    * 2 sqrt(N), but decodes and sends most values twice. Set {@code exchange=grid} on a smaller
@@ -30,8 +36,10 @@ record Tuning(int maxStaleness, boolean reassignment, boolean grid, Duration che
     int maxStaleness = parseCount(switches, "max-staleness", 4, 64);
     boolean reassignment = parseChoice(switches, "reassignment", "true", "false", true);
     boolean large = assignment.getMembersCount() > MAX_DIRECT_MEMBERS;
+    boolean eagerSweeps = parseChoice(switches, "eager-sweeps", "true", "false", true);
     return new Tuning(
         barrier ? 0 : maxStaleness,
+        !barrier && eagerSweeps,
         !barrier && reassignment,
         parseChoice(switches, "exchange", "grid", "direct", large),
         Duration.ofMillis(

@@ -70,7 +70,8 @@ final class ViewSession implements RoundLoop.Listener {
 
   void startRounds(List<ActivePartition> ownedPartitions) {
     partitions = ownedPartitions;
-    loop = new RoundLoop(runtime, partitions, inbound, publisher, this);
+    boolean eager = runtime.tuning().eagerSweeps() && view.getCapacity(runtime.getMember()) == 1;
+    loop = new RoundLoop(runtime, partitions, inbound, publisher, eager, this);
     loop.start();
   }
 

@@ -1,5 +1,7 @@
 package io.stagger.worker.fixedpoint.view;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stagger.worker.fixedpoint.proto.MemberProgress;
 import java.util.Collection;
 import java.util.HashMap;
@@ -8,62 +10,110 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
 /**
- * Decides from observed progress which members are slow. Two things prevent oscillation: the gap
- * between the ratios for becoming slow and for recovering, and a minimum time as a slow member that
- * doubles with each relapse.
+ * Decides from observed progress which members are slow. A member must lag for about as long as a
+ * view change takes, because garbage collection and compilation slow healthy members briefly. Two
+ * things prevent oscillation: the gap between the ratios for becoming slow and for recovering, and
+ * a minimum time as a slow member that doubles with each relapse.
  */
 final class CapacityEstimator {
   private static final double SLOW_RATIO = 0.5;
-  private static final double RECOVERED_RATIO = 0.75;
+  private static final double RECOVERED_RATIO = 0.7;
   private static final float MIN_CAPACITY = 0.01f;
-  private static final long MIN_LOAD_NANOS = 150_000_000;
+  private static final long MIN_LAG_NANOS = 200_000_000;
   private static final long MIN_SLOW_NANOS = 1_000_000_000;
   private static final long RELAPSE_NANOS = 3_000_000_000L;
 
-  /** The last change of one member, and its minimum time as a slow member. */
-  private record Transition(long timeNanos, long minSlowNanos) {}
+  /** Returning partitions saves about a tenth of each round, so it pays only over this many. */
+  private static final int MIN_ROUNDS_FOR_RETURN = 30;
 
-  private final Map<Integer, Transition> transitions = new HashMap<>();
+  private record Medians(
+      double loadedFraction, double loadNanos, double peakSpeed, double sustainedSpeed) {}
+
+  private static final class History {
+    /** When the member was last seen at a speed that fits its capacity. */
+    long onPaceNanos;
+
+    long changedNanos;
+    long minSlowNanos = MIN_SLOW_NANOS;
+
+    History(long nowNanos) {
+      onPaceNanos = nowNanos;
+      changedNanos = nowNanos - RELAPSE_NANOS;
+    }
+  }
+
+  private final Map<Integer, History> histories = new HashMap<>();
 
   /** Updates {@code capacities} from the latest {@code progress} of the active members. */
   void updateCapacities(
-      Map<Integer, Float> capacities, Collection<MemberProgress> progress, long nowNanos) {
+      Map<Integer, Float> capacities,
+      Collection<MemberProgress> progress,
+      double remainingRounds,
+      long nowNanos) {
     List<MemberProgress> healthy =
         progress.stream().filter(member -> !capacities.containsKey(member.getMember())).toList();
     if (healthy.isEmpty()) {
       return;
     }
-    double loadedFraction = findMedian(healthy, MemberProgress::getLoadedFraction);
-    double loadNanos = -findMedian(healthy, member -> (double) -member.getElapsedNanos());
-    double peakSpeed = findMedian(healthy, MemberProgress::getPeakSpeed);
-    double sustainedSpeed = findMedian(healthy, MemberProgress::getSustainedSpeed);
+    Medians medians =
+        new Medians(
+            findMedian(healthy, MemberProgress::getLoadedFraction),
+            -findMedian(healthy, member -> (double) -member.getLoadNanos()),
+            findMedian(healthy, MemberProgress::getPeakSpeed),
+            findMedian(healthy, MemberProgress::getSustainedSpeed));
+    // The first load reflects the data size and the JIT compiler's state, as a view change does.
+    double requiredLagNanos = Math.max(MIN_LAG_NANOS, 2 * medians.loadNanos());
+    Map<Integer, Float> changes = new HashMap<>();
+    boolean worthwhile = false;
     for (MemberProgress member : progress) {
-      int index = member.getMember();
-      double ratio = 1;
-      if (member.getIntervalCount() >= SpeedMeter.PEAK_INTERVALS && peakSpeed > 0) {
-        ratio = member.getPeakSpeed() / peakSpeed;
-      } else if (loadedFraction == 1
-          && member.getLoadedFraction() < SLOW_RATIO
-          && (double) member.getElapsedNanos() >= Math.max(MIN_LOAD_NANOS, loadNanos)
-          && !capacities.containsKey(index)) {
-        // The first partitions load slowest, so the fraction understates the speed.
-        ratio = Math.max(member.getLoadedFraction(), SLOW_RATIO / 2);
+      History history = histories.computeIfAbsent(member.getMember(), _ -> new History(nowNanos));
+      float capacity = capacities.getOrDefault(member.getMember(), 1f);
+      double ratio = computeSpeedRatio(member, medians);
+      // A slow member has little work for its messages, which alone lowers its measured speed.
+      if (ratio >= (capacity == 1 ? SLOW_RATIO : capacity / 3)) {
+        history.onPaceNanos = nowNanos;
       }
-      Transition last = transitions.get(index);
-      long sinceNanos = last == null ? Long.MAX_VALUE : nowNanos - last.timeNanos();
-      long minSlowNanos = last == null ? MIN_SLOW_NANOS : last.minSlowNanos();
-      if (ratio < SLOW_RATIO * capacities.getOrDefault(index, 1f)) {
-        capacities.put(index, Math.max(MIN_CAPACITY, (float) ratio));
-        long nextMinSlowNanos = sinceNanos < RELAPSE_NANOS ? 2 * minSlowNanos : MIN_SLOW_NANOS;
-        transitions.put(index, new Transition(nowNanos, nextMinSlowNanos));
-      } else if (capacities.containsKey(index)
-          && sinceNanos >= minSlowNanos
+      double lagNanos = (double) (nowNanos - history.onPaceNanos);
+      if (lagNanos >= requiredLagNanos / 2) {
+        changes.put(member.getMember(), Math.max(MIN_CAPACITY, (float) ratio));
+        worthwhile |= lagNanos >= requiredLagNanos;
+      } else if (capacity < 1
+          && nowNanos - history.changedNanos >= history.minSlowNanos
           && member.getIntervalCount() >= SpeedMeter.SUSTAINED_INTERVALS
-          && member.getSustainedSpeed() >= RECOVERED_RATIO * sustainedSpeed) {
-        capacities.remove(index);
-        transitions.put(index, new Transition(nowNanos, minSlowNanos));
+          && member.getSustainedSpeed() >= RECOVERED_RATIO * medians.sustainedSpeed()) {
+        changes.put(member.getMember(), 1f);
+        worthwhile |= remainingRounds >= MIN_ROUNDS_FOR_RETURN;
       }
     }
+    if (worthwhile && remainingRounds > LagMonitor.VIEW_CHANGE_ROUNDS) {
+      changes.forEach((member, capacity) -> recordChange(member, capacity, nowNanos));
+      capacities.putAll(changes);
+      capacities.values().removeIf(capacity -> capacity == 1);
+    }
+  }
+
+  private void recordChange(int member, float capacity, long nowNanos) {
+    History history = requireNonNull(histories.get(member));
+    if (capacity < 1) {
+      boolean relapsed = nowNanos - history.changedNanos < RELAPSE_NANOS;
+      history.minSlowNanos = relapsed ? 2 * history.minSlowNanos : MIN_SLOW_NANOS;
+    }
+    history.changedNanos = nowNanos;
+    history.onPaceNanos = nowNanos;
+  }
+
+  /** Compares rounds, or else the first load. Returns 1 if there is too little evidence. */
+  private static double computeSpeedRatio(MemberProgress member, Medians medians) {
+    if (member.getIntervalCount() > 0 && medians.peakSpeed() > 0) {
+      return member.getPeakSpeed() / medians.peakSpeed();
+    }
+    if (medians.loadedFraction() < 1 || member.getLoadNanos() < MIN_LAG_NANOS / 2) {
+      return 1;
+    }
+    double ratio =
+        member.getLoadedFraction() * medians.loadNanos() / (double) member.getLoadNanos();
+    // The first partitions load slowest, so a small fraction understates the speed.
+    return Math.max(ratio, SLOW_RATIO / 2);
   }
 
   /** Returns the upper median. */

@@ -14,6 +14,9 @@ import java.util.TreeMap;
  * Only the root compares speeds. A wrong decision costs time, and never affects the result.
  */
 public final class LagMonitor {
+  /** A view change costs about this many rounds. */
+  public static final int VIEW_CHANGE_ROUNDS = 3;
+
   private static final int HEARTBEAT_TIMEOUT_MILLIS = 500;
   private static final int MAX_BACKOFF = 5;
   private static final long BACKOFF_RESET_NANOS = 30_000_000_000L;
@@ -22,8 +25,8 @@ public final class LagMonitor {
   public interface Subject {
     MemberProgress getProgress();
 
-    /** Returns whether the view has made progress, and enough rounds remain to repay a change. */
-    boolean isWorthRebalancing();
+    /** Returns the rounds that a change could shorten, or 0 if the view has made no progress. */
+    double estimateRemainingRounds();
 
     void issuePolicy(LoadPolicy.Builder policy);
   }
@@ -117,9 +120,9 @@ public final class LagMonitor {
           .entrySet()
           .removeIf(entry -> entry.getValue() == 0 && progress.containsKey(entry.getKey()))) {
         backoff = Math.min(MAX_BACKOFF, backoff + 1);
-      } else if (progress.size() >= view.listActiveMembers().length
-          && subject.isWorthRebalancing()) {
-        estimator.updateCapacities(capacities, progress.values(), nowNanos);
+      } else if (progress.size() >= view.listActiveMembers().length) {
+        estimator.updateCapacities(
+            capacities, progress.values(), subject.estimateRemainingRounds(), nowNanos);
       }
     }
     if (!capacities.equals(policy.getCapacitiesMap())) {

@@ -5,7 +5,7 @@ import io.stagger.worker.fixedpoint.proto.MemberProgress;
 /** Measures the work that a member does per nanosecond in which it has a task. */
 public final class SpeedMeter {
   /** The peak speed covers this many intervals, so one stall does not lower it. */
-  static final int PEAK_INTERVALS = 3;
+  private static final int PEAK_INTERVALS = 2;
 
   static final int SUSTAINED_INTERVALS = 8;
   private static final long INTERVAL_NANOS = 40_000_000;

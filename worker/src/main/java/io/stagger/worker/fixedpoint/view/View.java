@@ -85,7 +85,8 @@ public final class View {
     return placement.isLive(member) && getCapacity(member) > 0;
   }
 
-  float getCapacity(int member) {
+  /** Returns 1 for a healthy member, 0 for a suspended one, and else its relative speed. */
+  public float getCapacity(int member) {
     return policy.getCapacitiesOrDefault(member, 1);
   }
 
