@@ -37,8 +37,8 @@ export function renderFigures(list, figures) {
 export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 export function formatNumber(value) {
-  if (Number.isSafeInteger(value)) {
-    return value.toLocaleString("en");
+  if (Number.isSafeInteger(value) || (Math.abs(value) >= 1e4 && Math.abs(value) < 1e15)) {
+    return Math.round(value).toLocaleString("en");
   }
   return Math.abs(value) < 1e-3 ? value.toExponential(1) : value.toPrecision(4);
 }

@@ -40,13 +40,16 @@ export function renderLegend(list) {
   }
 }
 
+function getMedian(values) {
+  return Float64Array.from(values).sort()[(values.length - 1) >> 1];
+}
+
 /** Returns a row for each worker, with a straggler color or undefined for each interval. */
 function createWorkerRows({ workers, reassignments, seconds }) {
   const intervalCount = workers[0].busyPercent.length;
-  const medians = workers[0].busyPercent.map((_, index) => {
-    const sorted = Uint8Array.from(workers, (worker) => worker.busyPercent[index]).sort();
-    return sorted[(sorted.length - 1) >> 1];
-  });
+  const medians = workers[0].busyPercent.map((_, index) =>
+    getMedian(workers.map((worker) => worker.busyPercent[index])),
+  );
   const movesFrom = Map.groupBy(reassignments, (move) => move.from);
   const movesTo = Map.groupBy(reassignments, (move) => move.to);
   return workers.map((worker) => {
@@ -82,11 +85,12 @@ function mergeRows(rows) {
   };
 }
 
-/** Returns the rows that straggle in more than 2% of the intervals, the worst first. */
+/** Returns the rows that straggle clearly more often than the median row, the worst first. */
 function findStragglers(rows) {
   const countHighlights = (row) => row.highlights.filter(Boolean).length;
+  const medianCount = getMedian(rows.map(countHighlights));
   return rows
-    .filter((row) => countHighlights(row) > row.highlights.length * 0.02)
+    .filter((row) => countHighlights(row) > 2 * medianCount + row.highlights.length * 0.02)
     .sort((first, second) => countHighlights(second) - countHighlights(first));
 }
 

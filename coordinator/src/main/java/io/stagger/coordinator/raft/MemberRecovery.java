@@ -99,7 +99,7 @@ final class MemberRecovery {
     } else if (!member.isInConfiguration()) {
       LOG.warn(
           "{} holds no usable log. Waiting for a leader, to join as a replacement."
-              + " The coordinators of a new cluster must be formatted first",
+              + " A new cluster must start on the data directories that were created with it",
           settings.directory());
     } else {
       LOG.warn("Waiting for a leader");

@@ -59,7 +59,7 @@ class CoordinatorServerTest {
     "127.0.0.1, http://127.0.0.1:1",
     "::1, http://[::1]:1",
     "192.0.2.7, https://192.0.2.7:1",
-    "node0, https://node0:1"
+    "host-a, https://host-a:1"
   })
   void usesTlsExceptOnLoopback(String host, String expectedUrl) {
     assertThat(new CoordinatorAddress("a", host, 1, 2, 3).toUrl()).hasToString(expectedUrl);

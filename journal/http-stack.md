@@ -1,0 +1,35 @@
+# The HTTP API uses the JDK's server and HttpURLConnection
+
+## Problem
+
+Each command is a new JVM, so the client's cold start is part of every job. The client must also know whether a failed submission can have arrived.
+
+## Client
+
+Time to the first response over plain HTTP in a new JVM, in four alternating runs on a loaded machine:
+
+| Client | ms |
+|---|---|
+| `java.net.http.HttpClient` | 828 to 1250 |
+| `HttpURLConnection` | 107 to 139 |
+
+`HttpURLConnection` also has a separate `connect()`. A failure there is certainly `UNAVAILABLE`, and any later one is `OUTCOME_UNKNOWN`. It repeats a failed POST by itself unless the body is streamed, so bodies are streamed.
+
+A connection to a paused coordinator succeeds, and so does a write to a pooled connection whose server has died. Either would turn a certain failure into an unknown outcome. So before each change the client asks all coordinators for their state, and takes the first that answers as the leader.
+
+A refusal after an unknown outcome stays unknown, because the first request may still be queued somewhere.
+
+## Server
+
+The JDK's server has TLS and needs no further library, and the API has about 20 routes. Javalin was not measured. Two surprises:
+
+- Closing an exchange reads the rest of the request before it flushes the response. A 413 for a body that was announced but never sent did not arrive until the handler flushed it.
+- `TCP_NODELAY` and the size limits are system properties.
+
+## Dashboard
+
+Browsers send a host's cookies to all of its ports, so a session cookie on a shared machine would reach other users' servers. The page keeps the bearer token in session storage instead, which also leaves no cross-site request to forge.
+
+The first trace buffer dropped spans once a worker had used its share, which is 400 at 1,000 workers. The rest of the job would have looked like waiting. `SpanHistory` merges spans instead.
+
+The first rule named every worker that blocked others in more than 2% of the time. On a real barrier run with one slowed worker of eight, it named five. The threshold now adds twice the median worker's share.

@@ -1,0 +1,54 @@
+# A restarted coordinator compares logs before it takes part
+
+## Problem
+
+Raft assumes that a disk keeps what it acknowledged. A coordinator may return with an old copy of its disk, an empty one or a corrupt one, and Ratis 3.3.1 lets it vote at once.
+
+`RatisLogTest.oldDiskAndLaggingPeerCannotElectALeaderThatLacksACommittedEntry` shows it. A and B commit an entry while C is down. B's disk is rolled back, and B and C start without A. With the guard disabled, they elect a leader.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Every restart joins as a new peer | Not built. It needs a leader, so a full restart never ends. |
+| Refuse votes until a fresh write is applied | Not built. It needs a second protocol for a full restart. It also lets a member that forgot its term acknowledge a deposed leader. |
+| Take the highest term and last entry of enough peers as a floor (`VoteGuard`) | Chosen. One rule covers first start, restart, full restart and join. |
+
+The floor applies to incoming votes, to the member's own candidacy, which is a vote for itself, and to appends. Ratis has no hook for these, so `FilteredRpcType` wraps its gRPC transport.
+
+The cost: with three members, a restart needs both others. With one down for good, the operator starts an empty replacement, which answers the comparison with an empty log.
+
+A remaining gap, with five members only: a vote that only the candidate remembers is not seen if that candidate is not among the three peers compared. It needs a rolled-back disk and one election that stays open across the voter's whole restart. An election times out after 2 s.
+
+## What the tests found in Ratis
+
+| Finding | Consequence | Fix |
+|---|---|---|
+| The leader never moves a follower's next index back past acknowledged entries for good | A follower that had lost two entries did not catch up in 15 s under the same leader | The appender takes the follower's reported next index |
+| A server outside the configuration rejects all client requests | After a full restart with one corrupt disk, the other two waited for its status without end. The guess that a stale read works on any running server was wrong. | The request filter answers status requests |
+| `strace` shows no directory fsync after a new segment or the rename of the term file | A power loss could drop an acknowledged entry or a vote | `LogDirectorySync`. In the trace, the directories are synced once, and each later entry costs one `fdatasync`. |
+
+From its source:
+
+- A server does not check the recipient id of a request, so a replacement would answer for its predecessor.
+- A failed future from `applyTransaction` is logged and the entry is skipped. The adapter throws instead.
+- A candidate discards a vote from an empty log. That would block recovery from a lost majority, so the filter removes the last entry from vote replies.
+- A deposed leader fails pending entries with the same exception as entries that it never appended. Every failure after submission is therefore `OUTCOME_UNKNOWN`.
+- Local submissions pass through a thread pool, which can reorder them. The pool has one thread.
+
+## Faults on real processes
+
+Three coordinators and two workers on one overloaded machine, with a client that imported small datasets without pause. After each fault, every acknowledged dataset had to exist.
+
+| Fault | Count |
+|---|--:|
+| Leader killed | 2 |
+| Killed, and restarted with a 3 s old disk | 4 |
+| Killed, and restarted with an empty disk | 2 |
+| Killed, and one bit flipped in the log, a snapshot checksum, the term file or the identity | 6 |
+| All killed; then intact, one old disk, one empty disk | 3 |
+| Leader stopped for 70 s | 1 |
+
+None of 630 datasets was lost. In the 8 faults that hit the leader alone, a new one answered after 0.9 to 2.3 s. The paused process rejoined without a restart. On a 320 KiB file system, a coordinator exited with "No space left on device", and caught up once it had space.
+
+Power loss itself was not part of this run.
