@@ -1,0 +1,38 @@
+# Export
+
+## Problem
+
+Output must appear whole, a slow worker must not delay it, and a worker that resumes after a pause must not damage it.
+
+## Decision
+
+A part file's name determines its content: the division into parts depends on the manifest alone, not on the members. Two workers may therefore write the
+same part, and a restarted attempt may reuse a staging directory. Each writes a temporary file and renames it into `content/`, which it never
+creates. After the client has renamed `content/` to the output, a late rename has no target and fails.
+
+That removes the need for agreement. A block's second holder takes unstarted parts from the tail, and repeats a started one after 0.5 s or three times
+its own longest part. Two members collect the reports through separate relays, and either may commit. A test ends the export with a
+collector, a relay or a plain member silent.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| Every worker writes its rows into one `.npy` file | Clients of a network file system can overwrite each other's part of a page, and an open file descriptor survives the rename. |
+| Upload parts straight to their final S3 keys | A paused worker could replace a part of a later job's output. Staging costs one server-side copy. |
+| `--overwrite` replaces any directory | A mistyped path would delete unrelated data. It requires a `job.json`. |
+
+One member assembles each array. For the 2 GB of labels of the full nightly that is 40 s on a 50 MB/s link, by arithmetic, which is why
+`--output-on-workers` exists. That mode does not hedge, because a second writer would leave a second copy of a part on another machine.
+
+## Measurements
+
+`seconds.export` on a loaded machine, single runs:
+
+| Result | Cluster | Seconds |
+|---|---|---|
+| 434,000 ranks, TSV | 5 workers | 0.08-0.13 |
+| The same with URL ids | 5 workers | 0.17 |
+| The same as Parquet, first use | 5 workers | 0.80 |
+| 434,000 ranks to SeaweedFS | 5 workers | 0.34 |
+| 2 million labels | 4 workers on one core each | 0.21-0.36 |

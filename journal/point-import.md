@@ -1,0 +1,46 @@
+# Dividing the input and importing points
+
+## Problem
+
+Import must end with equal shares, because an imbalance costs every round. It must not give a partial answer when shards are on the
+machines' own disks, and no member may talk to all others.
+
+## Listing
+
+One member of each host lists the input, and the listings merge up a tree of depth two. Shards of `.npy` data often have equal sizes, so name and size
+cannot tell a shared file from two shards that are both called `part-0.npy`. A checksum of three 4 KiB samples does.
+
+The first version treated a path that a host may not read like one that does not exist there, and so skipped that host's shards silently. It is now an error.
+
+## Handing out splits
+
+A central dispatcher would need a connection to every member, and would stop all of them while it is slow. Instead each member starts with a
+contiguous run, which keeps the locality of a sorted edge list, and steals from the tails of the members in its row and column of the grid.
+In the simulator a member that is ten times slower reads less than a third of its share.
+
+Points are not stolen. A stolen partition either stays with the thief and unbalances the rounds, or goes to the slow owner, which spends about as long
+receiving it as reading it. This is reasoning, and a stealing variant was not built. The measured cost of not stealing is in the table below:
+a member that is three times slower delays the first round by about 0.4 s. A paused member delays the import until it resumes or is declared lost.
+
+A member that reads more than its share, as the reader of one compressed file does, sends the surplus to the members with a deficit.
+
+## No counting pass
+
+A partition's first row is in the manifest and not in its block. The root computes it from the reported row counts, so text is parsed once. Where
+the format states its row count, rows pass through a 128 KiB buffer into a native block of the final size. That block is both the cached partition and
+the replicated content, so the points are in memory once.
+
+## Delaying replication
+
+A trace showed reads of 16 MB taking up to 450 ms instead of 5 to 20 ms, while replication shared the core. Commit c7da2ee holds replication back until the
+layout is committed. Four workers on one core each, 256 MB each, one assignment pass with k = 2,000, four alternating runs on a heavily loaded machine:
+
+| Replication starts | Seconds outside iteration and export | Total seconds |
+|---|---|---|
+| At once | 0.41-0.64 | 4.3-6.9 |
+| After the layout commit | 0.24-0.60 | 4.5-6.8 |
+| At once, one worker 3x slow | 0.60-1.17 | 4.6-6.5 |
+| After the layout commit, one worker 3x slow | 0.39-0.50 | 4.9-8.0 |
+
+Iteration started sooner, but the job was no shorter: the same work only moved into the first round, and the job was accepted later. The delay was removed.
+The noise would hide a gain of a few tenths of a second.
