@@ -11,5 +11,11 @@
       <artifactId>spark-mllib_2.13</artifactId>
       <version>4.3.0</version>
     </dependency>
+    <!-- Maven would select an older version than Spark needs. -->
+    <dependency>
+      <groupId>org.scala-lang</groupId>
+      <artifactId>scala-library</artifactId>
+      <version>2.13.18</version>
+    </dependency>
   </dependencies>
 </project>

@@ -36,10 +36,10 @@ public final class TemporaryCluster implements AutoCloseable {
   /** Starts a cluster that uses all available cores, for one client's jobs. */
   public static TemporaryCluster startForMachine(Map<String, String> overrides)
       throws IOException, InterruptedException {
-    // Two workers are the fewest that give two failure domains. More would repeat JIT compilation.
-    int workerCount = Integer.parseInt(overrides.getOrDefault("workers", "2"));
-    int threadCount =
-        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), Math.max(1, workerCount));
+    // Two workers give two failure domains. About four threads each were measured to be fastest.
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int workerCount = Integer.parseInt(overrides.getOrDefault("workers", "" + Math.max(2, Math.ceilDiv(coreCount, 4))));
+    int threadCount = Math.ceilDiv(coreCount, Math.max(1, workerCount));
     var settings =
         new Settings(Map.of("workers", "" + workerCount, "worker-threads", "" + threadCount));
     return start(1, settings.withOverrides(overrides).values());
