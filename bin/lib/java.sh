@@ -75,11 +75,11 @@ archive_classes() {
   local class_list=$archive_directory/classes.list
   (
     if [[ ! -f $class_list ]]; then
-      (run_java $VECTOR_MODULE -XX:DumpLoadedClassList="$class_list.$$" -cp "$cli_jar" \
+      (run_java "$worker_options" -XX:DumpLoadedClassList="$class_list.$$" -cp "$cli_jar" \
         io.stagger.cli.StartupTraining) && mv "$class_list.$$" "$class_list"
     fi
     dump_archive client &
-    dump_archive worker $VECTOR_MODULE
+    dump_archive worker "$worker_options"
     wait
   ) </dev/null >"$archive_directory/log" 2>&1 || echo "That failed; see $archive_directory/log" >&2
 }
@@ -105,8 +105,7 @@ run_java() {
 
 STAGGER_HOME=${BASH_SOURCE[0]%/bin/lib/*}
 find_jdk
-# The JVM prints a warning about this module, so only workers get it.
-VECTOR_MODULE=--add-modules=jdk.incubator.vector
+worker_options=@$STAGGER_HOME/bin/lib/worker.options
 product_directory=$STAGGER_HOME
 if [[ -f $STAGGER_HOME/pom.xml ]]; then product_directory=$STAGGER_HOME/cli/target; fi
 cli_jar=$product_directory/lib/stagger-cli.jar

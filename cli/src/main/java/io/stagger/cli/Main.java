@@ -15,6 +15,7 @@ import io.stagger.cli.job.RunCommand;
 import io.stagger.cli.job.SubmitCommand;
 import io.stagger.cli.job.TraversalCommands;
 import io.stagger.cli.launcher.ClassPreloading;
+import io.stagger.cli.launcher.SystemCalls;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine;
@@ -70,12 +71,7 @@ public final class Main {
 
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     ClassPreloading.preloadClient(List.of(arguments).contains("--local"));
-    int exitCode = runCommand(arguments);
-    // An exiting JVM waits 300 ms for a thread in native code, such as the HTTP client's selector.
-    Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().startsWith("HttpClient"))
-        .forEach(Thread::interrupt);
-    System.exit(exitCode);
+    SystemCalls.exitProcess(runCommand(arguments));
   }
 
   static int runCommand(String... arguments) {

@@ -1,6 +1,7 @@
 package io.stagger.cli;
 
 import io.stagger.cli.console.ExitCodes;
+import io.stagger.cli.launcher.ClassPreloading;
 import io.stagger.cli.launcher.ClusterDirectory;
 import io.stagger.cli.launcher.Node;
 import io.stagger.cli.launcher.NodeMain;
@@ -19,6 +20,7 @@ final class StartupTraining {
   private StartupTraining() {}
 
   public static void main(String[] arguments) throws IOException {
+    ClassPreloading.preloadClient(true);
     try (var files = new TemporaryDirectory("stagger-training-")) {
       Path path = files.getPath();
       ClusterDirectory cluster = ClusterDirectory.createLocal(path, 1);

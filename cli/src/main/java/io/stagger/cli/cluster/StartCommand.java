@@ -80,18 +80,20 @@ final class StartCommand extends ClusterCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path path = getClusterPath();
-    ClusterDirectory cluster =
-        ClusterDirectory.hasCluster(path)
-            ? ClusterDirectory.open(path)
-            : ClusterDirectory.createLocal(path, Objects.requireNonNullElse(coordinatorCount, 3));
+    Map<String, String> overrides = workerOptions.toMap();
+    overrides.putAll(processOptions.toMap());
+    if (!ClusterDirectory.hasCluster(path)) {
+      new Settings(Map.of("local", "true")).withOverrides(overrides).validateValues();
+      ClusterDirectory.createLocal(path, Objects.requireNonNullElse(coordinatorCount, 3));
+    }
+    ClusterDirectory cluster = ClusterDirectory.open(path);
     Settings settings = cluster.readSettings();
     if (coordinatorCount != null && coordinatorCount != settings.getCoordinators().size()) {
       throw StaggerException.invalidInput(
           "--coordinators is %d, but the cluster in %s has %d"
               .formatted(coordinatorCount, path, settings.getCoordinators().size()));
     }
-    Map<String, String> overrides = workerOptions.toMap();
-    overrides.putAll(processOptions.toMap());
+
     cluster.updateMachineSettings(overrides);
     NodeLauncher launcher = new NodeLauncher(cluster, foreground);
     List<String> startedIds =

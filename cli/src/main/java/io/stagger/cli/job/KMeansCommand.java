@@ -44,12 +44,21 @@ public final class KMeansCommand extends AlgorithmCommand {
       description = "Seeds the choice of initial centroids.")
   @Nullable Long seed;
 
+  @Option(
+      names = "--no-pruning",
+      description =
+          "Compute every distance in every round. Slower, with the same answer; use it as a check.")
+  boolean noPruning;
+
   @Override
   JobRequest describeAlgorithm(Map<String, String> inputOptions) {
     JobRequest request =
         JobRequest.forAlgorithm("kmeans", InputKind.POINTS)
             .putParameter("k", clusterCount)
             .putParameter("max-rounds", maxRounds);
+    if (noPruning) {
+      request.putParameter("pruning", false);
+    }
     if (seed != null) {
       request.putParameter("seed", seed);
     }

@@ -10,7 +10,8 @@ final class LocalOptions extends NamedOptions {
   @Option(
       names = "--workers",
       paramLabel = "N",
-      description = "With --local: the worker processes that share the cores. Default: one for every 4 cores, at least 2.")
+      description =
+          "With --local: the worker processes that share the cores. Default: one for every 4 cores, at least 2.")
   @Nullable Integer workerCount;
 
   @Option(

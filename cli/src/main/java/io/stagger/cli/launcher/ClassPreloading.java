@@ -9,6 +9,7 @@ import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
 import io.stagger.client.model.Json;
 import io.stagger.transport.proto.JobSpec;
+import java.lang.invoke.MethodHandles;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -39,6 +40,7 @@ public final class ClassPreloading {
                 JobSubmission.class,
                 JobStatus.class)));
     startTask(() -> SSLContext.getInstance("TLSv1.3"));
+    startTask(() -> MethodHandles.lookup().ensureInitialized(SystemCalls.class));
     if (hostsCluster) {
       startTask(() -> new JcaContentSignerBuilder("SHA256withECDSA"));
       preloadNode();

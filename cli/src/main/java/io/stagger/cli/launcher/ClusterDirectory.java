@@ -145,9 +145,7 @@ public record ClusterDirectory(Path path) {
           "--workers is %d, but %s has %d; use 'cluster drain' and 'cluster remove' to shrink it"
               .formatted(workerCount, path, previous.getWorkerCount()));
     }
-    updated.getWorkerMemoryBytes();
-    updated.getWorkerPort(workerCount);
-    updated.getAdvertisedWorkerPort(workerCount);
+    updated.validateValues();
     stored
         .withOverrides(overrides)
         .withOverrides(Map.of("workers", Integer.toString(workerCount), "host", updated.getHost()))

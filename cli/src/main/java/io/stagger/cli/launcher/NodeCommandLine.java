@@ -29,7 +29,7 @@ final class NodeCommandLine {
     command.addAll(
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "@" + Path.of(System.getProperty("stagger.home"), "bin", "lib", "jvm.options"),
+            toOptionFileArgument("jvm.options"),
             "-Dorg.slf4j.simpleLogger.defaultLogLevel=info",
             "-D" + NodeMain.ATTACHED_PROPERTY + "=" + attached));
     Path classArchive =
@@ -64,7 +64,7 @@ final class NodeCommandLine {
     List<String> command = builder.command();
     command.addAll(
         List.of(
-            "--add-modules=jdk.incubator.vector",
+            toOptionFileArgument("worker.options"),
             "-D" + NodeMain.MEMORY_PROPERTY + "=" + settings.getWorkerMemoryBytes() / MIB + "m",
             "-Xmx" + dataBytes / MIB + "m",
             "-XX:ActiveProcessorCount=" + threadCount,
@@ -79,6 +79,10 @@ final class NodeCommandLine {
       command.add("-XX:+UseTransparentHugePages");
       builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     }
+  }
+
+  private static String toOptionFileArgument(String name) {
+    return "@" + Path.of(System.getProperty("stagger.home"), "bin", "lib", name);
   }
 
   private static String chooseCpus(Node node, Settings settings) {

@@ -172,6 +172,13 @@ public record Settings(Map<String, String> values) {
     return byteCount;
   }
 
+  /** Throws if a value is invalid. */
+  public void validateValues() {
+    getWorkerMemoryBytes();
+    getWorkerPort(getWorkerCount());
+    getAdvertisedWorkerPort(getWorkerCount());
+  }
+
   private int getCpuCount() {
     List<Integer> cpus = getWorkerCpus();
     return cpus.isEmpty() ? Runtime.getRuntime().availableProcessors() : cpus.size();

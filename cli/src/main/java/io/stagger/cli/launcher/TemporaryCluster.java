@@ -38,7 +38,9 @@ public final class TemporaryCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     // Two workers give two failure domains. About four threads each were measured to be fastest.
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int workerCount = Integer.parseInt(overrides.getOrDefault("workers", "" + Math.max(2, Math.ceilDiv(coreCount, 4))));
+    int workerCount =
+        Integer.parseInt(
+            overrides.getOrDefault("workers", "" + Math.max(2, Math.ceilDiv(coreCount, 4))));
     int threadCount = Math.ceilDiv(coreCount, Math.max(1, workerCount));
     var settings =
         new Settings(Map.of("workers", "" + workerCount, "worker-threads", "" + threadCount));

@@ -3,6 +3,7 @@ package io.stagger.cli.straggler;
 import io.stagger.cli.launcher.ClusterDirectory;
 import io.stagger.cli.launcher.Node;
 import io.stagger.cli.launcher.ShutdownHook;
+import io.stagger.cli.launcher.SystemCalls;
 import io.stagger.client.StaggerClient;
 import io.stagger.client.model.ClusterStatus;
 import java.io.IOException;
@@ -59,11 +60,11 @@ public final class StragglerInjector implements AutoCloseable {
   /** Stops {@code process} for {@code duration}. */
   public static void pauseProcess(ProcessHandle process, Duration duration)
       throws InterruptedException {
-    ProcessSignals.setRunning(process, false);
+    SystemCalls.setRunning(process, false);
     try {
       Thread.sleep(duration);
     } finally {
-      ProcessSignals.setRunning(process, true);
+      SystemCalls.setRunning(process, true);
     }
   }
 
@@ -95,11 +96,11 @@ public final class StragglerInjector implements AutoCloseable {
         long startNanos = System.nanoTime();
         for (Transition transition : transitions) {
           LockSupport.parkNanos(startNanos + transition.offsetNanos() - System.nanoTime());
-          ProcessSignals.setRunning(transition.process(), transition.running());
+          SystemCalls.setRunning(transition.process(), transition.running());
         }
         LockSupport.parkNanos(startNanos + PERIOD_NANOS - System.nanoTime());
       }
-      transitions.forEach(transition -> ProcessSignals.setRunning(transition.process(), true));
+      transitions.forEach(transition -> SystemCalls.setRunning(transition.process(), true));
     }
   }
 

@@ -1,0 +1,47 @@
+package io.stagger.cli.launcher;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+
+/** The C library functions for which Java has no equivalent that is fast enough. */
+public final class SystemCalls {
+  private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+  private static final int SIGSTOP = LINUX ? 19 : 17;
+  private static final int SIGCONT = LINUX ? 18 : 19;
+  private static final MethodHandle KILL =
+      linkFunction("kill", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
+  private static final MethodHandle EXIT = linkFunction("_exit", ValueLayout.JAVA_INT);
+
+  private SystemCalls() {}
+
+  /** Continues or stops {@code process}. */
+  public static void setRunning(ProcessHandle process, boolean running) {
+    try {
+      KILL.invokeExact((int) process.pid(), running ? SIGCONT : SIGSTOP);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot signal process " + process.pid(), e);
+    }
+  }
+
+  /**
+   * Ends this process without shutdown hooks. {@link Runtime#halt} would first wait 300 ms for the
+   * threads that block in native code, such as selectors.
+   */
+  public static void exitProcess(int exitCode) {
+    System.out.flush();
+    System.err.flush();
+    try {
+      EXIT.invokeExact(exitCode);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot exit with code " + exitCode, e);
+    }
+  }
+
+  private static MethodHandle linkFunction(String name, ValueLayout... parameters) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.ofVoid(parameters));
+  }
+}

@@ -1,0 +1,114 @@
+package io.stagger.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands against one cluster of real processes. */
+class ClusterCommandsTest {
+  @TempDir static Path directory;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    runOnCluster("cluster start --workers 2 --coordinators 1 --worker-memory 400m")
+        .requireSuccess();
+    runCommand("generate graph --edges 20k --output @graph").requireSuccess();
+    runCommand("generate points --points 2k --dimensions 9 --output @points").requireSuccess();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    runOnCluster("cluster stop").requireSuccess();
+  }
+
+  @Test
+  void verifiesAResultAndRejectsADamagedOne() throws IOException {
+    runOnCluster("pagerank --input @graph --damping 0.7 --output @ranks").requireSuccess();
+    runCommand("verify pagerank --input @graph --result @ranks").requireSuccess();
+    runOnCluster("pagerank --input @graph --output @ranks").requireError(2, "--overwrite");
+    runOnCluster("pagerank --input @graph --warm-start @ranks --output @warm").requireSuccess();
+    runCommand("verify pagerank --input @graph --result @warm").requireSuccess();
+    Files.writeString(directory.resolve("warm/ranks/part-extra.tsv"), "0\t0.1\n");
+    assertThat(runCommand("verify pagerank --input @graph --result @warm").exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void attachesARepeatedCommandToTheSameJob() throws IOException {
+    String command = "kmeans --input @points --k 5 --idempotency-key night-1 ";
+    JsonNode id = runOnCluster(command + "--detach").requireSuccess().get("id");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(runOnCluster(command + "--output @keyed").requireSuccess().get("id"))
+          .isEqualTo(id);
+    }
+    runCommand("verify kmeans --input @points --result @keyed").requireSuccess();
+    runOnCluster("kmeans --input @points --k 6 --warm-start @keyed --output @x")
+        .requireError(2, "5 rows");
+  }
+
+  @Test
+  void keepsDatasetsAndResultsAcrossARestart() throws IOException {
+    runOnCluster("dataset import graph links --input @graph").requireSuccess();
+    String id =
+        runOnCluster("pagerank --dataset links --detach").requireSuccess().get("id").asText();
+    runOnCluster("cluster stop").requireSuccess();
+    assertThat(runOnCluster("cluster status").requireSuccess().findValuesAsText("state"))
+        .containsExactly("DOWN", "DOWN", "DOWN");
+    JsonNode status = runOnCluster("cluster start").requireSuccess();
+    assertThat(status.findValuesAsText("state")).containsExactly("UP", "UP", "UP");
+    assertThat(runOnCluster("cluster start").requireSuccess().findValues("pid"))
+        .isEqualTo(status.findValues("pid"));
+    runOnCluster("job wait " + id).requireSuccess();
+    runOnCluster("job result " + id + " --output @restarted").requireSuccess();
+    runCommand("verify pagerank --input @graph --result @restarted").requireSuccess();
+    runOnCluster("job delete " + id).requireSuccess();
+    runOnCluster("job status " + id).requireError(2, id);
+  }
+
+  @Test
+  void repeatsOnlyTheJobsOfARunThatFailedOrWhoseInputChanged() throws IOException {
+    Files.writeString(
+        directory.resolve("nightly.toml"),
+        """
+        cluster = "cluster"
+        deadline = "1h"
+        [kmeans]
+        input = "points"
+        output = "clusters-{date}"
+        k = 3
+        [pagerank]
+        input = "night.tsv"
+        output = "ranks-{date}"
+        overwrite = true
+        """);
+    CommandResult failed = runNightly("1 2\n3\n");
+    assertThat(failed.exitCode()).isEqualTo(2);
+    assertThat(directory.resolve("ranks-2030-01-02")).doesNotExist();
+    JsonNode retried = runNightly("1 2\n").requireSuccess();
+    assertThat(retried.at("/jobs/kmeans/id").asText())
+        .isNotEmpty()
+        .isEqualTo(failed.json().at("/jobs/kmeans/id").asText());
+    assertThat(retried.at("/jobs/pagerank/vertexCount").asInt()).isEqualTo(2);
+    assertThat(runNightly("1 1\n").requireSuccess().at("/jobs/pagerank/vertexCount").asInt())
+        .isEqualTo(1);
+  }
+
+  private static CommandResult runNightly(String edges) throws IOException {
+    Files.writeString(directory.resolve("night.tsv"), edges);
+    return runCommand("run @nightly.toml --date 2030-01-02");
+  }
+
+  private static CommandResult runOnCluster(String commandLine) throws IOException {
+    return runCommand(commandLine + " --cluster @cluster");
+  }
+
+  private static CommandResult runCommand(String commandLine) throws IOException {
+    return CommandResult.runCommand(directory, commandLine);
+  }
+}

@@ -1,0 +1,75 @@
+package io.stagger.cli;
+
+import static io.stagger.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.InputFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UsageTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "pagernk | pagernk",
+        "pagerank --local --output @out | --input",
+        "pagerank --local --input @in | --output",
+        "pagerank --local --input @in --detach | --detach",
+        "pagerank --local --cluster @c --input @in --output @out | exclude",
+        "pagerank --local --input @in --output @out --deadline soon | 1h30m",
+        "pagerank --local --input @in --output @out --rounds 3 --sync partial | barrier",
+        "pagerank --cluster @c --dataset d --vertices @v --output @out | dataset import",
+        "kmeans --local --input @in --output @out | --k",
+        "job list --cluster @c | not a cluster directory",
+        "cluster start --cluster @c --coordinators 2 | 1, 3 or 5",
+        "cluster start --cluster @c --workers 1 | --workers",
+        "cluster start --cluster @c --worker-cpus 3-1 | --worker-cpus",
+        "cluster start --cluster @c --worker-memory 10m | 96 MiB",
+        "generate graph --edges 1k --shard 2/2 --output @out | --shard"
+      })
+  void rejectsBadUsageAndWritesNothing(String commandLine, String expectedText) throws IOException {
+    runCommand(directory, commandLine).requireError(2, expectedText);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "local = true | no job table",
+        "local = true;[pagerank | line 2",
+        "[pagerank];tolerence = 1 | tolerence",
+        "[pagerank];detach = true | detach",
+        "[ranks];input = 1 | command"
+      })
+  void namesTheMistakeInARunFile(String lines, String expectedText) throws IOException {
+    Files.writeString(directory.resolve("run.toml"), lines.replace(';', '\n'));
+    runCommand(directory, "run @run.toml").requireError(2, expectedText);
+  }
+
+  @Test
+  void runsALocalJobAndLeavesNoProcess() throws IOException {
+    Files.writeString(directory.resolve("edges.csv"), "a,b\nb,c\n");
+    runCommand(
+            directory,
+            "bfs --local --workers 2 --header false --source a --input @edges.csv --output @out")
+        .requireSuccess();
+    List<String> rows = new ArrayList<>();
+    for (InputFile file : FileAccess.createUnrestricted().listFiles(directory + "/out/depths")) {
+      rows.addAll(Files.readAllLines(Path.of(file.name())));
+    }
+    assertThat(rows).containsExactlyInAnyOrder("a\t0", "b\t1", "c\t2");
+    assertThat(ProcessHandle.current().children()).isEmpty();
+  }
+}
