@@ -73,7 +73,7 @@ final class AttemptTransitions {
             .setKind(stage.getKind())
             .setSpec(job.getSpec())
             .addAllMembers(members)
-            .addAllAbsentFailureDomains(absentHosts);
+            .addAllAbsentHosts(absentHosts);
     if (stage.getKind() != StageKind.STAGE_KIND_IMPORT) {
       assignment.setSource(stage.getSource());
     }

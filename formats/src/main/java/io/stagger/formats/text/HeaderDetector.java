@@ -51,7 +51,7 @@ final class HeaderDetector {
       return true;
     }
     boolean hasNumericIds = matchesAll(columnCount, column -> isMostlyNumeric(others, column));
-    if (hasNumericIds ? options.idType() == IdType.STRING : isOnlyRowOfWords(first, others)) {
+    if (hasNumericIds ? options.idType() == IdType.STRING : hasOnlyUniqueWords(first, others)) {
       throw createAmbiguityError(file, first);
     }
     return hasNumericIds;
@@ -65,11 +65,15 @@ final class HeaderDetector {
         && others.stream().allMatch(row -> row.isNumeric(0) && row.getText(0).matches(".*[.eE].*"));
   }
 
-  private static boolean isOnlyRowOfWords(Fields first, List<Fields> others) {
-    return matchesAll(first.getTrimmedCount(), column -> matches(WORDS, first, column))
+  /** A word that a later row repeats is an id. Without one, a row of words may be a header. */
+  private static boolean hasOnlyUniqueWords(Fields first, List<Fields> others) {
+    List<String> words =
+        IntStream.range(0, first.getTrimmedCount()).mapToObj(first::getText).toList();
+    return words.stream().allMatch(WORDS.asMatchPredicate())
         && !others.isEmpty()
         && others.stream()
-            .allMatch(row -> matchesAll(row.getCount(), column -> !matches(WORDS, row, column)));
+            .allMatch(
+                row -> matchesAll(row.getCount(), column -> !words.contains(row.getText(column))));
   }
 
   private static boolean isMostlyNumeric(List<Fields> rows, int column) {

@@ -144,8 +144,8 @@ class TextEdgeReaderTest {
   void enforcesTheLineLimitExactly() {
     String longest = "a " + "b".repeat(LineBuffer.MAX_LINE_BYTES - 2);
 
-    assertThat(readText(longest + "\nc d\n" + longest, RowShape.EDGE)).hasSize(3);
-    assertThatThrownBy(() -> readText("c d\n" + longest + "b\n", RowShape.EDGE))
+    assertThat(readText(longest + "\nc a\n" + longest, RowShape.EDGE)).hasSize(3);
+    assertThatThrownBy(() -> readText("c1 d\n" + longest + "b\n", RowShape.EDGE))
         .hasMessageContaining("line 2: the line exceeds the limit");
   }
 
@@ -153,9 +153,10 @@ class TextEdgeReaderTest {
   void neverDropsARowOfStringIdsAsACommentOrHeader() {
     assertThatThrownBy(() -> readText("# tags\na b\n#java b\n", RowShape.EDGE))
         .hasMessageContaining("line 3: '#java'");
+    assertThatThrownBy(() -> readText("follower followed\nalice bob\n", RowShape.EDGE))
+        .hasMessageContaining("may be a header or data");
     assertThat(
-            readEdges(
-                createFile("alice bob\ncarol 5\n"), RowShape.EDGE, Map.of("ids", "string"), 3))
+            readEdges(createFile("alice bob\nbob 5\n"), RowShape.EDGE, Map.of("ids", "string"), 3))
         .hasSize(2);
   }
 

@@ -75,6 +75,7 @@ final class HostLister {
       found = files.listFiles(spec.getLocation());
     } else {
       return input
+          .setMissingHost(hosts.getFirstName(hostSet))
           .setForbiddingHost(
               files.isForbidden(spec.getLocation()) ? hosts.getFirstName(hostSet) : "")
           .build();

@@ -86,13 +86,21 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
           "%s is unreadable or outside the allowed roots on host %s, so shards may be missing"
               .formatted(location, input.getForbiddingHost()));
     }
+    boolean isSingleFile =
+        input.getFilesCount() == 1 && location.endsWith(input.getFiles(0).getName());
+    if (!input.getMissingHost().isEmpty() && !isSingleFile) {
+      throw StaggerException.invalidInput(
+          ("%s does not exist on host %s, so shards may be missing; mount it there, create it empty if"
+                  + " that host has no shard, or pass --upload always")
+              .formatted(location, input.getMissingHost()));
+    }
     ByteString allHosts = hosts.getAllHostsSet();
-    if (assignment.getAbsentFailureDomainsCount() > 0
+    if (assignment.getAbsentHostsCount() > 0
         && input.getFilesList().stream().anyMatch(file -> !file.getHosts().equals(allHosts))) {
       throw new StaggerException(
           ErrorCode.REFUSED,
           "%s is on the machines' own disks, and shards may be missing%s"
-              .formatted(location, describeAbsentDomains()));
+              .formatted(location, describeAbsentHosts()));
     }
     if (input.getFilesCount() == 0) {
       throw StaggerException.invalidInput(
@@ -104,9 +112,7 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
   private void checkUnchanged(ListingCheckpoint previous, ListingCheckpoint current) {
     if (!previous.equals(current)) {
       throw new StaggerException(
-          assignment.getAbsentFailureDomainsCount() > 0
-              ? ErrorCode.REFUSED
-              : ErrorCode.INVALID_INPUT,
+          assignment.getAbsentHostsCount() > 0 ? ErrorCode.REFUSED : ErrorCode.INVALID_INPUT,
           "the files of %s changed during the import, from %d files of %d bytes to %d of %d%s"
               .formatted(
                   specs.stream().map(InputSpec::getLocation).toList(),
@@ -114,14 +120,14 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
                   previous.getTotalBytes(),
                   current.getFileCount(),
                   current.getTotalBytes(),
-                  describeAbsentDomains()));
+                  describeAbsentHosts()));
     }
   }
 
-  private String describeAbsentDomains() {
-    return assignment.getAbsentFailureDomainsCount() == 0
+  private String describeAbsentHosts() {
+    return assignment.getAbsentHostsCount() == 0
         ? ""
-        : ": no worker answers in " + assignment.getAbsentFailureDomainsList();
+        : ": no worker answers in " + assignment.getAbsentHostsList();
   }
 
   private static ListingCheckpoint createCheckpoint(Listing listing)

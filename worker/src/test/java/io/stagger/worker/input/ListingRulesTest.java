@@ -73,9 +73,23 @@ class ListingRulesTest {
     assertThatThrownBy(() -> rules.validateListing(merged)).hasMessageContaining("on host host-1");
   }
 
-  private static ListingRules createRules(String... absentDomains) {
+  @Test
+  void rejectsADirectoryThatOneHostLacksButNotASingleFile() throws Exception {
+    ListingRules rules = createRules();
+    Listing missing =
+        Listing.newBuilder().addInputs(ListedInput.newBuilder().setMissingHost("host-1")).build();
+    Listing directory =
+        rules.mergeListings(List.of(missing, createListing(rules, 0, "/data/a", 1)));
+    Listing file = rules.mergeListings(List.of(missing, createListing(rules, 0, "/data", 1)));
+
+    assertThatThrownBy(() -> rules.validateListing(directory))
+        .hasMessageContaining("does not exist on host host-1");
+    assertThat(rules.validateListing(file).getTotalBytes()).isEqualTo(FILE_BYTES);
+  }
+
+  private static ListingRules createRules(String... absentHosts) {
     StageAssignment.Builder assignment =
-        StageAssignment.newBuilder().addAllAbsentFailureDomains(List.of(absentDomains));
+        StageAssignment.newBuilder().addAllAbsentHosts(List.of(absentHosts));
     for (int member = 0; member < 4; member++) {
       assignment.addMembers(WorkerInfo.newBuilder().setHost("host-" + member / 2));
     }
