@@ -52,18 +52,6 @@ final class ClusterOrdering {
         .thenCompose(propagation -> propagateLabels(propagation, MIN_ROUND_COUNT));
   }
 
-  CompletableFuture<VertexOrder> orderByHash() {
-    return sortByClusters(List.of(graph.idOrder().ownedIndexes()), new int[0]);
-  }
-
-  CompletableFuture<VertexOrder> orderByStreaming(int passCount) {
-    return new NeighborSampler(graph)
-        .sampleNeighbors()
-        .thenCompose(sample ->
-            new StreamingAssignment(lane, sample.adjacency()).assignVertices(0, passCount))
-        .thenCompose(parts -> sortByClusters(List.of(parts), new int[0]));
-  }
-
   private CompletableFuture<VertexOrder> propagateLabels(
       LabelPropagation propagation, int roundCount) {
     return propagation

@@ -14,13 +14,7 @@ public enum Partitioner {
   /** The order of the ids. */
   RANGE,
   /** The order of clusters found by label propagation, or of the ids if there are none. */
-  CLUSTER,
-  /** A random order, for comparison. */
-  HASH,
-  /** One pass of {@link StreamingAssignment}, for comparison. */
-  STREAM,
-  /** Three passes of {@link StreamingAssignment}, for comparison. */
-  RESTREAM;
+  CLUSTER;
 
   /** A smaller graph iterates in less time than clustering takes. */
   private static final int MIN_CLUSTERED_VERTEX_COUNT = 2048;
@@ -38,9 +32,6 @@ public enum Partitioner {
       case "auto" -> AUTO;
       case "range" -> RANGE;
       case "cluster" -> CLUSTER;
-      case "hash" -> HASH;
-      case "stream" -> STREAM;
-      case "restream" -> RESTREAM;
       default ->
           throw StaggerException.invalidInput(
               "partitioner must be auto, range or cluster, but is '%s'".formatted(name));
@@ -53,9 +44,6 @@ public enum Partitioner {
     return switch (this) {
       case RANGE -> CompletableFuture.completedFuture(graph.idOrder());
       case CLUSTER -> new ClusterOrdering(graph).orderVertices();
-      case HASH -> new ClusterOrdering(graph).orderByHash();
-      case STREAM -> new ClusterOrdering(graph).orderByStreaming(1);
-      case RESTREAM -> new ClusterOrdering(graph).orderByStreaming(3);
       case AUTO ->
           graph.directory().getIdCount() < MIN_CLUSTERED_VERTEX_COUNT
               ? RANGE.orderVertices(graph)
