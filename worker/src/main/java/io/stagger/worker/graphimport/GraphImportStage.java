@@ -39,6 +39,8 @@ import java.util.concurrent.CompletableFuture;
 public final class GraphImportStage extends LaneStage {
   private static final String GRAPH_ROLE = "graph";
   private static final int MEMORY_PER_INPUT_BYTE = 2;
+  private static final int REMOTE_TARGET_WORK = 8;
+  private static final int MAX_REMOTE_TARGET_WORK = 100;
   private static final int MEMORY_PER_HUB_EDGE = 64;
   private static final int BLOCK_BYTES_PER_HUB_EDGE = 8;
 
@@ -73,14 +75,17 @@ public final class GraphImportStage extends LaneStage {
     IdType idType = listing.getIdType();
     ReadOptions edgeOptions = ReadOptions.parse(spec.getInput().getOptionsMap());
     ReadOptions vertexOptions = ReadOptions.parse(spec.getVertexList().getOptionsMap());
+    JobParameters tuning = new JobParameters(spec.getTuningMap(), Map.of());
     GraphOptions options =
         new GraphOptions(
             idType == IdType.STRING,
             edgeOptions.weighted(),
             Boolean.parseBoolean(spec.getInput().getOptionsOrDefault("undirected", "false")),
-            new JobParameters(spec.getTuningMap(), Map.of())
-                    .getInt(InputListing.PARTITIONS_PER_WORKER, 0)
-                * lane.getGroup().getMemberCount());
+            tuning.getInt(InputListing.PARTITIONS_PER_WORKER, 0) * lane.getGroup().getMemberCount(),
+            Math.clamp(
+                tuning.getInt("remote-target-work", REMOTE_TARGET_WORK),
+                0,
+                MAX_REMOTE_TARGET_WORK));
     RowShape edgeShape = options.weighted() ? RowShape.WEIGHTED_EDGE : RowShape.EDGE;
     List<RowFormat> formats =
         List.of(

@@ -111,6 +111,22 @@ class GraphImportStageTest {
   }
 
   @Test
+  void makesPartitionsWithManyRemoteTargetsSmaller() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    List<String> lines =
+        IntStream.range(0, 131_072)
+            .map(edge -> edge / 4)
+            .mapToObj(source -> source + " " + (source < 16_384 ? source : random.nextInt(32_768)))
+            .toList();
+    ImportFixture fixture = new ImportFixture(writeLines("edges", lines), 2, 1);
+
+    List<GraphPartition> partitions = fixture.readPartitions(fixture.importGraph());
+
+    assertThat(partitions.getFirst().getEdgeCount())
+        .isGreaterThan(3 * partitions.getLast().getEdgeCount());
+  }
+
+  @Test
   void givesSlowWorkerFewerPartitions() throws IOException {
     Path edges = Files.createDirectory(directory.resolve("edges"));
     List<String> lines = createLines(Integer::toString);

@@ -1,6 +1,7 @@
 package io.stagger.worker.graphimport.clustering;
 
 import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.graphimport.ids.SparseRows;
 import io.stagger.worker.graphimport.ids.Subscription;
 import java.util.concurrent.CompletableFuture;
 

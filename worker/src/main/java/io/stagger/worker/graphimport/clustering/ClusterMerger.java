@@ -3,6 +3,8 @@ package io.stagger.worker.graphimport.clustering;
 import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.exchange.Packet;
 import io.stagger.worker.graphimport.ids.IndexArrays;
+import io.stagger.worker.graphimport.ids.PairOutbox;
+import io.stagger.worker.graphimport.ids.SparseRows;
 import io.stagger.worker.graphimport.ids.Subscription;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;

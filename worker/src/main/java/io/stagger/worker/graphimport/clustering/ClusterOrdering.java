@@ -43,9 +43,8 @@ final class ClusterOrdering {
 
   /** Returns the cluster order, or the id order if the graph has no clusters. Collective. */
   CompletableFuture<VertexOrder> orderVertices() {
-    long edgeCount = graph.edges().stream().mapToLong(chunk -> chunk.sources().length).sum();
     CompletableFuture<Double> meanDegree =
-        new Fraction(2 * edgeCount, directory.ownedIds().getCount()).sumOverLanes(lane);
+        new Fraction(2 * graph.countEdges(), directory.ownedIds().getCount()).sumOverLanes(lane);
     return new NeighborSampler(graph)
         .sampleNeighbors()
         .thenCombine(meanDegree, (sample, mean) -> new LabelPropagation(directory, sample, mean))

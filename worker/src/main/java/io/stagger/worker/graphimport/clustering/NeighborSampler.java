@@ -4,6 +4,8 @@ import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.exchange.Packet;
 import io.stagger.worker.graphimport.ids.IdDirectory;
 import io.stagger.worker.graphimport.ids.IndexArrays;
+import io.stagger.worker.graphimport.ids.PairOutbox;
+import io.stagger.worker.graphimport.ids.SparseRows;
 import io.stagger.worker.graphimport.layout.IndexedGraph;
 import io.stagger.worker.graphimport.rows.RowChunk;
 import it.unimi.dsi.fastutil.HashCommon;

@@ -39,6 +39,10 @@ public record IndexedGraph(
     return directory.lane();
   }
 
+  public long countEdges() {
+    return edges.stream().mapToLong(chunk -> chunk.sources().length).sum();
+  }
+
   /** Starts a task that fails the job if an owned vertex has too many out-edges. */
   public void checkOutDegrees(long maxOutDegree) {
     getLane().failJobOnError(getLane().compute("check degrees", () -> checkDegrees(maxOutDegree)));

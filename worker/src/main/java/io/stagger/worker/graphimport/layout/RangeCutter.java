@@ -10,17 +10,14 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Cuts a vertex order into ranges of equal work, from the exact out-degrees. */
+/** Cuts a vertex order into ranges of equal work, from out-degrees and {@link VertexWork}. */
 public final class RangeCutter {
-  /** The cost of a vertex in a sweep, in edges. */
-  private static final int VERTEX_WORK = 4;
-
   private static final int PARTITIONS_PER_MEMBER = 16;
   private static final int MIN_PARTITIONS_PER_LANE = 4;
   private static final long MIN_PARTITION_WORK = 1 << 13;
 
   /** Keeps a partition below 2 million vertices, so that a local index fits in 21 bits. */
-  private static final long MAX_PARTITION_WORK = 1_900_000L * VERTEX_WORK;
+  private static final long MAX_PARTITION_WORK = 1_900_000L * VertexWork.MIN_VERTEX_WORK;
 
   private final IndexedGraph graph;
   private final VertexOrder order;
@@ -38,34 +35,54 @@ public final class RangeCutter {
 
   /** Computes the layout. This is a collective operation. */
   public CompletableFuture<PartitionLayout> cutRanges() {
-    return lane.compute("sum work", this::sumWork)
-        .thenCompose(lane::computePrefixSums)
-        .thenCompose(workSums -> lane.compute("cut ranges", () -> encodeCuts(workSums)))
+    int partitionCount =
+        options.partitionCount() > 0
+            ? options.partitionCount()
+            : getPartitionsPerLane() * lane.getGroup().getLaneCount();
+    return new VertexWork.Estimator(graph, order, partitionCount)
+        .estimateWork(options.remoteTargetWork())
+        .thenCompose(this::findCuts)
         .thenCompose(lane::allGather)
         .thenCompose(cuts -> lane.compute("place partitions", () -> createLayout(cuts)));
   }
 
-  private long sumWork() {
+  private CompletableFuture<ByteBuffer> findCuts(VertexWork vertexWork) {
+    return lane.compute("sum work", () -> sumWork(vertexWork))
+        .thenCompose(lane::computePrefixSums)
+        .thenCompose(sums -> lane.compute("cut ranges", () -> encodeCuts(vertexWork, sums)));
+  }
+
+  private long sumWork(VertexWork vertexWork) {
     long work = 0;
-    for (int degree : order.rangeDegrees()) {
-      work += Integer.toUnsignedLong(degree) + VERTEX_WORK;
+    for (int i = 0; i < order.rangeDegrees().length; i++) {
+      work += getWork(vertexWork, i);
     }
     return work;
   }
 
-  private int chooseShareCount() {
-    if (options.partitionCount() > 0) {
-      return (int) Math.max(options.partitionCount(), Math.ceilDiv(totalWork, MAX_PARTITION_WORK));
-    }
+  private long getWork(VertexWork vertexWork, int rangeIndex) {
+    return Integer.toUnsignedLong(order.rangeDegrees()[rangeIndex])
+        + vertexWork.getWork(order.rangeStart() + rangeIndex);
+  }
+
+  private int getPartitionsPerLane() {
     LaneGroup group = lane.getGroup();
-    int laneCount = group.getLaneCount();
+    return Math.max(
+        MIN_PARTITIONS_PER_LANE,
+        Math.ceilDiv(PARTITIONS_PER_MEMBER * group.getMemberCount(), group.getLaneCount()));
+  }
+
+  private int chooseShareCount() {
+    int minCount = (int) Math.ceilDiv(totalWork, MAX_PARTITION_WORK);
+    if (options.partitionCount() > 0) {
+      return Math.max(options.partitionCount(), minCount);
+    }
+    int laneCount = lane.getGroup().getLaneCount();
     long maxCount = Math.ceilDiv(totalWork, MIN_PARTITION_WORK);
     if (maxCount < laneCount) {
       return (int) maxCount;
     }
-    long perLane = Math.ceilDiv(PARTITIONS_PER_MEMBER * group.getMemberCount(), laneCount);
-    perLane = Math.max(perLane, MIN_PARTITIONS_PER_LANE);
-    perLane = Math.max(perLane, Math.ceilDiv(totalWork, MAX_PARTITION_WORK * laneCount));
+    int perLane = Math.max(getPartitionsPerLane(), Math.ceilDiv(minCount, laneCount));
     return (int) Math.min(perLane, maxCount / laneCount) * laneCount;
   }
 
@@ -73,7 +90,7 @@ public final class RangeCutter {
    * Ends a partition after each vertex that completes an equal share of the work. A vertex heavier
    * than a share completes several, and its partition then counts as that many.
    */
-  private ByteBuffer encodeCuts(long[] workSums) {
+  private ByteBuffer encodeCuts(VertexWork vertexWork, long[] workSums) {
     totalWork = workSums[workSums.length - 1];
     shareCount = chooseShareCount();
     IntArrayList endVertices = new IntArrayList();
@@ -82,7 +99,7 @@ public final class RangeCutter {
     long work = workSums[lane.getIndex()];
     long share = work * shareCount / totalWork;
     for (int i = 0; i < degrees.length; i++) {
-      work += Integer.toUnsignedLong(degrees[i]) + VERTEX_WORK;
+      work += getWork(vertexWork, i);
       if (work * shareCount >= (share + 1) * totalWork) {
         share = work * shareCount / totalWork;
         endVertices.add(order.rangeStart() + i + 1);
@@ -90,6 +107,7 @@ public final class RangeCutter {
       }
     }
     return new ColumnWriter()
+        .writeLong(graph.countEdges())
         .writeInt(estimateMedianSource())
         .writeInts(endVertices.toIntArray())
         .writeInts(endShares.toIntArray())
@@ -107,17 +125,19 @@ public final class RangeCutter {
   }
 
   private PartitionLayout createLayout(List<Packet> cuts) {
+    long edgeCount = 0;
     int[] medianSources = new int[cuts.size()];
     IntArrayList firstVertices = IntArrayList.of(0);
     IntArrayList firstShares = IntArrayList.of(0);
     for (Packet packet : cuts) {
       ColumnReader reader = new ColumnReader(packet.content());
+      edgeCount += reader.readLong();
       medianSources[packet.lane()] = reader.readInt();
       firstVertices.addElements(firstVertices.size(), reader.readInts());
       firstShares.addElements(firstShares.size(), reader.readInts());
     }
     int vertexCount = graph.directory().getIdCount();
-    long edgeCount = totalWork - (long) VERTEX_WORK * vertexCount;
+
     return new PartitionLayout(
         options.createMetadata(firstVertices.toIntArray(), edgeCount),
         new PartitionAssigner(lane.getGroup(), firstShares.toIntArray())

@@ -1,4 +1,4 @@
-package io.stagger.worker.graphimport.clustering;
+package io.stagger.worker.graphimport.ids;
 
 import io.stagger.api.graph.ColumnWriter;
 import io.stagger.worker.graphimport.exchange.Packet;
@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Collects (row, value) pairs for each lane, in packets that {@link SparseRows} decodes. */
-final class PairOutbox {
-  private static final int MIN_PACKET_PAIR_COUNT = 1024;
+public final class PairOutbox {
+  private static final int MIN_PACKET_PAIR_COUNT = 256;
   private static final int BUFFERED_PAIR_COUNT = 1 << 16;
 
   private final int capacity;
@@ -16,7 +16,7 @@ final class PairOutbox {
   private final int[] counts;
   private final List<Packet> packets = new ArrayList<>();
 
-  PairOutbox(int laneCount) {
+  public PairOutbox(int laneCount) {
     // An odd multiple of the cache line keeps the lanes' buffers in different cache sets.
     capacity = (Math.max(MIN_PACKET_PAIR_COUNT, BUFFERED_PAIR_COUNT / laneCount) & -32) - 16;
     rows = new int[laneCount * capacity];
@@ -24,7 +24,7 @@ final class PairOutbox {
     counts = new int[laneCount];
   }
 
-  void addPair(int lane, int row, int value) {
+  public void addPair(int lane, int row, int value) {
     int position = lane * capacity + counts[lane];
     rows[position] = row;
     values[position] = value;
@@ -33,7 +33,7 @@ final class PairOutbox {
     }
   }
 
-  List<Packet> encodePackets() {
+  public List<Packet> encodePackets() {
     for (int lane = 0; lane < counts.length; lane++) {
       if (counts[lane] > 0) {
         encodePacket(lane);

@@ -1,8 +1,7 @@
-package io.stagger.worker.graphimport.clustering;
+package io.stagger.worker.graphimport.ids;
 
 import io.stagger.api.graph.ColumnReader;
 import io.stagger.worker.graphimport.exchange.Packet;
-import io.stagger.worker.graphimport.ids.IndexArrays;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,9 +10,9 @@ import java.util.List;
  *
  * @param offsets the start of each row in {@code values}, followed by the value count
  */
-record SparseRows(int[] offsets, int[] values) {
+public record SparseRows(int[] offsets, int[] values) {
   /** Groups the pairs that all lanes' {@link PairOutbox}es sent to this lane. */
-  static SparseRows decode(List<Packet> packets, int rowCount) {
+  public static SparseRows decode(List<Packet> packets, int rowCount) {
     int[] offsets = new int[rowCount + 1];
     List<ColumnReader> readers = new ArrayList<>();
     List<int[]> rowColumns = new ArrayList<>();

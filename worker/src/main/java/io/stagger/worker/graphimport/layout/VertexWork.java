@@ -1,0 +1,112 @@
+package io.stagger.worker.graphimport.layout;
+
+import io.stagger.api.graph.ColumnReader;
+import io.stagger.api.graph.ColumnWriter;
+import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.graphimport.exchange.Packet;
+import io.stagger.worker.graphimport.ids.PairOutbox;
+import io.stagger.worker.graphimport.ids.SparseRows;
+import io.stagger.worker.graphimport.rows.RowChunk;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The cost of each vertex in a round apart from its edges, in units of one local edge. It includes
+ * the vertex's share of its partition's distinct remote targets, of which a partition inside a huge
+ * host has several times as many as others.
+ *
+ * @param intervalBits the base-2 logarithm of the vertex count of an interval
+ * @param workByInterval the cost of one vertex in each interval of global indexes
+ */
+record VertexWork(int intervalBits, int[] workByInterval) {
+  static final int MIN_VERTEX_WORK = 6;
+
+  /**
+   * One target in this many is sampled, with all its edges, which keeps distinct counts unbiased.
+   */
+  private static final int TARGET_STRIDE = 128;
+
+  int getWork(int vertex) {
+    return workByInterval[vertex >>> intervalBits];
+  }
+
+  /** Counts remote targets for intervals about as large as the partitions will be. */
+  static final class Estimator {
+    private static final int MIN_INTERVAL_SIZE = 1024;
+
+    private final IndexedGraph graph;
+    private final VertexOrder order;
+    private final Lane lane;
+    private final int laneCount;
+    private final int intervalBits;
+    private final int intervalsPerLane;
+
+    Estimator(IndexedGraph graph, VertexOrder order, int partitionCount) {
+      this.graph = graph;
+      this.order = order;
+      lane = graph.getLane();
+      laneCount = lane.getGroup().getLaneCount();
+      int vertexCount = graph.directory().getIdCount();
+      long maxSize =
+          Math.max(MIN_INTERVAL_SIZE, 3L * vertexCount / 2 / Math.max(2, partitionCount));
+      intervalBits = Long.numberOfTrailingZeros(Long.highestOneBit(maxSize));
+      intervalsPerLane = (vertexCount >>> intervalBits) / laneCount + 1;
+    }
+
+    /** Estimates the work, given that of one remote target. This is a collective operation. */
+    CompletableFuture<VertexWork> estimateWork(int remoteTargetWork) {
+      return lane.computeAllToAll("sample targets", this::sampleTargets)
+          .thenCompose(
+              packets -> lane.compute("count targets", () -> encodeWork(packets, remoteTargetWork)))
+          .thenCompose(lane::allGather)
+          .thenApply(this::decodeWork);
+    }
+
+    private List<Packet> sampleTargets() {
+      PairOutbox outbox = new PairOutbox(laneCount);
+      for (RowChunk chunk : graph.edges()) {
+        sampleChunk(chunk, outbox);
+      }
+      return outbox.encodePackets();
+    }
+
+    private void sampleChunk(RowChunk chunk, PairOutbox outbox) {
+      int[] indexes = order.laneIndexes();
+      int[] targets = chunk.targets();
+      for (int i = 0; i < targets.length; i++) {
+        int target = indexes[targets[i]];
+        if ((HashCommon.mix(target + 1) & (TARGET_STRIDE - 1)) == 0) {
+          int interval = indexes[chunk.sources()[i]] >>> intervalBits;
+          if (interval != target >>> intervalBits) {
+            outbox.addPair(interval / intervalsPerLane, interval % intervalsPerLane, target);
+          }
+        }
+      }
+    }
+
+    private ByteBuffer encodeWork(List<Packet> packets, int remoteTargetWork) {
+      SparseRows rows = SparseRows.decode(packets, intervalsPerLane);
+      int[] offsets = rows.offsets();
+      int[] work = new int[intervalsPerLane];
+      for (int row = 0; row < intervalsPerLane; row++) {
+        long targetCount =
+            new IntOpenHashSet(rows.values(), offsets[row], offsets[row + 1] - offsets[row]).size();
+        work[row] =
+            MIN_VERTEX_WORK
+                + (int) ((targetCount * TARGET_STRIDE * remoteTargetWork) >>> intervalBits);
+      }
+      return new ColumnWriter().writeInts(work).toBuffer();
+    }
+
+    private VertexWork decodeWork(List<Packet> packets) {
+      int[] work = new int[laneCount * intervalsPerLane];
+      for (Packet packet : packets) {
+        new ColumnReader(packet.content()).readInts(work, packet.lane() * intervalsPerLane);
+      }
+      return new VertexWork(intervalBits, work);
+    }
+  }
+}
