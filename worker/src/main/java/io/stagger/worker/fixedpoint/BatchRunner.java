@@ -102,7 +102,7 @@ final class BatchRunner {
         return;
       }
       if (measured) {
-        meter.recordWork(work, context.getEventLoop().nanoTime() - startNanos);
+        meter.recordWork(work, startNanos, context.getEventLoop().nanoTime());
       }
       runningBatch = null;
       if (!cancelled) {

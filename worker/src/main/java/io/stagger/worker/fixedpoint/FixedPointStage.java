@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FixedPointStage implements Stage {
 
+  private static final int SETTLING_ROUNDS = 10;
+  private static final int MAX_SETTLING_ROUNDS = 30;
+
   private record Message(int sender, Envelope envelope, ByteBuffer payload) {}
 
   private final StageContext context;
@@ -208,8 +211,12 @@ public final class FixedPointStage implements Stage {
 
     @Override
     public double estimateRemainingRounds() {
-      return view.getOrdinal() == 0
-              || requireNonNull(session).getRound() >= LagMonitor.VIEW_CHANGE_ROUNDS
+      // Each view must last longer than the one before, so changes cannot starve the job.
+      long policyCount = view.getPolicy().getNumber() / context.getAssignment().getMembersCount();
+      ViewSession current = requireNonNull(session);
+      boolean settled =
+          current.getRound() >= Math.min(MAX_SETTLING_ROUNDS, SETTLING_ROUNDS * policyCount);
+      return settled && !current.isGlobalRoundOpen()
           ? runtime.convergence().estimateRemainingRounds()
           : 0;
     }

@@ -74,6 +74,10 @@ final class GlobalRounds {
     }
   }
 
+  boolean isOpen() {
+    return current != null && (!current.certified || current.converged);
+  }
+
   private boolean isCheckpointDue() {
     long elapsedNanos = runtime.context().getEventLoop().nanoTime() - convergence.getFreezeNanos();
     return estimatesSinceCertificate >= MIN_ROUNDS_PER_CHECKPOINT

@@ -2,6 +2,8 @@ package io.stagger.worker.fixedpoint;
 
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.graph.GraphMetadata;
+import io.stagger.worker.fixedpoint.exchange.InboundStreams;
+import io.stagger.worker.fixedpoint.exchange.RoundGate;
 import io.stagger.worker.fixedpoint.kernel.Kernel;
 import io.stagger.worker.stage.StageContext;
 
@@ -17,6 +19,10 @@ record JobRuntime(
 
   FixedPointJob getJob() {
     return kernel.getJob();
+  }
+
+  RoundGate createGate(InboundStreams inbound, Runnable onGraceExpired) {
+    return new RoundGate(inbound, context.getEventLoop(), tuning.gracePercent(), onGraceExpired);
   }
 
   int getMember() {

@@ -4,6 +4,7 @@ import io.stagger.worker.fixedpoint.exchange.InboundStreams;
 import io.stagger.worker.fixedpoint.exchange.InboundStreams.Inputs;
 import io.stagger.worker.fixedpoint.exchange.Publisher;
 import io.stagger.worker.fixedpoint.exchange.Publisher.Publication;
+import io.stagger.worker.fixedpoint.exchange.RoundGate;
 import io.stagger.worker.fixedpoint.proto.StreamVersion;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,6 +14,7 @@ final class Relay {
   private final JobRuntime runtime;
   private final InboundStreams inbound;
   private final Publisher publisher;
+  private final RoundGate gate;
   private int forwardedRound = -1;
   private boolean forwarding;
 
@@ -20,6 +22,11 @@ final class Relay {
     this.runtime = runtime;
     this.inbound = inbound;
     this.publisher = publisher;
+    gate = runtime.createGate(inbound, this::forwardIfReady);
+  }
+
+  void close() {
+    gate.cancelTimer();
   }
 
   void onVersion(int sender, StreamVersion version, ByteBuffer payload) {
@@ -31,11 +38,14 @@ final class Relay {
     if (forwarding) {
       return;
     }
-    int readyRound = inbound.getReadyRound();
+
     if (forwardedRound >= 0 && inbound.hasAllFrozen()) {
       Inputs inputs = inbound.takeFrozen();
       forwardInputs(inputs, publisher.prepareFrozen(inputs.vectors()));
-    } else if (readyRound > forwardedRound) {
+      return;
+    }
+    int readyRound = gate.tryOpen(forwardedRound + 1);
+    if (readyRound >= 0) {
       forwardedRound = readyRound;
       Inputs inputs = inbound.takeVersions(readyRound);
       forwardInputs(

@@ -9,6 +9,7 @@ import io.stagger.worker.fixedpoint.exchange.InboundStreams.Inputs;
 import io.stagger.worker.fixedpoint.exchange.Phase;
 import io.stagger.worker.fixedpoint.exchange.Publisher;
 import io.stagger.worker.fixedpoint.exchange.Publisher.Publication;
+import io.stagger.worker.fixedpoint.exchange.RoundGate;
 import io.stagger.worker.fixedpoint.exchange.Totals;
 import io.stagger.worker.fixedpoint.kernel.ActivePartition;
 import io.stagger.worker.fixedpoint.kernel.Contributions;
@@ -37,6 +38,7 @@ final class RoundLoop {
   private final InboundStreams inbound;
   private final Publisher publisher;
   private final boolean eager;
+  private final RoundGate gate;
   private final Listener listener;
   private final long priorRoundCount;
 
@@ -62,6 +64,7 @@ final class RoundLoop {
     this.publisher = publisher;
     this.listener = listener;
     job = runtime.getJob();
+    gate = runtime.createGate(inbound, this::startNextBatch);
     outputs = partitions.stream().map(ActivePartition::getOutputs).toList();
     priorRoundCount = runtime.convergence().getRoundCount();
   }
@@ -88,6 +91,10 @@ final class RoundLoop {
             });
   }
 
+  void close() {
+    gate.cancelTimer();
+  }
+
   int getRound() {
     return round;
   }
@@ -106,8 +113,8 @@ final class RoundLoop {
     if (busy || stopped) {
       return;
     }
-    int readyRound = inbound.getReadyRound();
-    if (readyRound < round) {
+    int readyRound = gate.tryOpen(round);
+    if (readyRound < 0) {
       sweepEagerly();
     } else if (job.getFixedRoundCount() > 0 && round == job.getFixedRoundCount()) {
       stopped = true;

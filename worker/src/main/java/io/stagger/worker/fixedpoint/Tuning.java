@@ -12,11 +12,13 @@ import java.util.Map;
  * The engine switches of a fixed-point job.
  *
  * @param maxStaleness the rounds by which a stream may trail when its receiver proceeds
+ * @param gracePercent how much longer than for most streams a round waits for the rest
  * @param eagerSweeps whether a member sweeps again while it waits for inputs
  * @param grid whether relays combine each group's contributions
  */
 record Tuning(
     int maxStaleness,
+    int gracePercent,
     boolean eagerSweeps,
     boolean reassignment,
     boolean grid,
@@ -39,11 +41,12 @@ record Tuning(
     boolean eagerSweeps = parseChoice(switches, "eager-sweeps", "true", "false", true);
     return new Tuning(
         barrier ? 0 : maxStaleness,
+        parseCount(switches, "grace-percent", 100, 1000),
         !barrier && eagerSweeps,
         !barrier && reassignment,
         parseChoice(switches, "exchange", "grid", "direct", large),
         Duration.ofMillis(
-            parseCount(switches, "checkpoint-interval-millis", 1000, Integer.MAX_VALUE)));
+            parseCount(switches, "checkpoint-interval-millis", 3000, Integer.MAX_VALUE)));
   }
 
   private static int parseCount(JobParameters switches, String name, int defaultValue, int max) {

@@ -56,9 +56,14 @@ final class ViewSession implements RoundLoop.Listener {
   }
 
   private Publisher createPublisher(SortedMap<Integer, int[]> rangeBounds, boolean toRelay) {
+    // Quantization errors of the first version would undo earlier progress or a warm start.
+    boolean exactStart =
+        runtime.convergence().getRoundCount() > 0
+            || runtime.context().getAssignment().getVertexValues().getEntriesCount() > 0;
     return new Publisher(
         runtime.kernel(),
         rangeBounds,
+        exactStart,
         (receiver, version, payload) ->
             runtime
                 .messenger()
@@ -139,7 +144,16 @@ final class ViewSession implements RoundLoop.Listener {
     }
   }
 
+  /** Returns whether this member is the root, and has a global round in progress. */
+  boolean isGlobalRoundOpen() {
+    return globalRounds != null && globalRounds.isOpen();
+  }
+
   void close() {
+    relay.close();
+    if (loop != null) {
+      loop.close();
+    }
     if (globalRounds != null) {
       globalRounds.close();
     }

@@ -91,6 +91,15 @@ public final class InboundStreams {
     return started ? Math.min(rounds[lateCount], rounds[0] + maxStaleness) : Math.min(rounds[0], 0);
   }
 
+  boolean hasStreamAt(int round) {
+    for (Stream stream : streams) {
+      if (stream.receivedRound == round) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Consumes the newest versions. With no staleness, it leaves those after {@code round}. */
   public Inputs takeVersions(int round) {
     List<List<Message>> taken = new ArrayList<>();
@@ -117,8 +126,7 @@ public final class InboundStreams {
     int next = 0;
     if (!messages.isEmpty() && messages.getFirst().version().getRound() == TARGETS_ROUND) {
       int[] targets = new ColumnReader(messages.get(next++).payload()).readInts();
-      vectors.set(
-          index, new Contributions(targets, RawValues.decode(messages.get(next++).payload())));
+      vectors.set(index, new Contributions(targets, new double[targets.length]));
     }
     double[] values = vectors.get(index).values();
     while (next < messages.size()) {

@@ -43,6 +43,7 @@ final class OutboundStream {
       }
     }
     targetCount = targets.size();
+    sentValues = new double[targetCount];
     return new ColumnWriter().writeInts(targets.elements(), 0, targetCount).toBuffer();
   }
 
@@ -63,14 +64,9 @@ final class OutboundStream {
     }
   }
 
-  ByteBuffer encodeFirstVersion(List<Contributions> inputs) {
-    sentValues = combineInputs(inputs);
-    return RawValues.encode(sentValues);
-  }
-
-  ByteBuffer encodeNextVersion(List<Contributions> inputs, double negligibleChange) {
+  ByteBuffer encodeVersion(List<Contributions> inputs, boolean exact, double negligibleChange) {
     FixedPointJob job = kernel.getJob();
-    return job.isContraction() && job.getFixedRoundCount() == 0
+    return !exact && job.isContraction() && job.getFixedRoundCount() == 0
         ? ValueCodec.encodeQuantized(combineInputs(inputs), sentValues, negligibleChange)
         : ValueCodec.encodeExact(combineInputs(inputs), sentValues);
   }

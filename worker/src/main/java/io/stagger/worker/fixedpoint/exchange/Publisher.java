@@ -23,10 +23,16 @@ public final class Publisher {
   private final List<Integer> receivers;
   private final List<OutboundStream> streams;
   private final Sender sender;
+  private final boolean exactStart;
   private boolean opened;
 
-  /** {@code rangeBounds} has the start and the end of each vertex range, by receiver. */
-  public Publisher(Kernel kernel, SortedMap<Integer, int[]> rangeBounds, Sender sender) {
+  /**
+   * {@code rangeBounds} has the start and the end of each vertex range, by receiver. {@code
+   * exactStart} forbids quantizing the first version.
+   */
+  public Publisher(
+      Kernel kernel, SortedMap<Integer, int[]> rangeBounds, boolean exactStart, Sender sender) {
+    this.exactStart = exactStart;
     this.sender = sender;
     receivers = List.copyOf(rangeBounds.keySet());
     streams =
@@ -83,9 +89,9 @@ public final class Publisher {
           switch (kind) {
             case FIRST -> {
               targetPayloads[index] = stream.encodeTargets(inputs);
-              yield stream.encodeFirstVersion(inputs);
+              yield stream.encodeVersion(inputs, exactStart, 0);
             }
-            case NEXT -> stream.encodeNextVersion(inputs, negligibleChange);
+            case NEXT -> stream.encodeVersion(inputs, /* exact= */ false, negligibleChange);
             case FROZEN -> stream.encodeFrozen(inputs);
           };
       return (long) WORK_PER_VALUE * stream.getTargetCount();

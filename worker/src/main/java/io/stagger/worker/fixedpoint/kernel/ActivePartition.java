@@ -44,6 +44,7 @@ public final class ActivePartition {
   private final SliceActivity localSlices;
   private final SliceActivity remoteSlices;
   private final Contributions outputs;
+  private final OutputExtrapolator extrapolator;
 
   private double[] aggregates = new double[0];
   private boolean outputsStale = true;
@@ -70,6 +71,7 @@ public final class ActivePartition {
 
     outputs = new Contributions(targets, new double[targets.length]);
 
+    extrapolator = new OutputExtrapolator(outputs.values());
     inbound = new double[vertexCount];
     values = new double[vertexCount];
     Arrays.setAll(values, program::getInitialValue);
@@ -127,14 +129,24 @@ public final class ActivePartition {
       sparseRoundCount++;
       residual = localSlices.getColdChange() + sweepSlices(localSlices.getHot());
       work += localSlices.getHot().work() + repeatHotSweeps(meanResidual);
-      return work + combineRows(remoteSlices.getHot(), outputs.values());
+      work += combineRows(remoteSlices.getHot(), outputs.values());
+      extrapolateOutputs(remoteSlices.getHot(), meanResidual);
+      return work;
     }
     sparseRoundCount = 0;
     residual = sweepSlices(localSlices.getAll());
     localSlices.classifySlices(HOT_THRESHOLD * meanResidual);
     work += localSlices.getAll().work() + repeatHotSweeps(meanResidual) + refreshOutputs();
     remoteSlices.classifySlices(HOT_THRESHOLD * meanResidual);
+    extrapolateOutputs(remoteSlices.getAll(), meanResidual);
     return work;
+  }
+
+  private void extrapolateOutputs(SliceSet recomputed, double meanResidual) {
+    if (kernel.getJob().isContraction()) {
+      extrapolator.extrapolateOutputs(recomputed, meanResidual);
+      outputsStale = true;
+    }
   }
 
   private boolean maySkipColdSlices(double meanResidual) {

@@ -18,6 +18,7 @@ import java.util.function.ToDoubleFunction;
 final class CapacityEstimator {
   private static final double SLOW_RATIO = 0.5;
   private static final double RECOVERED_RATIO = 0.7;
+  private static final double MIN_BUSY_FRACTION = 0.7;
   private static final float MIN_CAPACITY = 0.01f;
   private static final long MIN_LAG_NANOS = 200_000_000;
   private static final long MIN_SLOW_NANOS = 1_000_000_000;
@@ -70,7 +71,7 @@ final class CapacityEstimator {
       float capacity = capacities.getOrDefault(member.getMember(), 1f);
       double ratio = computeSpeedRatio(member, medians);
       // A slow member has little work for its messages, which alone lowers its measured speed.
-      if (ratio >= (capacity == 1 ? SLOW_RATIO : capacity / 3)) {
+      if (!isSaturated(member) || ratio >= (capacity == 1 ? SLOW_RATIO : capacity / 3)) {
         history.onPaceNanos = nowNanos;
       }
       double lagNanos = (double) (nowNanos - history.onPaceNanos);
@@ -90,6 +91,11 @@ final class CapacityEstimator {
       capacities.putAll(changes);
       capacities.values().removeIf(capacity -> capacity == 1);
     }
+  }
+
+  /** A member that waits for the network delays nobody, however slowly it computes. */
+  private static boolean isSaturated(MemberProgress member) {
+    return member.getLoadedFraction() < 1 || member.getBusyFraction() >= MIN_BUSY_FRACTION;
   }
 
   private void recordChange(int member, float capacity, long nowNanos) {

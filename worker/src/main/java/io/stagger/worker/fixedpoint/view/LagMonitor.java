@@ -15,9 +15,9 @@ import java.util.TreeMap;
  */
 public final class LagMonitor {
   /** A view change costs about this many rounds. */
-  public static final int VIEW_CHANGE_ROUNDS = 3;
+  static final int VIEW_CHANGE_ROUNDS = 5;
 
-  private static final int HEARTBEAT_TIMEOUT_MILLIS = 500;
+  private static final int TIMEOUT_TICKS = 20;
   private static final int MAX_BACKOFF = 5;
   private static final long BACKOFF_RESET_NANOS = 30_000_000_000L;
 
@@ -25,7 +25,7 @@ public final class LagMonitor {
   public interface Subject {
     MemberProgress getProgress();
 
-    /** Returns the rounds that a change could shorten, or 0 if the view has made no progress. */
+    /** Returns the rounds that a change could shorten, or 0 if the view must continue. */
     double estimateRemainingRounds();
 
     void issuePolicy(LoadPolicy.Builder policy);
@@ -52,13 +52,13 @@ public final class LagMonitor {
     this.subject = subject;
     this.view = view;
     member = context.getMemberIndex();
-    tickMillis = Math.clamp(context.getAssignment().getMembersCount() / 4, 25, 100);
+    tickMillis = Math.clamp(context.getAssignment().getMembersCount(), 25, 100);
   }
 
   public void start() {
     enterView(view);
     // Members start at different times, and their first messages wait for new connections.
-    silentTicks.replaceAll((_, _) -> -2 * HEARTBEAT_TIMEOUT_MILLIS / tickMillis);
+    silentTicks.replaceAll((_, _) -> -2 * TIMEOUT_TICKS);
     scheduleTick();
   }
 
@@ -114,7 +114,7 @@ public final class LagMonitor {
     long nowNanos = context.getEventLoop().nanoTime();
     int backoff = nowNanos - viewStartNanos > BACKOFF_RESET_NANOS ? 0 : policy.getBackoff();
     Map<Integer, Float> capacities = new TreeMap<>(policy.getCapacitiesMap());
-    suspendSilentMembers(capacities, (HEARTBEAT_TIMEOUT_MILLIS << backoff) / tickMillis);
+    suspendSilentMembers(capacities, TIMEOUT_TICKS << backoff);
     if (member == view.getRoot() && capacities.equals(policy.getCapacitiesMap())) {
       if (capacities
           .entrySet()

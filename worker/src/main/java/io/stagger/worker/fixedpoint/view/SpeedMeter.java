@@ -14,12 +14,20 @@ public final class SpeedMeter {
   private int intervalCount;
   private long intervalWork;
   private long intervalNanos;
+  private long intervalStartNanos;
+  private float busyFraction;
 
-  public void recordWork(long work, long nanos) {
+  public void recordWork(long work, long startNanos, long endNanos) {
+    if (intervalCount == 0 && intervalNanos == 0) {
+      intervalStartNanos = startNanos;
+    }
     intervalWork += work;
-    intervalNanos += nanos;
+    intervalNanos += endNanos - startNanos;
     if (intervalNanos >= INTERVAL_NANOS) {
       speeds[intervalCount++ % speeds.length] = (float) intervalWork / (float) intervalNanos;
+      float fraction = (float) intervalNanos / (float) (endNanos - intervalStartNanos);
+      busyFraction = intervalCount == 1 ? fraction : (busyFraction + fraction) / 2;
+      intervalStartNanos = endNanos;
       intervalWork = 0;
       intervalNanos = 0;
     }
@@ -35,6 +43,7 @@ public final class SpeedMeter {
       mean += speed / (float) count;
     }
     return MemberProgress.newBuilder()
+        .setBusyFraction(busyFraction)
         .setPeakSpeed(peak)
         .setSustainedSpeed(mean)
         .setIntervalCount(intervalCount);
