@@ -1,0 +1,122 @@
+package io.stagger.testing.promises;
+
+import io.stagger.api.StaggerException;
+import io.stagger.cli.console.CommandRunner;
+import io.stagger.testing.process.ProcessCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** {@code bin/check-promises}. */
+@Command(
+    name = "check-promises",
+    showDefaultValues = true,
+    description =
+        "Start a local cluster, record concurrent clients under faults, and check the history.")
+public final class CheckPromisesMain implements Callable<Integer> {
+  @Option(
+      names = "--help",
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  @Option(
+      names = "--seed",
+      scope = ScopeType.INHERIT,
+      description = "Seeds the inputs, jobs and faults. Use each seed once on a cluster.")
+  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(
+      names = "--directory",
+      scope = ScopeType.INHERIT,
+      description = "Holds the inputs, the history and the local cluster.")
+  Path directory =
+      Path.of(
+          System.getProperty("stagger.home"), "target", "promises-" + System.currentTimeMillis());
+
+  @Option(
+      names = "--clients",
+      scope = ScopeType.INHERIT,
+      description = "The number of concurrent clients.")
+  int clientCount = 4;
+
+  @Option(names = "--faults", description = "The least number of faults.")
+  int faultCount = 200;
+
+  @Option(names = "--workers", description = "The number of workers, from 3 to 100.")
+  int workerCount = 6;
+
+  private CheckPromisesMain() {}
+
+  public static void main(String[] arguments) {
+    System.exit(CommandRunner.runCommand(new CommandLine(new CheckPromisesMain()), arguments));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    try (var cluster = new ProcessCluster(directory.resolve("cluster"), workerCount)) {
+      cluster.startNodes(cluster.listNodes());
+      cluster.waitUntilHealthy();
+      Recorder recorder = startRecording(cluster.getDirectory().path());
+      try (var load = new ClientLoad(recorder, seed, clientCount)) {
+        new FaultSchedule(cluster, recorder, seed).injectFaults(faultCount, load);
+      } catch (ExecutionException | TimeoutException e) {
+        recorder.getHistory().appendFailure(e.toString());
+      }
+      return finishRecording(recorder);
+    }
+  }
+
+  @Command(
+      name = "record",
+      description = "Record clients of an existing cluster, and inject no fault.")
+  void recordClients(
+      @Option(names = "--cluster", required = true, paramLabel = "DIR") Path clusterDirectory,
+      @Option(names = "--duration", required = true, paramLabel = "DURATION") Duration duration)
+      throws Exception {
+    try (var _ = new ClientLoad(startRecording(clusterDirectory), seed, clientCount)) {
+      Thread.sleep(duration);
+    }
+  }
+
+  @Command(
+      name = "reread",
+      description =
+          "Read every recorded job's result from the recovered cluster, and check the history.")
+  int rereadResults(
+      @Option(names = "--cluster", required = true, paramLabel = "DIR") Path clusterDirectory)
+      throws Exception {
+    return finishRecording(new Recorder(clusterDirectory, directory, seed));
+  }
+
+  @Command(name = "check", description = "Check a finished history, without a cluster.")
+  int checkHistory() throws IOException {
+    return HistoryReport.printReport(History.inDirectory(directory));
+  }
+
+  private Recorder startRecording(Path clusterDirectory) throws IOException {
+    if (Files.exists(History.inDirectory(directory).file())) {
+      throw StaggerException.invalidInput(
+          "--directory %s already has a history".formatted(directory));
+    }
+    var recorder = new Recorder(clusterDirectory, directory, seed);
+    recorder.importDatasets();
+    System.err.printf("Recording seed %d in %s%n", seed, directory);
+    return recorder;
+  }
+
+  private static int finishRecording(Recorder recorder) throws Exception {
+    FinalPhase.rereadResults(recorder);
+    return HistoryReport.printReport(recorder.getHistory());
+  }
+}

@@ -1,0 +1,126 @@
+package io.stagger.testing.promises;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.client.model.Sync;
+import io.stagger.testing.process.Polling;
+import io.stagger.testing.process.ProcessCluster;
+import io.stagger.testing.promises.Event.Call;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import java.util.random.RandomGenerator;
+
+/** Concurrent clients, each of which submits a job, follows it and reads results, until closed. */
+final class ClientLoad implements AutoCloseable {
+  private final Recorder recorder;
+  private final Set<String> activeKeys = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  ClientLoad(Recorder recorder, long seed, int clientCount) {
+    this.recorder = recorder;
+    var seeds = new SplittableRandom(seed);
+    for (int index = 0; index < clientCount; index++) {
+      String name = "seed%d-client%d".formatted(seed, index);
+      RandomGenerator random = seeds.split();
+      Thread.ofPlatform().daemon().name(name).start(() -> runClient(name, random));
+    }
+  }
+
+  static <T> T chooseElement(List<T> elements, RandomGenerator random) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  /** Waits until each client has finished the job that it has now. */
+  void waitForActiveJobs() throws Exception {
+    List<String> keys = List.copyOf(activeKeys);
+    try {
+      Polling.waitUntil(
+          "the clients finish their jobs",
+          ProcessCluster.RECOVERY_TIMEOUT,
+          () -> keys.stream().filter(activeKeys::contains).toList(),
+          List::isEmpty);
+    } catch (TimeoutException e) {
+      recorder.getHistory().appendFailure(e.toString());
+    }
+  }
+
+  @Override
+  public void close() throws Exception {
+    closed = true;
+    waitForActiveJobs();
+  }
+
+  private void runClient(String name, RandomGenerator random) {
+    List<Call> completions = new ArrayList<>();
+    for (int index = 0; !closed; index++) {
+      var plan =
+          new JobPlan(
+              name + "-" + index,
+              chooseElement(List.of(Workload.values()), random),
+              random.nextInt(3) == 0 ? Sync.BARRIER : Sync.PARTIAL,
+              chooseElement(List.of(JobPlan.Source.values()), random));
+      activeKeys.add(plan.key());
+      try {
+        // A job draws a timing-dependent count of numbers, which must not change later plans.
+        runJob(plan, completions, new SplittableRandom(random.nextLong()));
+      } catch (IOException | InterruptedException | RuntimeException e) {
+        recorder.getHistory().appendFailure("the client of %s threw %s".formatted(plan, e));
+      } finally {
+        activeKeys.remove(plan.key());
+      }
+    }
+  }
+
+  private void runJob(JobPlan plan, List<Call> completions, RandomGenerator random)
+      throws IOException, InterruptedException {
+    Call call = submitWithRetries(plan, random);
+    if (!call.showsAcceptance()) {
+      return;
+    }
+    String jobId = Objects.requireNonNull(call.job()).id();
+    while (!call.hasError(ErrorCode.NOT_FOUND)
+        && (call.job() == null || !call.job().state().hasEnded())) {
+      Thread.sleep(random.nextInt(50, 300));
+      switch (random.nextInt(12)) {
+        case 0 -> recorder.submitJob(plan);
+        case 1, 2, 3, 4 -> recorder.readLatestRound(plan, jobId);
+        default -> {}
+      }
+      call = recorder.readStatus(plan, jobId);
+    }
+    if (!call.showsCompletion()) {
+      return;
+    }
+    // Retention may delete an exported result, so many stay unread until the final phase.
+    completions.add(call);
+    if (random.nextBoolean()) {
+      recorder.readResult(plan, jobId);
+    } else if (random.nextBoolean()) {
+      Call earlier =
+          chooseElement(
+              completions.subList(Math.max(0, completions.size() - 10), completions.size()),
+              random);
+      recorder.readResult(earlier.plan(), Objects.requireNonNull(earlier.job()).id());
+    }
+  }
+
+  /** Abandons half of the jobs whose first submission was certainly not accepted. */
+  private Call submitWithRetries(JobPlan plan, RandomGenerator random) throws InterruptedException {
+    Call call = recorder.submitJob(plan);
+    boolean abandoned =
+        call.hasError(ErrorCode.REFUSED, ErrorCode.UNAVAILABLE) && random.nextBoolean();
+    while (!call.showsAcceptance()) {
+      Thread.sleep(random.nextInt(200, 800));
+      if (abandoned || closed) {
+        break;
+      }
+      call = recorder.submitJob(plan);
+    }
+    return call;
+  }
+}

@@ -1,0 +1,145 @@
+package io.stagger.testing.promises;
+
+import io.stagger.cli.launcher.Node;
+import io.stagger.cli.straggler.StragglerInjector;
+import io.stagger.cli.straggler.StragglerSchedule;
+import io.stagger.client.StaggerClient;
+import io.stagger.client.model.Sync;
+import io.stagger.testing.process.NodeDisk;
+import io.stagger.testing.process.Polling;
+import io.stagger.testing.process.ProcessCluster;
+import io.stagger.testing.process.VirtualNetwork;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Injects one fault, keeps it for a random time, undoes it and records it. */
+public record FaultInjector(ProcessCluster cluster, Recorder recorder, RandomGenerator random) {
+  public void injectFault(FaultKind kind, Node node) throws Exception {
+    long startMillis = System.currentTimeMillis();
+    // One fault in four outlasts the 10 s after which the leader declares a worker down.
+    int durationMillis =
+        random.nextInt(4) == 0 ? random.nextInt(9_000, 14_000) : random.nextInt(200, 4_000);
+    try (var _ = startFault(kind, node)) {
+      Thread.sleep(durationMillis);
+    }
+    recorder
+        .getHistory()
+        .appendEvent(new Event.Fault(kind, node.id(), startMillis, System.currentTimeMillis()));
+  }
+
+  private AutoCloseable startFault(FaultKind kind, Node node) throws Exception {
+    List<Node> target = List.of(node);
+    return switch (kind) {
+      case KILL -> cluster.killNodes(target);
+      case PAUSE -> cluster.pauseNodes(target);
+      case TWO_WAY_CUT -> {
+        List<Node> otherSide = chooseOtherNodes(node, random.nextInt(3));
+        yield VirtualNetwork.dropPackets(cluster.listNodesExcept(otherSide), otherSide, 100);
+      }
+      case ONE_WAY_CUT -> {
+        List<Node> others = chooseOtherNodes(node, random.nextInt(cluster.getWorkers().size()));
+        yield random.nextBoolean()
+            ? VirtualNetwork.cutOneWay(target, others)
+            : VirtualNetwork.cutOneWay(others, target);
+      }
+      case PACKET_LOSS ->
+          VirtualNetwork.dropPackets(
+              target, cluster.listNodesExcept(target), random.nextInt(5, 40));
+      case LOST_RESPONSES -> VirtualNetwork.dropResponses(node);
+      case STRAGGLERS ->
+          new StragglerInjector(
+              cluster.getDirectory(),
+              cluster.getClient(),
+              random.nextBoolean() ? StragglerSchedule.ROTATING : StragglerSchedule.ONE_10X,
+              random.nextLong(),
+              1);
+      case FULL_DISK -> fillDisk(node);
+      case OLD_DISK, EMPTY_DISK, CORRUPT_DISK -> damageDisk(kind, node);
+      case DRAIN -> drainWorker(node);
+      case CLUSTER_RESTART -> cluster.killNodes(cluster.listNodes());
+      case DOMAIN_SHORTAGE -> stopOtherWorkers(node);
+    };
+  }
+
+  private List<Node> chooseOtherNodes(Node node, int omittedCount) {
+    List<Node> others = new ArrayList<>(cluster.listNodesExcept(List.of(node)));
+    Collections.shuffle(others, random);
+    return others.subList(omittedCount, others.size());
+  }
+
+  /** Restarts the node with a full disk, or fills the disk while the node runs. */
+  private AutoCloseable fillDisk(Node node) throws Exception {
+    var disk = new NodeDisk(node);
+    if (random.nextBoolean() || !disk.hasOwnFileSystem()) {
+      cluster.killNodes(List.of(node));
+    }
+    if (!disk.hasOwnFileSystem()) {
+      disk.mountOwnFileSystem();
+    }
+    AutoCloseable filler = disk.fillDisk();
+    cluster.startNodes(List.of(node));
+    Thread.sleep(3_000);
+    return () -> {
+      filler.close();
+      // A node may exit when it cannot write. An operator or systemd then starts it again.
+      Thread.sleep(3_000);
+      cluster.startNodes(List.of(node));
+    };
+  }
+
+  private AutoCloseable damageDisk(FaultKind kind, Node node) throws Exception {
+    var disk = new NodeDisk(node);
+    if (kind == FaultKind.OLD_DISK) {
+      try (var _ = cluster.killNodes(List.of(node))) {
+        disk.saveBackup();
+      }
+      Thread.sleep(random.nextInt(6_000, 12_000));
+    }
+    AutoCloseable restart = cluster.killNodes(List.of(node));
+    switch (kind) {
+      case OLD_DISK -> disk.restoreBackup();
+      case CORRUPT_DISK -> disk.corruptFiles(random);
+      default -> disk.deleteFiles();
+    }
+    return restart;
+  }
+
+  private AutoCloseable drainWorker(Node node) throws Exception {
+    StaggerClient client = cluster.getClient();
+    client.drainWorker(node.id());
+    Polling.waitUntil(
+        node.id() + " is drained",
+        ProcessCluster.RECOVERY_TIMEOUT,
+        () -> client.getCluster().workers(),
+        workers ->
+            workers.stream()
+                .anyMatch(
+                    worker -> worker.id().equals(node.id()) && worker.state().equals("DRAINED")));
+    AutoCloseable restart = damageDisk(FaultKind.EMPTY_DISK, node);
+    client.removeWorker(node.id());
+    return restart;
+  }
+
+  private AutoCloseable stopOtherWorkers(Node survivor) throws Exception {
+    List<Node> others =
+        cluster.getWorkers().stream().filter(node -> !node.equals(survivor)).toList();
+    AutoCloseable outage =
+        random.nextBoolean() ? cluster.killNodes(others) : cluster.pauseNodes(others);
+    long startMillis = System.currentTimeMillis();
+    // The other clients may all be waiting for accepted jobs.
+    recorder.submitJob(
+        new JobPlan(
+            "shortage-" + startMillis,
+            Workload.PAGERANK_WEB,
+            Sync.PARTIAL,
+            ClientLoad.chooseElement(List.of(JobPlan.Source.values()), random)));
+    return () -> {
+      recorder
+          .getHistory()
+          .appendEvent(new Event.DomainShortage(startMillis, System.currentTimeMillis()));
+      outage.close();
+    };
+  }
+}

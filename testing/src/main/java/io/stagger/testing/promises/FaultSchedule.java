@@ -1,0 +1,117 @@
+package io.stagger.testing.promises;
+
+import io.stagger.cli.launcher.Node;
+import io.stagger.testing.process.ProcessCluster;
+import io.stagger.testing.process.VirtualNetwork;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/**
+ * Injects seeded batches of up to three overlapping faults. After each batch the cluster must
+ * repair itself and finish its jobs, so that a later restart cannot hide a hang.
+ */
+final class FaultSchedule {
+  private final ProcessCluster cluster;
+  private final Recorder recorder;
+  private final SplittableRandom random;
+
+  /** A permutation of the kinds, so that even a short run has all of them. */
+  private final List<FaultKind> pendingKinds = new ArrayList<>();
+
+  FaultSchedule(ProcessCluster cluster, Recorder recorder, long seed) {
+    this.cluster = cluster;
+    this.recorder = recorder;
+    random = new SplittableRandom(seed);
+  }
+
+  void injectFaults(int faultCount, ClientLoad load) throws Exception {
+    int injectedCount = 0;
+    while (injectedCount < faultCount) {
+      List<Callable<FaultKind>> tasks = new ArrayList<>();
+      for (Map.Entry<Node, FaultKind> fault : drawBatch().entrySet()) {
+        System.err.printf(
+            "%s fault %d: %s %s%n",
+            Instant.now(), ++injectedCount, fault.getValue(), fault.getKey().id());
+        var injector = new FaultInjector(cluster, recorder, random.split());
+        tasks.add(() -> {
+          Thread.sleep(injector.random().nextInt(1_500));
+          injector.injectFault(fault.getValue(), fault.getKey());
+          return fault.getValue();
+        });
+      }
+      try (ExecutorService executor = Executors.newCachedThreadPool()) {
+        for (Future<FaultKind> result : executor.invokeAll(tasks)) {
+          result.get();
+        }
+      }
+      restartExitedNodes();
+      cluster.waitUntilHealthy();
+      load.waitForActiveJobs();
+    }
+  }
+
+  private void restartExitedNodes() throws Exception {
+    for (Node node : cluster.listNodes()) {
+      if (node.findProcess().isEmpty()) {
+        recorder
+            .getHistory()
+            .appendFailure("%s has exited; see %s".formatted(node.id(), node.getLogFile()));
+        cluster.startNodes(List.of(node));
+      }
+    }
+  }
+
+  private Map<Node, FaultKind> drawBatch() throws Exception {
+    Node leader = cluster.findLeader();
+    Map<Node, FaultKind> batch = new LinkedHashMap<>();
+    for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
+      if (pendingKinds.isEmpty()) {
+        Collections.addAll(pendingKinds, FaultKind.values());
+        Collections.addAll(
+            pendingKinds,
+            FaultKind.KILL,
+            FaultKind.KILL,
+            FaultKind.KILL,
+            FaultKind.PAUSE,
+            FaultKind.TWO_WAY_CUT,
+            FaultKind.ONE_WAY_CUT);
+        pendingKinds.removeIf(kind -> kind.needsIsolation() && !VirtualNetwork.isIsolated());
+        Collections.shuffle(pendingKinds, random);
+      }
+      FaultKind kind = pendingKinds.getLast();
+      Node node = drawTarget(kind, leader);
+      if (batch.containsKey(node)
+          || !batch.values().stream().allMatch(other -> canOverlap(kind, other))) {
+        break;
+      }
+      batch.put(node, pendingKinds.removeLast());
+    }
+    return batch;
+  }
+
+  private Node drawTarget(FaultKind kind, Node leader) {
+    Node worker = ClientLoad.chooseElement(cluster.getWorkers(), random);
+    Node coordinator = ClientLoad.chooseElement(cluster.getCoordinators(), random);
+    if (kind == FaultKind.LOST_RESPONSES) {
+      return leader;
+    }
+    return kind.runsAlone()
+        ? worker
+        : ClientLoad.chooseElement(List.of(worker, worker, worker, coordinator, leader), random);
+  }
+
+  private static boolean canOverlap(FaultKind kind, FaultKind other) {
+    return !kind.runsAlone()
+        && !other.runsAlone()
+        && !(kind.destroysData() && other.destroysData());
+  }
+}

@@ -1,0 +1,54 @@
+package io.stagger.testing.promises;
+
+import io.stagger.testing.promises.Event.Call;
+import java.io.IOException;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Prints what a history covers, and the promises that it breaks. */
+final class HistoryReport {
+  private HistoryReport() {}
+
+  /** Returns the exit code: 0 if jobs completed and no promise is broken, otherwise 1. */
+  static int printReport(History history) throws IOException {
+    List<Event> events = history.readEvents();
+    List<Violation> violations = PromiseChecker.findViolations(events);
+    List<Call> calls = History.selectEvents(events, Call.class).toList();
+    List<Event.Fault> faults = History.selectEvents(events, Event.Fault.class).toList();
+    violations.forEach(
+        violation -> System.out.println(violation.rule() + ": " + violation.evidence()));
+    System.out.println("History: " + history.file());
+    printCounts("Faults", faults.stream().map(fault -> fault.kind().name()));
+    printCounts(
+        "Calls",
+        calls.stream()
+            .map(call ->
+                call.operation() + " " + (call.error() == null ? "OK" : call.error().code())));
+    printCounts("Violations", violations.stream().map(violation -> violation.rule().name()));
+    long completeCount = countJobs(calls, Call::showsCompletion);
+    System.out.printf(
+        "%d faults, %d complete jobs (%d with reassignment), %d results and %d intermediate rounds read, %d violations%n",
+        faults.size(),
+        completeCount,
+        countJobs(calls, call -> call.job() != null && call.job().reassignedPartitions() > 0),
+        calls.stream().filter(Call::hasFinalOutput).count(),
+        calls.stream().filter(call -> call.output() != null && !call.showsCompletion()).count(),
+        violations.size());
+    return violations.isEmpty() && completeCount > 0 ? 0 : 1;
+  }
+
+  private static long countJobs(List<Call> calls, Predicate<Call> condition) {
+    return calls.stream().filter(condition).map(Call::plan).distinct().count();
+  }
+
+  private static void printCounts(String title, Stream<String> names) {
+    System.out.println(
+        title
+            + ": "
+            + names.collect(
+                Collectors.groupingBy(name -> name, TreeMap::new, Collectors.counting())));
+  }
+}

@@ -1,0 +1,14 @@
+package io.stagger.testing.promises;
+
+import io.stagger.client.model.Sync;
+
+/** What a client submits under one idempotency key. */
+public record JobPlan(String key, Workload workload, Sync sync, Source source) {
+  /** How the input reaches the workers. */
+  public enum Source {
+    /** Workers read the files. The client uploads them if the workers cannot. */
+    FILES,
+    UPLOAD,
+    DATASET
+  }
+}

@@ -1,0 +1,121 @@
+package io.stagger.testing.promises;
+
+import io.stagger.client.JobRequest;
+import io.stagger.client.model.InputKind;
+import io.stagger.client.model.JobState;
+import io.stagger.client.model.JobStatus;
+import io.stagger.formats.ReadOptions;
+import io.stagger.generator.points.PointGenerator;
+import io.stagger.generator.points.PointShape;
+import io.stagger.reference.kmeans.KMeansVerifier;
+import io.stagger.reference.kmeans.LloydReference;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.FloatBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** k-means on generated points, from a seed or from the first rows. */
+final class KMeansInput implements WorkloadInput {
+  private static final int POINT_COUNT = 20_000;
+  private static final int DIMENSION_COUNT = 32;
+  private static final int CLUSTER_COUNT = 256;
+  private static final int MAX_ROUNDS = 30;
+
+  private final float[][] points;
+  private final boolean seeded;
+  private final List<float[][]> expectedCentroidsByRound = new ArrayList<>();
+  private final Map<String, KMeansVerifier.Report> reportsByDigest = new HashMap<>();
+
+  KMeansInput(Path directory, boolean seeded, long seed) throws IOException {
+    this.seeded = seeded;
+    if (!Files.exists(directory)) {
+      new PointGenerator(
+              seeded ? PointShape.TOPICS : PointShape.UNSTRUCTURED,
+              POINT_COUNT,
+              DIMENSION_COUNT,
+              seed)
+          .writeShard(directory, PART_COUNT, 0, 1);
+    }
+    points = readRows(directory);
+  }
+
+  @Override
+  public JobRequest createRequest() {
+    // At the default slice size, so few points would leave nothing to reassign.
+    JobRequest request =
+        JobRequest.forAlgorithm("kmeans", InputKind.POINTS)
+            .putParameter("k", CLUSTER_COUNT)
+            .putParameter("max-rounds", MAX_ROUNDS)
+            .putTuning("min-slice-rows", 250);
+    if (seeded) {
+      return request.putParameter("seed", 1);
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(CLUSTER_COUNT * DIMENSION_COUNT * Float.BYTES);
+    FloatBuffer values = bytes.order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer();
+    Arrays.stream(points, 0, CLUSTER_COUNT).forEach(values::put);
+    return request.putAttachment("init", bytes.array());
+  }
+
+  @Override
+  public synchronized OutputSummary summarizeOutput(
+      Path directory, JobStatus job, MessageDigest digest) throws IOException {
+    for (String name :
+        List.of("centroids.npy", "assignments.npy", "initial-centroids.npy", "cluster-sizes.npy")) {
+      if (Files.exists(directory.resolve(name))) {
+        digest.update(Files.readAllBytes(directory.resolve(name)));
+      }
+    }
+    String hash = HexFormat.of().formatHex(digest.digest());
+    long wrongRowCount =
+        job.state() == JobState.COMPLETE
+            ? countWrongFinalRows(directory, hash)
+            : countWrongCentroids(directory, (int) job.rounds());
+    return new OutputSummary(hash, wrongRowCount, 0, 0, 0);
+  }
+
+  private long countWrongFinalRows(Path directory, String hash) throws IOException {
+    KMeansVerifier.Report report = reportsByDigest.get(hash);
+    if (report == null) {
+      report =
+          KMeansVerifier.verifyResult(
+              points, seeded ? null : readInitialCentroids(directory), MAX_ROUNDS, directory);
+      reportsByDigest.put(hash, report);
+    }
+    return report.wrongCentroidCount() + report.wrongLabelCount() + report.foreignSeedCount();
+  }
+
+  private long countWrongCentroids(Path directory, int round) {
+    while (expectedCentroidsByRound.size() <= round) {
+      expectedCentroidsByRound.add(
+          expectedCentroidsByRound.isEmpty()
+              ? readInitialCentroids(directory)
+              : LloydReference.computeClustering(points, expectedCentroidsByRound.getLast(), 1)
+                  .centroids());
+    }
+    float[][] expected = expectedCentroidsByRound.get(round);
+    float[][] actual = readRows(directory.resolve("centroids.npy"));
+    return IntStream.range(0, CLUSTER_COUNT)
+        .filter(row -> actual.length != CLUSTER_COUNT || !Arrays.equals(actual[row], expected[row]))
+        .count();
+  }
+
+  private float[][] readInitialCentroids(Path outputDirectory) {
+    return seeded
+        ? readRows(outputDirectory.resolve("initial-centroids.npy"))
+        : Arrays.copyOf(points, CLUSTER_COUNT);
+  }
+
+  private static float[][] readRows(Path path) {
+    return KMeansVerifier.readPoints(WorkloadInput.listFiles(path), ReadOptions.DEFAULT);
+  }
+}
