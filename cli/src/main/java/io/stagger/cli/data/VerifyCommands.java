@@ -5,6 +5,7 @@ import io.stagger.cli.console.BaseCommand;
 import io.stagger.cli.console.ExitCodes;
 import io.stagger.cli.job.InputFormatOptions;
 import io.stagger.cli.job.JobFile;
+import io.stagger.cli.job.KMeansCommand;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileAccess;
 import io.stagger.formats.file.InputFile;
@@ -155,7 +156,10 @@ public final class VerifyCommands {
       KMeansVerifier.Report report =
           KMeansVerifier.verifyResult(
               KMeansVerifier.readPoints(listFiles(input), ReadOptions.parse(formatOptions.toMap())),
-              init == null ? null : KMeansVerifier.readPoints(listFiles(init), ReadOptions.DEFAULT),
+              init == null
+                  ? null
+                  : KMeansVerifier.readPoints(
+                      KMeansCommand.listCentroidFiles(init), ReadOptions.DEFAULT),
               (int) getParameter(maxRounds, "max-rounds", 30),
               result);
       return printVerdict(

@@ -5,9 +5,11 @@ import io.stagger.client.JobRequest;
 import io.stagger.client.model.InputKind;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.InputFile;
 import io.stagger.formats.point.PointMatrix;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,7 +65,7 @@ public final class KMeansCommand extends AlgorithmCommand {
       request.putParameter("seed", seed);
     }
     if (init != null) {
-      PointMatrix centroids = readCentroids(init);
+      PointMatrix centroids = PointMatrix.read(listCentroidFiles(init), ReadOptions.DEFAULT);
       if (centroids.rowCount() != clusterCount) {
         throw StaggerException.invalidInput(
             "%s has %d rows, but --k is %d".formatted(init, centroids.rowCount(), clusterCount));
@@ -76,12 +78,12 @@ public final class KMeansCommand extends AlgorithmCommand {
     return request;
   }
 
-  /** Reads a file of centroids, or those of an output directory. */
-  public static PointMatrix readCentroids(String location) {
+  /** Lists a file of centroids, or those of an output directory. */
+  public static List<InputFile> listCentroidFiles(String location) {
     String files =
         JobFile.findJob(location).isPresent()
             ? location.replaceFirst("/*$", "/centroids*")
             : location;
-    return PointMatrix.read(FileAccess.createUnrestricted().listFiles(files), ReadOptions.DEFAULT);
+    return FileAccess.createUnrestricted().listFiles(files);
   }
 }
