@@ -4,6 +4,8 @@ import io.stagger.benchmarks.machines.DigestCommands;
 import io.stagger.benchmarks.machines.StragglersCommand;
 import io.stagger.benchmarks.nightly.NightlyCommand;
 import io.stagger.benchmarks.peers.PeersCommand;
+import io.stagger.benchmarks.scale.ScaleCommand;
+import io.stagger.benchmarks.scale.SoakCommand;
 import io.stagger.benchmarks.timeline.TimelineCommand;
 import io.stagger.cli.console.CommandRunner;
 import java.util.Locale;
@@ -21,6 +23,8 @@ public final class BenchmarkMain {
             .addSubcommand(new DigestCommands.Digest())
             .addSubcommand(new DigestCommands.Compare())
             .addSubcommand(new PeersCommand())
+            .addSubcommand(new ScaleCommand())
+            .addSubcommand(new SoakCommand())
             .addSubcommand(new TimelineCommand());
     System.exit(CommandRunner.runCommand(parser, arguments));
   }

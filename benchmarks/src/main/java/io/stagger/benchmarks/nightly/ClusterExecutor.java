@@ -6,11 +6,9 @@ import io.stagger.cli.launcher.Node;
 import io.stagger.cli.launcher.TemporaryCluster;
 import io.stagger.cli.straggler.StragglerInjector;
 import io.stagger.cli.straggler.StragglerSchedule;
-import io.stagger.client.JobInput;
 import io.stagger.client.JobOutput;
 import io.stagger.client.JobRequest;
 import io.stagger.client.StaggerClient;
-import io.stagger.client.model.InputKind;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
 import java.io.IOException;
@@ -156,12 +154,7 @@ final class ClusterExecutor implements JobExecutor {
   }
 
   private JobRequest createRequest(String algorithm, Path input, Configuration configuration) {
-    JobRequest request =
-        JobRequest.forAlgorithm(
-                algorithm, algorithm.equals("kmeans") ? InputKind.POINTS : InputKind.GRAPH)
-            .setInput(JobInput.of(input.toString()))
-            .setSync(configuration.sync());
-    workload.getParameters(algorithm).forEach(request::putParameter);
+    JobRequest request = workload.createRequest(algorithm, input).setSync(configuration.sync());
     configuration.tuning().stream()
         .map(setting -> setting.split("=", 2))
         .forEach(pair -> request.putTuning(pair[0], pair[1]));

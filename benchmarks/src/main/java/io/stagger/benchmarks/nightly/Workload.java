@@ -2,6 +2,9 @@ package io.stagger.benchmarks.nightly;
 
 import io.stagger.api.StaggerException;
 import io.stagger.cli.console.CountConverter;
+import io.stagger.client.JobInput;
+import io.stagger.client.JobRequest;
+import io.stagger.client.model.InputKind;
 import io.stagger.formats.file.FileAccess;
 import io.stagger.formats.file.InputFile;
 import io.stagger.generator.graph.GraphGenerator;
@@ -129,6 +132,14 @@ public final class Workload {
       throw StaggerException.invalidInput("--edges and --points are both 0");
     }
     return inputs;
+  }
+
+  public JobRequest createRequest(String algorithm, Path input) {
+    InputKind kind = algorithm.equals("kmeans") ? InputKind.POINTS : InputKind.GRAPH;
+    JobRequest request =
+        JobRequest.forAlgorithm(algorithm, kind).setInput(JobInput.of(input.toString()));
+    getParameters(algorithm).forEach(request::putParameter);
+    return request;
   }
 
   /** Returns the parameters of {@code algorithm}, by option name without the dashes. */

@@ -24,6 +24,9 @@ public final class WorkerServer implements AutoCloseable {
 
   private static final int MIN_BLOCKING_THREAD_COUNT = 4;
 
+  /** Small workers get fewer threads: 1,000 must fit in Linux's default 32,768 process ids. */
+  private static final long MEMORY_BYTES_PER_IO_THREAD = 20 << 20;
+
   private final FileDisk disk;
   private final NettyEventLoop eventLoop;
   private final ThreadTaskPool computePool;
@@ -34,9 +37,12 @@ public final class WorkerServer implements AutoCloseable {
     disk = FileDisk.open(config.dataDirectory());
     eventLoop = new NettyEventLoop("event-loop");
     computePool = new ThreadTaskPool("compute", config.threadCount(), eventLoop);
-    int blockingThreadCount = Math.max(MIN_BLOCKING_THREAD_COUNT, config.threadCount());
+    int ioThreadLimit =
+        Math.clamp(config.memoryBytes() / MEMORY_BYTES_PER_IO_THREAD, 2, Integer.MAX_VALUE);
+    int blockingThreadCount =
+        Math.max(Math.min(MIN_BLOCKING_THREAD_COUNT, ioThreadLimit), config.threadCount());
     blockingPool = new ThreadTaskPool("blocking", blockingThreadCount, eventLoop);
-    diskPool = new ThreadTaskPool("disk", DISK_THREAD_COUNT, eventLoop);
+    diskPool = new ThreadTaskPool("disk", Math.min(DISK_THREAD_COUNT, ioThreadLimit), eventLoop);
   }
 
   /** Returns once the worker listens. It joins the cluster after verifying its stored blocks. */
