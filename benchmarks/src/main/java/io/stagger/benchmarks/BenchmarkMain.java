@@ -1,5 +1,7 @@
 package io.stagger.benchmarks;
 
+import io.stagger.benchmarks.kmeans.KernelRooflineCommand;
+import io.stagger.benchmarks.kmeans.LocalRoundsCommand;
 import io.stagger.benchmarks.machines.DigestCommands;
 import io.stagger.benchmarks.machines.StragglersCommand;
 import io.stagger.benchmarks.nightly.NightlyCommand;
@@ -23,6 +25,8 @@ public final class BenchmarkMain {
             .addSubcommand(new DigestCommands.Digest())
             .addSubcommand(new DigestCommands.Compare())
             .addSubcommand(new PeersCommand())
+            .addSubcommand(new KernelRooflineCommand())
+            .addSubcommand(new LocalRoundsCommand())
             .addSubcommand(new ScaleCommand())
             .addSubcommand(new SoakCommand())
             .addSubcommand(new TimelineCommand());

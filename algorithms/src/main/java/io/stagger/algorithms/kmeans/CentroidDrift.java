@@ -10,11 +10,11 @@ import java.util.stream.IntStream;
 record CentroidDrift(float[] byCentroid, float[] byGroup) {
   static CentroidDrift measure(
       Centroids source, Centroids target, CentroidGroups groups, float scale) {
+    double[] squaredDrifts = target.getSquaredDrifts(source);
     float[] byCentroid = new float[source.getCount()];
     float[] byGroup = new float[groups.getCount()];
     for (int centroid = 0; centroid < byCentroid.length; centroid++) {
-      float[] row = source.copyRow(centroid);
-      double distance = Math.sqrt(target.computeSquaredDistance(centroid, row)) * scale;
+      double distance = Math.sqrt(squaredDrifts[centroid]) * scale;
       byCentroid[centroid] = distance == 0 ? 0 : Math.nextUp((float) distance);
       int group = groups.getGroup(groups.getColumn(centroid));
       byGroup[group] = Math.max(byGroup[group], byCentroid[centroid]);

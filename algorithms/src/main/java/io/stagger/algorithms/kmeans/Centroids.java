@@ -6,6 +6,8 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable row-major matrix of centroids. Equality is identity. */
@@ -15,6 +17,7 @@ final class Centroids {
   private final float[] values;
   private final int dimensionCount;
   private final int[] canonicalCentroids;
+  private final Map<Centroids, double[]> squaredDriftsBySource = new WeakHashMap<>();
   private int @Nullable [] digest;
 
   Centroids(float[] values, int dimensionCount) {
@@ -60,6 +63,16 @@ final class Centroids {
       sum += difference * difference;
     }
     return sum;
+  }
+
+  /** Returns each centroid's squared distance from its counterpart in {@code source}. */
+  synchronized double[] getSquaredDrifts(Centroids source) {
+    return squaredDriftsBySource.computeIfAbsent(
+        source,
+        _ ->
+            IntStream.range(0, getCount())
+                .mapToDouble(row -> computeSquaredDistance(row, source.copyRow(row)))
+                .toArray());
   }
 
   /** Returns a digest by which another worker recognizes the same centroids. */

@@ -13,12 +13,13 @@ import io.stagger.api.points.PointPartition;
 import io.stagger.api.result.ResultPart;
 import io.stagger.api.result.ResultValues;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /** The sequence of rounds of one job: seeding, Lloyd's updates, and the final labelling. */
 final class KMeansJob implements ExactRoundJob<KMeansModel> {
+  private static final String SHIFT_METRIC = "centroidShift";
+
   private final JobContext context;
   private final ModelFactory models;
   private final int clusterCount;
@@ -46,13 +47,17 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
               lloyd.isLastRound() ? Phase.LAST_ROUND : Phase.ITERATION,
               lloyd.updateCount(),
               estimateProgress(lloyd.updateCount()),
-              Map.of());
+              lloyd.updateCount() == 0 ? Map.of() : Map.of(SHIFT_METRIC, lloyd.centroidShift()));
       case Finished finished ->
           new ModelStatus(
               Phase.FINISHED,
               finished.lastRound().updateCount(),
               1,
-              Map.of("inertia", finished.inertia()));
+              Map.of(
+                  "inertia",
+                  finished.inertia(),
+                  SHIFT_METRIC,
+                  finished.lastRound().centroidShift()));
     };
   }
 
@@ -86,16 +91,12 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
   public List<ResultPart> listResultParts(KMeansModel model) {
     return switch (model) {
       case Seeding _ -> List.of();
-      case Lloyd lloyd ->
+      case Lloyd lloyd -> List.of(toResultPart("centroids", lloyd.index().centroids));
+      case Finished(Lloyd lastRound, long[] clusterSizes, _) ->
           List.of(
-              toResultPart("centroids", lloyd.index().centroids),
-              toResultPart("initial-centroids", lloyd.initialCentroids()));
-      case Finished finished -> {
-        List<ResultPart> parts = new ArrayList<>(listResultParts(finished.lastRound()));
-        ResultValues sizes = ResultValues.of(finished.clusterSizes());
-        parts.add(new ResultPart.ArraySlice("cluster-sizes", 0, 0, sizes));
-        yield parts;
-      }
+              toResultPart("centroids", lastRound.index().centroids),
+              toResultPart("initial-centroids", lastRound.initialCentroids()),
+              new ResultPart.ArraySlice("cluster-sizes", 0, 0, ResultValues.of(clusterSizes)));
     };
   }
 

@@ -16,13 +16,15 @@ sealed interface KMeansModel {
    * @param updateCount the number of centroid updates so far
    * @param isLastRound whether the centroids are final, so that the round only labels the points
    * @param prunes whether mappers keep and use bounds
+   * @param centroidShift the root mean square distance that the last update moved the centroids
    */
   record Lloyd(
       CentroidIndex index,
       Centroids initialCentroids,
       int updateCount,
       boolean isLastRound,
-      boolean prunes)
+      boolean prunes,
+      double centroidShift)
       implements KMeansModel {}
 
   record Finished(Lloyd lastRound, long[] clusterSizes, double inertia) implements KMeansModel {}

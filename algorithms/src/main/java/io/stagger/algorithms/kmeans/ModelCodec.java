@@ -12,7 +12,7 @@ final class ModelCodec {
   private static final int SEEDING = 0;
   private static final int LLOYD = 1;
   private static final int FINISHED = 2;
-  private static final int MAX_SCALAR_WORD_COUNT = 8;
+  private static final int MAX_SCALAR_WORD_COUNT = 10;
 
   private ModelCodec() {}
 
@@ -26,7 +26,7 @@ final class ModelCodec {
       case Seeding seeding -> {
         buffer.putInt(SEEDING);
         putCentroids(seeding.index().centroids, buffer);
-        buffer.putLong(Double.doubleToRawLongBits(seeding.inertia()));
+        buffer.putDouble(seeding.inertia());
       }
       case Lloyd lloyd -> {
         buffer.putInt(LLOYD);
@@ -36,7 +36,7 @@ final class ModelCodec {
         buffer.putInt(FINISHED);
         putRound(finished.lastRound(), buffer);
         Arrays.stream(finished.clusterSizes()).forEach(buffer::putLong);
-        buffer.putLong(Double.doubleToRawLongBits(finished.inertia()));
+        buffer.putDouble(finished.inertia());
       }
     }
     return buffer.toBytes();
@@ -53,20 +53,23 @@ final class ModelCodec {
     int kind = buffer.getInt();
     Centroids centroids = getCentroids(buffer, context);
     if (kind == SEEDING) {
-      return models.createSeeding(centroids, Double.longBitsToDouble(buffer.getLong()));
+      return models.createSeeding(centroids, buffer.getDouble());
     }
     int[] order = new int[centroids.getCount()];
     buffer.getInts(order);
     CentroidGroups groups = new CentroidGroups(order, centroids.getDimensionCount());
     Centroids initial = getCentroids(buffer, context);
     int updateCount = buffer.getInt();
-    Lloyd round = models.createRound(centroids, groups, initial, updateCount, buffer.getInt() != 0);
+    boolean isLastRound = buffer.getInt() != 0;
+    Lloyd round =
+        models.createRound(
+            centroids, groups, initial, updateCount, isLastRound, buffer.getDouble());
     if (kind == LLOYD) {
       return round;
     }
     long[] clusterSizes = new long[centroids.getCount()];
     Arrays.setAll(clusterSizes, _ -> buffer.getLong());
-    return new Finished(round, clusterSizes, Double.longBitsToDouble(buffer.getLong()));
+    return new Finished(round, clusterSizes, buffer.getDouble());
   }
 
   private static void putRound(Lloyd round, WordBuffer buffer) {
@@ -75,6 +78,7 @@ final class ModelCodec {
     putCentroids(round.initialCentroids(), buffer);
     buffer.putInt(round.updateCount());
     buffer.putInt(round.isLastRound() ? 1 : 0);
+    buffer.putDouble(round.centroidShift());
   }
 
   private static void putCentroids(Centroids centroids, WordBuffer buffer) {

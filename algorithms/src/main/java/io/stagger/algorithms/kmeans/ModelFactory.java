@@ -8,11 +8,11 @@ import java.util.stream.IntStream;
 /** Builds models with their search index, and decides when centroids are grouped. */
 final class ModelFactory {
   /**
-   * Centroids are regrouped after the first update if their squared drift exceeds this share of the
-   * squared distance between neighbouring columns. The bounds that regrouping discards are then
-   * nearly useless anyway. A warm start stays below it.
+   * Centroids are regrouped after the first update if their drift exceeds this share of the
+   * distance between neighbouring columns. The bounds that regrouping discards are then nearly
+   * useless anyway. A warm start stays below it.
    */
-  private static final double REGROUPING_DRIFT_SHARE = 0.1;
+  private static final double REGROUPING_DRIFT_SHARE = 0.3;
 
   private final JobContext context;
 
@@ -27,7 +27,7 @@ final class ModelFactory {
   Lloyd createFirstRound(Centroids initial) {
     CentroidGroups groups =
         usesPruning(0) ? CentroidBisection.groupCentroids(initial) : groupInIndexOrder(initial);
-    return createRound(initial, groups, initial, 0, context.settings.maxRounds() == 0);
+    return createRound(initial, groups, initial, 0, context.settings.maxRounds() == 0, 0);
   }
 
   Lloyd createNextRound(Lloyd previous, Centroids centroids) {
@@ -35,13 +35,20 @@ final class ModelFactory {
     boolean isLastRound =
         updateCount >= context.settings.maxRounds()
             || Arrays.equals(centroids.getValues(), previous.index().centroids.getValues());
+    double shift =
+        Math.sqrt(
+            Arrays.stream(centroids.getSquaredDrifts(previous.index().centroids))
+                .average()
+                .orElseThrow());
     boolean regroups =
         updateCount == 1
             && usesPruning(updateCount)
-            && (!previous.prunes() || hasLargeDrift(previous.index(), centroids));
+            && (!previous.prunes()
+                || shift > REGROUPING_DRIFT_SHARE * computeSpacing(previous.index()));
     CentroidGroups groups =
         regroups ? CentroidBisection.groupCentroids(centroids) : previous.index().groups;
-    return createRound(centroids, groups, previous.initialCentroids(), updateCount, isLastRound);
+    return createRound(
+        centroids, groups, previous.initialCentroids(), updateCount, isLastRound, shift);
   }
 
   Lloyd createRound(
@@ -49,14 +56,16 @@ final class ModelFactory {
       CentroidGroups groups,
       Centroids initial,
       int updateCount,
-      boolean isLastRound) {
+      boolean isLastRound,
+      double centroidShift) {
     context.history.add(centroids);
     return new Lloyd(
         createIndex(centroids, groups),
         initial,
         updateCount,
         isLastRound,
-        usesPruning(updateCount));
+        usesPruning(updateCount),
+        centroidShift);
   }
 
   /** Seeds are single points, which the first update moves too far for any bound to survive. */
@@ -74,16 +83,13 @@ final class ModelFactory {
         IntStream.range(0, centroids.getCount()).toArray(), centroids.getDimensionCount());
   }
 
-  private static boolean hasLargeDrift(CentroidIndex previous, Centroids centroids) {
-    double squaredDrift = 0;
-    double squaredSpacing = 0;
-    for (int column = 1; column < centroids.getCount(); column++) {
-      int centroid = previous.groups.getCentroid(column);
-      float[] row = previous.centroids.copyRow(centroid);
-      squaredDrift += centroids.computeSquaredDistance(centroid, row);
-      squaredSpacing +=
-          previous.centroids.computeSquaredDistance(previous.groups.getCentroid(column - 1), row);
+  /** Returns the root mean square distance between neighbouring columns. */
+  private static double computeSpacing(CentroidIndex index) {
+    double sum = 0;
+    for (int column = 1; column < index.centroids.getCount(); column++) {
+      float[] row = index.centroids.copyRow(index.groups.getCentroid(column));
+      sum += index.centroids.computeSquaredDistance(index.groups.getCentroid(column - 1), row);
     }
-    return squaredDrift > REGROUPING_DRIFT_SHARE * squaredSpacing;
+    return Math.sqrt(sum / index.centroids.getCount());
   }
 }

@@ -27,9 +27,7 @@ final class VectorDistanceKernel implements DistanceKernel {
   private static final VectorShuffle<Float> SWAP_PAIRS =
       VectorShuffle.fromOp(FLOATS, lane -> lane ^ 1);
 
-  /** Six rows need more than the 16 vector registers of AVX2. */
-  private static final int BLOCK_ROW_COUNT =
-      LANES == 16 || "aarch64".equals(System.getProperty("os.arch")) ? 6 : 4;
+  private static final int BLOCK_ROW_COUNT = 6;
 
   /** Adding this rounds a small number to the nearest integer, in the low mantissa bits. */
   private static final float ROUNDING_OFFSET = 0x1.8p23f;
@@ -122,7 +120,10 @@ final class VectorDistanceKernel implements DistanceKernel {
     FloatVector swapped4 = FloatVector.broadcast(FLOATS, tile.reducedNorms[rows[first + 4]]);
     FloatVector swapped5 = FloatVector.broadcast(FLOATS, tile.reducedNorms[rows[first + 5]]);
     int pairCount = block.length / (2 * LANES);
-    for (int pair = 0; pair < pairCount; pair++) {
+    // The step is always 1. Hiding that from the compiler keeps the range checks in the loop, which
+    // stops it from hoisting all broadcasts and spilling the 16 registers of AVX2.
+    int step = LANES == 8 ? Integer.signum(pairCount) : 1;
+    for (int pair = 0; pair < pairCount; pair += step) {
       FloatVector direct = FloatVector.fromArray(FLOATS, block, pair * 2 * LANES);
       FloatVector swapped = FloatVector.fromArray(FLOATS, block, pair * 2 * LANES + LANES);
       FloatVector point = LongVector.broadcast(LONGS, pairs0[pair]).reinterpretAsFloats();
@@ -137,14 +138,12 @@ final class VectorDistanceKernel implements DistanceKernel {
       point = LongVector.broadcast(LONGS, pairs3[pair]).reinterpretAsFloats();
       direct3 = point.fma(direct, direct3);
       swapped3 = point.fma(swapped, swapped3);
-      if (BLOCK_ROW_COUNT == 6) {
-        point = LongVector.broadcast(LONGS, pairs4[pair]).reinterpretAsFloats();
-        direct4 = point.fma(direct, direct4);
-        swapped4 = point.fma(swapped, swapped4);
-        point = LongVector.broadcast(LONGS, pairs5[pair]).reinterpretAsFloats();
-        direct5 = point.fma(direct, direct5);
-        swapped5 = point.fma(swapped, swapped5);
-      }
+      point = LongVector.broadcast(LONGS, pairs4[pair]).reinterpretAsFloats();
+      direct4 = point.fma(direct, direct4);
+      swapped4 = point.fma(swapped, swapped4);
+      point = LongVector.broadcast(LONGS, pairs5[pair]).reinterpretAsFloats();
+      direct5 = point.fma(direct, direct5);
+      swapped5 = point.fma(swapped, swapped5);
     }
     int[] minima = batch.minimumBits;
     direct0 = direct0.add(swapped0.rearrange(SWAP_PAIRS));
@@ -162,16 +161,14 @@ final class VectorDistanceKernel implements DistanceKernel {
     direct3.intoArray(batch.scores, (position + 3) * batch.columnCount + offset);
     minima[position + 3] =
         Math.min(minima[position + 3], direct3.reinterpretAsInts().reduceLanes(MIN));
-    if (BLOCK_ROW_COUNT == 6) {
-      direct4 = direct4.add(swapped4.rearrange(SWAP_PAIRS));
-      direct4.intoArray(batch.scores, (position + 4) * batch.columnCount + offset);
-      minima[position + 4] =
-          Math.min(minima[position + 4], direct4.reinterpretAsInts().reduceLanes(MIN));
-      direct5 = direct5.add(swapped5.rearrange(SWAP_PAIRS));
-      direct5.intoArray(batch.scores, (position + 5) * batch.columnCount + offset);
-      minima[position + 5] =
-          Math.min(minima[position + 5], direct5.reinterpretAsInts().reduceLanes(MIN));
-    }
+    direct4 = direct4.add(swapped4.rearrange(SWAP_PAIRS));
+    direct4.intoArray(batch.scores, (position + 4) * batch.columnCount + offset);
+    minima[position + 4] =
+        Math.min(minima[position + 4], direct4.reinterpretAsInts().reduceLanes(MIN));
+    direct5 = direct5.add(swapped5.rearrange(SWAP_PAIRS));
+    direct5.intoArray(batch.scores, (position + 5) * batch.columnCount + offset);
+    minima[position + 5] =
+        Math.min(minima[position + 5], direct5.reinterpretAsInts().reduceLanes(MIN));
   }
 
   @Override

@@ -24,6 +24,10 @@ final class WordBuffer {
     bytes.putLong(value);
   }
 
+  void putDouble(double value) {
+    bytes.putDouble(value);
+  }
+
   void putInts(int[] values) {
     sliceWords(values.length).asIntBuffer().put(values);
   }
@@ -38,6 +42,10 @@ final class WordBuffer {
 
   long getLong() {
     return bytes.getLong();
+  }
+
+  double getDouble() {
+    return bytes.getDouble();
   }
 
   void getInts(int[] target) {

@@ -19,8 +19,10 @@ public final class RowTable {
 
   /** Adds {@code values} times {@code sign} (1 or -1) to the row {@code key}, or creates it. */
   public void addRow(long key, long[] values, int sign) {
-    rows.compute(
-        key, (_, row) -> addValues(row == null ? new long[values.length] : row, values, sign));
+    long[] row = rows.computeIfAbsent(key, _ -> new long[values.length]);
+    synchronized (row) {
+      addValues(row, values, sign);
+    }
   }
 
   /** Adds every row of {@code other} times {@code sign} (1 or -1). */
@@ -48,7 +50,7 @@ public final class RowTable {
     rows.values().removeIf(row -> Arrays.stream(row).allMatch(value -> value == 0));
   }
 
-  private static long[] addValues(long[] row, long[] values, int sign) {
+  private static void addValues(long[] row, long[] values, int sign) {
     if (row.length != values.length) {
       throw new IllegalArgumentException(
           "cannot add %d values to a row of length %d".formatted(values.length, row.length));
@@ -57,6 +59,5 @@ public final class RowTable {
     for (int index = 0; index < row.length; index++) {
       row[index] += (values[index] ^ signMask) - signMask;
     }
-    return row;
   }
 }

@@ -1,0 +1,122 @@
+package io.stagger.algorithms.kmeans;
+
+import static io.stagger.algorithms.kmeans.KMeansFixture.createParameters;
+import static io.stagger.algorithms.kmeans.KMeansFixture.createSeededParameters;
+import static io.stagger.algorithms.kmeans.KMeansFixture.getLabels;
+import static io.stagger.algorithms.kmeans.KMeansFixture.getMatrix;
+import static io.stagger.algorithms.kmeans.KMeansFixture.getPart;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import io.stagger.api.JobParameters;
+import io.stagger.api.StaggerException;
+import io.stagger.api.exact.SequentialRunner;
+import io.stagger.api.result.ResultPart;
+import io.stagger.generator.points.PointShape;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.ToDoubleFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KMeansTest {
+  private static final KMeansFixture LINE = new KMeansFixture(new float[][] {{0}, {2}, {5}, {9}});
+
+  @Test
+  void reportsSizesInertiaAndRoundsAndKeepsEmptyCluster() {
+    SequentialRunner<?> runner =
+        LINE.createRunner(createParameters(new float[][] {{0}, {9}, {100}}, 30), 3);
+    List<ResultPart> parts = runner.runToCompletion();
+
+    assertThat(getLabels(parts)).containsExactly(0, 0, 1, 1);
+    assertThat(getMatrix(parts, "centroids")).isEqualTo(new float[][] {{1}, {7}, {100}});
+    assertThat(getPart(parts, "cluster-sizes").values().toLongArray()).containsExactly(2, 2, 0);
+    assertThat(runner.getStatus().metrics()).containsEntry("inertia", 10.0);
+    assertThat(runner.getStatus().completedRounds()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          5 | seed | 1 | k is 5, but the input has only 4 points
+          0 | seed | 1 | k must be from 1 to 131072
+          2 | max-rounds | -1 | max-rounds must not be negative
+          2 | pruning | yes | pruning must be true or false
+          """)
+  void rejectsInvalidParameter(String clusterCount, String name, String value, String message) {
+    var parameters = new JobParameters(Map.of("k", clusterCount, name, value), Map.of());
+    assertThatThrownBy(() -> LINE.createRunner(parameters, 4))
+        .isInstanceOf(StaggerException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void rejectsInvalidInitialCentroids() {
+    assertThatThrownBy(() -> LINE.createRunner(createParameters(new float[][] {{1, 2}}, 1), 4))
+        .hasMessageContaining("1 centroids of 1 dimensions");
+    float[][] nonFinite = {{1}, {Float.NaN}};
+    assertThatThrownBy(() -> LINE.createRunner(createParameters(nonFinite, 1), 4))
+        .hasMessageContaining("NaN at row 1, column 0");
+  }
+
+  @Test
+  void seedsDependOnSeedButNotOnPartitioningOrKernel() {
+    KMeansFixture fixture = KMeansFixture.generate(PointShape.TOPICS, 3000, 5);
+    float[][] expected = drawSeeds(fixture, 100, 1, 3000);
+
+    assertThat(drawSeeds(fixture, 100, 1, 77)).isEqualTo(expected);
+    assertThat(drawSeeds(fixture, 100, 2, 3000)).isNotEqualTo(expected);
+    var runner = new RandomizedRunner(fixture, createSeededParameters(100, 0, 1), new Random(5));
+    assertThat(getMatrix(runner.runToCompletion(), "centroids")).isEqualTo(expected);
+  }
+
+  @Test
+  void seedsFollowKMeansPlusPlusDistribution() {
+    int trialCount = 6000;
+    Map<List<Float>, Integer> counts = new HashMap<>();
+    for (int seed = 0; seed < trialCount; seed++) {
+      List<Float> seeds = Arrays.stream(drawSeeds(LINE, 3, seed, 4)).map(row -> row[0]).toList();
+      counts.merge(seeds, 1, Integer::sum);
+    }
+
+    assertThat(counts).hasSize(24);
+    counts.forEach((seeds, count) -> {
+      double expected =
+          trialCount / 4.0 * computeProbability(seeds, 1) * computeProbability(seeds, 2);
+      assertThat((double) count).isCloseTo(expected, within(4 * Math.sqrt(expected)));
+    });
+  }
+
+  @Test
+  void seedingFindsSinglePointFarFromAllOthers() {
+    KMeansFixture fixture = KMeansFixture.generate(PointShape.TOPICS, 5000, 8);
+    Arrays.fill(fixture.points()[1234], 1e4f);
+    assertThat(Arrays.asList(drawSeeds(fixture, 3, 1, 1000))).contains(fixture.points()[1234]);
+  }
+
+  private static double computeProbability(List<Float> seeds, int index) {
+    ToDoubleFunction<Float> weight =
+        point ->
+            seeds.stream()
+                .limit(index)
+                .mapToDouble(seed -> Math.pow(seed - point, 2))
+                .min()
+                .orElseThrow();
+    return weight.applyAsDouble(seeds.get(index))
+        / Arrays.stream(LINE.points()).map(row -> row[0]).mapToDouble(weight).sum();
+  }
+
+  private static float[][] drawSeeds(
+      KMeansFixture fixture, int clusterCount, long seed, int rowsPerPartition) {
+    JobParameters parameters = createSeededParameters(clusterCount, 0, seed);
+    return getMatrix(
+        fixture.createRunner(parameters, rowsPerPartition).runToCompletion(), "initial-centroids");
+  }
+}
