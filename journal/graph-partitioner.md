@@ -1,0 +1,62 @@
+# Choosing the partitioner
+
+## Problem
+
+With hashed ids, id ranges cut 87% of the edges on 8 workers, against 15% in host order, and iteration sends four
+times the bytes.
+
+## Candidates
+
+Commit 468daca holds all five. Streaming is linear deterministic greedy (LDG) on the sampled neighbors, with 8
+exchanges a pass. The input has 20 million edges with hashed ids, on 8 pinned, warm workers. Times are the median and
+range of three alternating runs on a heavily loaded machine. The limited network is one token bucket of 3,200 Mbit/s
+for all 8 workers, which only approximates 400 Mbit/s for each.
+
+| Order | Cut | Import MB | Iterate MB | Total s, loopback | Total s, limited |
+|---|--:|--:|--:|---|---|
+| Hash | 0.874 | 251 | 764 | 3.93 (3.15-4.23) | 4.83 (4.72-5.15) |
+| Id range | 0.874 | 223 | 634 | 3.27 (3.02-3.60) | 6.11 (5.21-7.38) |
+| LDG, 1 pass | 0.752 | 343 | 450 | 3.21 (3.09-3.41) | 6.81 (4.65-7.86) |
+| LDG, 3 passes | 0.330 | 396 | 224 | 2.75 (2.50-3.16) | 6.75 (3.60-7.75) |
+| Label propagation | 0.161 | 337 | 144 | 2.21 (2.01-2.67) | 3.89 (2.70-6.72) |
+
+Label propagation has the best cut and the best medians, although the time ranges overlap. On a quiet machine with 24
+workers and 100 million edges, it took 7.5 s and 6.3 s, and id ranges 16.7 s (one run).
+
+## Tuning label propagation
+
+A one-process model gave the cut on 24 parts over that of the original order. "Planted" graphs have uniformly random
+links inside each host and Zipf targets outside it, with 20 or 6 edges a vertex. Unless stated, a row has 12 sampled
+neighbors, 6 rounds, hubs that abstain for 3 rounds, and 2 merge levels.
+
+| Variant | web | sparse | cnr-2000 | planted 20 | planted 6 |
+|---|--:|--:|--:|--:|--:|
+| Ties by a new hash each round | 1.18 | 1.58 | 0.90 | 1.71 | 2.23 |
+| The same, hubs always vote | 1.48 | 1.34 | 0.99 | 3.30 | 2.32 |
+| Ties by a fixed hash | 1.18 | 1.38 | 0.91 | 1.31 | 2.06 |
+| Ties by degree class | 1.04 | 0.97 | 0.88 | 1.51 | 1.58 |
+| The same, no merging | 1.20 | 1.75 | 1.29 | 1.98 | 2.40 |
+| Degree class, 8 + sqrt(degree) neighbors | 1.02 | 0.91 | 0.94 | 1.40 | 1.56 |
+| The same, 9 rounds | 1.02 | 0.94 | 1.05 | 1.27 | 1.02 |
+| The same, 6 rounds, hubs above 10x the mean degree instead of 50x | 1.06 | 1.04 | 0.89 | 0.98 | 1.62 |
+
+- Wrong guess: a new hash each round was meant to prevent giant clusters. It converged more slowly, and with voting
+  hubs one label took 57% of a planted graph.
+- Sparse graphs need more rounds, so rounds continue until 64% of the sampled edges are inside clusters.
+- A third merge level gained little once ties went by degree.
+- Sorting each cluster by degree gave iteration times of 0.95 and 0.99 s against 1.10 and 1.25 s, which is weak evidence.
+
+## Stopping early
+
+The share of sampled edges inside clusters at the start of rounds 3 and 4 was 0.07 and 0.08 on a random graph, 0.16
+and 0.18 on a sparse random graph, and at least 0.20 and 0.31 on graphs with hosts. One fixed threshold separates
+these poorly, so it grows by 0.048 a round. On the random graph, the failed search costs about 0.5 s of import:
+1.18 s (0.99-1.18) against 0.69 s (0.67-0.74) with `partitioner=range`.
+
+## Result
+
+On a seed that was not used for tuning, with 100 million edges and 24 workers, host order cuts 0.206 of the edges.
+Hashed ids gave 0.206 on real workers and 0.219 on simulated ones: at most 1.06 times as much.
+
+With `--local` on 16 cores, that graph took 5.53 s (5.45-5.93) in host order and 10.63 s (10.62-10.93) hashed, of
+which import was 2.38 s and 6.85 s. Each is three verified runs of `bin/benchmark --workload peer --points 0`.
