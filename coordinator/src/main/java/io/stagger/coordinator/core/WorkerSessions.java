@@ -10,8 +10,11 @@ import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -31,6 +34,9 @@ final class WorkerSessions {
 
   private static final int MIN_OVERLOADED_WORKERS = 20;
 
+  /** The workers of one machine exit together, and should cost one placement change. */
+  private static final Duration EXIT_BATCH_DELAY = Duration.ofMillis(20);
+
   private static final class Session {
     private Heartbeat heartbeat = Heartbeat.getDefaultInstance();
     private long lastTick;
@@ -44,6 +50,8 @@ final class WorkerSessions {
   private final WorkerTable workers;
   private final long failureTicks;
   private final Map<Long, Session> sessions = new HashMap<>();
+  private final Set<Long> registeringIncarnations = new HashSet<>();
+  private final Set<WorkerInfo> exitedWorkers = new LinkedHashSet<>();
   private long tickCount;
   private long lastRegistrationTick;
   private long overloadEndTick;
@@ -72,15 +80,17 @@ final class WorkerSessions {
 
   void registerWorker(Registration registration, Consumer<List<WorkerInfo>> onRegistered) {
     WorkerInfo worker = registration.getWorker();
-    if (!workers.isUp(worker.getIncarnation())) {
+    if (!workers.isUp(worker.getIncarnation())
+        && registeringIncarnations.add(worker.getIncarnation())) {
       lastRegistrationTick = tickCount;
       term.propose(
           LogEntry.newBuilder().setRegisterWorker(registration),
           _ -> {
+            registeringIncarnations.remove(worker.getIncarnation());
             getSession(worker.getIncarnation()).lastTick = tickCount;
             onRegistered.accept(List.of(worker));
           },
-          _ -> {});
+          _ -> registeringIncarnations.remove(worker.getIncarnation()));
     }
   }
 
@@ -116,8 +126,16 @@ final class WorkerSessions {
   void onProcessExit(Peer peer) {
     WorkerRecord worker = workers.findIncarnation(peer.incarnation());
     if (worker != null && worker.getUp()) {
-      markDown(List.of(worker.getInfo()), "process exited");
+      if (exitedWorkers.isEmpty()) {
+        term.getLoop().schedule(EXIT_BATCH_DELAY, this::markExitedDown);
+      }
+      exitedWorkers.add(worker.getInfo());
     }
+  }
+
+  private void markExitedDown() {
+    markDown(List.copyOf(exitedWorkers), "process exited");
+    exitedWorkers.clear();
   }
 
   void onTick() {

@@ -167,11 +167,23 @@ final class SimulatedCluster {
   final class WorkerSlot extends NodeSlot {
     private final String nodeId;
     private final Set<String> damagedFiles = new HashSet<>();
+    private final Set<String> corruptedUnsyncedFiles = new HashSet<>();
     private SimulatedDisk disk = new SimulatedDisk();
 
     WorkerSlot(String host, int index) {
       super(host, index);
       nodeId = "worker-" + index;
+      simulator.addInvariant(this::observeCorruptedFiles);
+    }
+
+    /** A file that a fault corrupted counts as a copy only from the event that syncs it. */
+    private void observeCorruptedFiles() {
+      if (!corruptedUnsyncedFiles.isEmpty()) {
+        listNonEmptyFiles(disk.copy()).stream()
+            .filter(corruptedUnsyncedFiles::remove)
+            .forEach(damagedFiles::add);
+        corruptedUnsyncedFiles.retainAll(disk.listFiles());
+      }
     }
 
     SimulatedDisk getDisk() {
@@ -187,7 +199,7 @@ final class SimulatedCluster {
       List<String> names = listNonEmptyFiles(disk);
       if (!names.isEmpty()) {
         String name = names.get(chooser.nextInt(names.size()));
-        damagedFiles.add(name);
+        corruptedUnsyncedFiles.add(name);
         disk.corruptFile(name, 0);
       }
     }
