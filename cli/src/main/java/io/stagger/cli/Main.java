@@ -15,6 +15,7 @@ import io.stagger.cli.job.RunCommand;
 import io.stagger.cli.job.SubmitCommand;
 import io.stagger.cli.job.TraversalCommands;
 import io.stagger.cli.launcher.ClassPreloading;
+import io.stagger.cli.launcher.ShutdownHook;
 import io.stagger.cli.launcher.SystemCalls;
 import java.util.List;
 import java.util.Locale;
@@ -71,7 +72,11 @@ public final class Main {
 
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     ClassPreloading.preloadClient(List.of(arguments).contains("--local"));
-    SystemCalls.exitProcess(runCommand(arguments));
+    int exitCode = runCommand(arguments);
+    // After a signal, the JVM exits once the hooks have removed temporary files.
+    if (!ShutdownHook.isShuttingDown()) {
+      SystemCalls.exitProcess(exitCode);
+    }
   }
 
   static int runCommand(String... arguments) {

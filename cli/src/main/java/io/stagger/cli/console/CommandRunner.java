@@ -43,9 +43,13 @@ public final class CommandRunner {
     ErrorDetail error = describeError(exception);
     System.err.println("stagger: " + TextFormat.escapeControls(error.message()));
     if (exception instanceof ParameterException usage) {
-      UnmatchedArgumentException.printSuggestions(usage, System.err);
-      System.err.printf(
-          "See '%s --help'.%n", usage.getCommandLine().getCommandSpec().qualifiedName());
+      CommandLine command = usage.getCommandLine();
+      if (UnmatchedArgumentException.printSuggestions(usage, System.err)
+          || command.getCommand() instanceof BaseCommand) {
+        System.err.printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+      } else {
+        command.usage(System.err);
+      }
     }
     if (error.stackTrace() != null) {
       System.err.print(error.stackTrace());

@@ -9,12 +9,22 @@ public final class ShutdownHook implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(thread);
   }
 
+  /** Returns whether a signal has started the hooks. */
+  public static boolean isShuttingDown() {
+    return !tryRemoveHook(Thread.currentThread());
+  }
+
   @Override
   public void close() {
+    tryRemoveHook(thread);
+  }
+
+  private static boolean tryRemoveHook(Thread hook) {
     try {
-      Runtime.getRuntime().removeShutdownHook(thread);
+      Runtime.getRuntime().removeShutdownHook(hook);
+      return true;
     } catch (IllegalStateException e) {
-      // The process is ending, and the action already runs.
+      return false;
     }
   }
 }
