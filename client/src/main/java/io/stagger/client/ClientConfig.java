@@ -29,8 +29,8 @@ public record ClientConfig(
     coordinators = Collections.unmodifiableMap(new TreeMap<>(coordinators));
     Objects.requireNonNull(token, "token is required");
     Objects.requireNonNull(certificateAuthority, "certificateAuthority is required");
-    if (coordinators.isEmpty()) {
-      throw new IllegalArgumentException("coordinators must not be empty");
+    if (coordinators.isEmpty() || token.isEmpty()) {
+      throw new IllegalArgumentException("coordinators and token must not be empty");
     }
   }
 

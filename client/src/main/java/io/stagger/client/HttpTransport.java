@@ -6,6 +6,7 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.client.model.ErrorResponse;
 import io.stagger.client.model.Json;
+import io.stagger.client.model.ServerProof;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +17,10 @@ import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -30,6 +35,7 @@ final class HttpTransport {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
   private final ClientConfig config;
+  private final Map<URI, String> processTokens = new ConcurrentHashMap<>();
   private @Nullable SSLSocketFactory socketFactory;
 
   HttpTransport(ClientConfig config) {
@@ -68,6 +74,31 @@ final class HttpTransport {
     }
   }
 
+  /**
+   * Must precede other requests to a coordinator process without TLS, which never gets the API
+   * token.
+   */
+  void authenticateServer(String id, URI coordinator, Duration timeout) {
+    if (usesTls(coordinator)) {
+      return;
+    }
+    String nonce = UUID.randomUUID().toString();
+    ApiRequest request =
+        ApiRequest.of("GET", ServerProof.PATH + "?%s", nonce).withResponseTimeout(timeout);
+    ServerProof proof = parseResponse(sendRequest(coordinator, request), ServerProof.class);
+    if (!proof.isValid(config.token(), id, nonce)) {
+      throw new StaggerException(
+          ErrorCode.UNAUTHENTICATED,
+          "%s has another API token, or is not %s".formatted(coordinator, id));
+    }
+    processTokens.put(
+        coordinator, ServerProof.deriveProcessToken(config.token(), proof.serverNonce()));
+  }
+
+  private static boolean usesTls(URI coordinator) {
+    return coordinator.getScheme().equals("https");
+  }
+
   static <T> T parseResponse(byte[] body, Class<T> type) {
     try {
       return Json.parse(body, type);
@@ -87,7 +118,10 @@ final class HttpTransport {
       secureConnection.setHostnameVerifier((_, _) -> true);
     }
     connection.setRequestMethod(request.method());
-    connection.setRequestProperty("Authorization", "Bearer " + config.token());
+    String token = usesTls(coordinator) ? config.token() : processTokens.get(coordinator);
+    if (token != null) {
+      connection.setRequestProperty("Authorization", "Bearer " + token);
+    }
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
     connection.setReadTimeout((int) request.responseTimeout().toMillis());
@@ -104,7 +138,9 @@ final class HttpTransport {
       throws IOException {
     int status = connection.getResponseCode();
     if (status == HttpURLConnection.HTTP_UNAUTHORIZED) {
-      throw new StaggerException(ErrorCode.UNAUTHENTICATED, coordinator + " rejects the API token");
+      throw usesTls(coordinator)
+          ? new StaggerException(ErrorCode.UNAUTHENTICATED, coordinator + " rejects the API token")
+          : new StaggerException(ErrorCode.UNAVAILABLE, coordinator + " has restarted");
     }
     byte[] body;
     try (InputStream input =

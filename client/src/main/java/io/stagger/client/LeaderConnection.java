@@ -155,6 +155,7 @@ final class LeaderConnection {
 
   private Probe probeCoordinator(String id, URI url) {
     try {
+      transport.authenticateServer(id, url, PROBE.responseTimeout());
       CoordinatorStatus own =
           HttpTransport.parseResponse(transport.sendRequest(url, PROBE), CoordinatorStatus.class);
       // The configured URL may be a tunnel to the one that the coordinator reports.

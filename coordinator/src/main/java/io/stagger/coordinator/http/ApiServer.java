@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.client.model.ServerProof;
 import io.stagger.coordinator.core.ClusterService;
 import io.stagger.transport.security.ClusterCredentials;
 import java.io.IOException;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** The HTTP port of a coordinator: authentication, error responses and redirects to the leader. */
 public final class ApiServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
-  private static final String BEARER_PREFIX = "Bearer ";
+
   private static final int WRITE_CHUNK_BYTES = 64 << 10;
 
   static {
@@ -34,7 +35,7 @@ public final class ApiServer implements AutoCloseable {
 
   private final Router router = new Router();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final ClusterCredentials credentials;
+  private final Authenticator authenticator;
   private final LocalCoordinator coordinator;
   private final HttpServer server;
 
@@ -45,7 +46,7 @@ public final class ApiServer implements AutoCloseable {
       LocalCoordinator coordinator,
       ClusterService service)
       throws IOException {
-    this.credentials = credentials;
+    authenticator = new Authenticator(credentials.getClientCredentials(), coordinator.nodeId());
     this.coordinator = coordinator;
     new JobRoutes(service).addTo(router);
     new TransferRoutes(service).addTo(router);
@@ -99,7 +100,11 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private Response createResponse(HttpExchange exchange) throws IOException {
-    boolean authenticated = isAuthenticated(exchange);
+    URI target = exchange.getRequestURI();
+    if (ServerProof.PATH.equals(target.getRawPath()) && target.getRawQuery() != null) {
+      return Response.ofJson(authenticator.createProof(target.getRawQuery()));
+    }
+    boolean authenticated = authenticator.isAuthenticated(exchange);
     Optional<Response> dashboardFile = DashboardFiles.findFile(exchange, authenticated);
     if (dashboardFile.isPresent()) {
       return dashboardFile.get();
@@ -124,15 +129,6 @@ public final class ApiServer implements AutoCloseable {
               new StaggerException(ErrorCode.OUTCOME_UNKNOWN, "internal error: " + e))
           .withStatus(500);
     }
-  }
-
-  private boolean isAuthenticated(HttpExchange exchange) {
-    String header = exchange.getRequestHeaders().getFirst("Authorization");
-    return header != null
-        && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-        && credentials
-            .getClientCredentials()
-            .matchesApiToken(header.substring(BEARER_PREFIX.length()));
   }
 
   private Response createErrorResponse(HttpExchange exchange, StaggerException failure) {

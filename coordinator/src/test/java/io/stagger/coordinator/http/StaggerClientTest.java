@@ -3,6 +3,7 @@ package io.stagger.coordinator.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.graph.VertexIds;
 import io.stagger.api.result.ResultCodec;
@@ -24,6 +25,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -34,6 +36,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
@@ -132,6 +135,47 @@ class StaggerClientTest {
       assertFailsWith(
               new StaggerClient(wrongAuthority, Duration.ZERO)::listJobs, ErrorCode.UNAVAILABLE)
           .hasMessageContaining("PKIX");
+    }
+  }
+
+  @Test
+  void otherServerOnALoopbackPortNeverGetsTheToken() throws IOException {
+    try (var plain = new ApiFixture(directory.resolve("plain"), "http")) {
+      client = new StaggerClient(plain.config, SHORT_TIMEOUT);
+      assertThat(submitJob().accepted()).isTrue();
+      plain.leader.close();
+      List<String> requests = new CopyOnWriteArrayList<>();
+      HttpServer other =
+          HttpServer.create(
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), plain.leaderUrl.getPort()),
+              0,
+              "/",
+              exchange -> {
+                requests.add(
+                    exchange.getRequestURI() + " " + exchange.getRequestHeaders().entrySet());
+                exchange.sendResponseHeaders(401, -1);
+                exchange.close();
+              });
+      other.start();
+      try {
+        assertFailsWith(client::listJobs, ErrorCode.UNAVAILABLE);
+      } finally {
+        other.stop(0);
+      }
+      assertThat(requests).isNotEmpty().noneMatch(text -> text.contains(plain.config.token()));
+    }
+  }
+
+  @Test
+  void rejectsAProofOfAnotherTokenOrCoordinator() throws IOException {
+    try (var plain = new ApiFixture(directory.resolve("plain"), "http")) {
+      for (ClientConfig config :
+          List.of(
+              new ClientConfig(plain.config.coordinators(), api.config.token(), ""),
+              new ClientConfig(
+                  Map.of("coordinator-0", plain.leaderUrl), plain.config.token(), ""))) {
+        assertFailsWith(new StaggerClient(config)::listJobs, ErrorCode.UNAUTHENTICATED);
+      }
     }
   }
 
