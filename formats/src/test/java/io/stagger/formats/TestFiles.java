@@ -42,6 +42,10 @@ public final class TestFiles {
     return createFile("input", text.getBytes(UTF_8));
   }
 
+  public static byte[] createJobJson() {
+    return "{\"globalRounds\": 1}".getBytes(UTF_8);
+  }
+
   public static InputFile findFile(Path path) {
     return FileAccess.createUnrestricted().listFiles(path.toString()).getFirst();
   }

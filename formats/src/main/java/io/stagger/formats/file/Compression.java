@@ -11,7 +11,6 @@ enum Compression {
   GZIP,
   ZSTD;
 
-  private static final int GZIP_BUFFER_BYTES = 64 * 1024;
   private static final int ZSTD_MAGIC = 0xFD2FB528;
 
   /** Parallel zstd compressors start with a skippable frame, whose low four bits are arbitrary. */
@@ -31,11 +30,9 @@ enum Compression {
   }
 
   private InputStream openStream(ByteSource stored, long position) throws IOException {
-    InputStream compressed = new SourceInputStream(stored);
+    SourceInputStream compressed = new SourceInputStream(stored);
     InputStream stream =
-        this == GZIP
-            ? new GZIPInputStream(compressed, GZIP_BUFFER_BYTES)
-            : new ZstdInputStream(compressed);
+        this == GZIP ? new StrictGzipStream(compressed) : new ZstdInputStream(compressed);
     try {
       stream.skipNBytes(position);
     } catch (IOException e) {

@@ -5,6 +5,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -12,11 +13,18 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** A sibling of the target directory, so that one rename publishes its content. */
 final class LocalStagingArea implements StagingArea {
+  private static final String NAME_PREFIX = ".stagger-staging-";
+
+  /** An export modifies its staging directory whenever it starts or commits a file. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofHours(12);
+
   private final Path target;
   private final Path parent;
   private final Path directory;
@@ -24,7 +32,7 @@ final class LocalStagingArea implements StagingArea {
   LocalStagingArea(Path target, Path parent, String token) {
     this.target = target;
     this.parent = parent;
-    directory = parent.resolve(".stagger-staging-" + token);
+    directory = parent.resolve(NAME_PREFIX + token);
   }
 
   @Override
@@ -57,9 +65,28 @@ final class LocalStagingArea implements StagingArea {
     Files.createDirectories(directory);
     try {
       Files.createDirectory(directory.resolve(CONTENT_DIRECTORY));
-      return true;
     } catch (FileAlreadyExistsException e) {
       return false;
+    }
+    deleteAbandonedSiblings();
+    return true;
+  }
+
+  /**
+   * Deletes what killed clients of this user left. Both times come from the file system's clock.
+   */
+  private void deleteAbandonedSiblings() throws IOException {
+    Instant expiryTime = Files.getLastModifiedTime(directory).toInstant().minus(IDLE_TIMEOUT);
+    try (DirectoryStream<Path> siblings = Files.newDirectoryStream(parent, NAME_PREFIX + "*")) {
+      for (Path sibling : siblings) {
+        if (Files.getLastModifiedTime(sibling).toInstant().isBefore(expiryTime)
+            && Files.getOwner(sibling, LinkOption.NOFOLLOW_LINKS)
+                .equals(Files.getOwner(directory))) {
+          deleteStagingDirectory(sibling);
+        }
+      }
+    } catch (FileSystemException ignored) {
+      // Another export is deleting the same directory, or the parent cannot be listed.
     }
   }
 
@@ -89,8 +116,12 @@ final class LocalStagingArea implements StagingArea {
 
   @Override
   public void delete() throws IOException {
+    deleteStagingDirectory(directory);
+  }
+
+  private static void deleteStagingDirectory(Path directory) throws IOException {
     // After the rename, a late writer cannot add a file to a directory that is being emptied.
-    Path unreachable = parent.resolve(directory.getFileName() + "-deleted");
+    Path unreachable = directory.resolveSibling(directory.getFileName() + "-deleted");
     try {
       Files.move(directory, unreachable, StandardCopyOption.ATOMIC_MOVE);
     } catch (NoSuchFileException alreadyDeleted) {

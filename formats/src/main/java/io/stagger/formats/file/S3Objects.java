@@ -59,7 +59,10 @@ final class S3Objects {
             overrides -> overrides.defaultProfileFile(ProfileFile.aggregator().build()))
         .endpointOverride(URI.create(endpoint))
         .forcePathStyle(true)
-        .region(Region.of(environment.getOrDefault("AWS_REGION", "us-east-1")))
+        .region(
+            Region.of(
+                environment.getOrDefault(
+                    "AWS_REGION", environment.getOrDefault("AWS_DEFAULT_REGION", "us-east-1"))))
         .credentialsProvider(createCredentials(environment))
         // Many S3-compatible servers reject the SDK's optional checksum trailers.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)

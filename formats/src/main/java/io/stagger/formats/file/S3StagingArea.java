@@ -16,6 +16,9 @@ final class S3StagingArea implements StagingArea {
   /** Exists during publication. It lets a later export replace what an interrupted one left. */
   private static final String INCOMPLETE_NAME = "_INCOMPLETE";
 
+  /** Exists in a staging area until another export starts to delete that area. */
+  private static final String INTACT_NAME = "intact";
+
   private interface Request {
     void send(String name) throws IOException;
   }
@@ -44,7 +47,7 @@ final class S3StagingArea implements StagingArea {
   @Override
   public boolean create() throws IOException {
     boolean exists = objects.hasObjectsBelow(directory);
-    objects.putEmptyObject(directory.resolveName("created"));
+    objects.putEmptyObject(directory.resolveName(INTACT_NAME));
     return !exists;
   }
 
@@ -53,12 +56,38 @@ final class S3StagingArea implements StagingArea {
     S3Location content = directory.resolveName(CONTENT_DIRECTORY);
     Request copy = name -> objects.copyObject(content.resolveName(name), target.resolveName(name));
     Request delete = name -> objects.deleteObject(target.resolveName(name));
+    List<String> contentNames = listNames(content);
+    checkIntact();
+    deleteOtherStagingAreas();
+    checkIntact();
     objects.putEmptyObject(target.resolveName(INCOMPLETE_NAME));
     delete.send(markerName);
     sendConcurrently(listNames(target), INCOMPLETE_NAME, delete);
-    sendConcurrently(listNames(content), markerName, copy);
+    sendConcurrently(contentNames, markerName, copy);
+    checkIntact();
     copy.send(markerName);
     delete.send(INCOMPLETE_NAME);
+  }
+
+  /** Removes what killed clients left, and makes a concurrent export to the target fail. */
+  private void deleteOtherStagingAreas() throws IOException {
+    List<String> keys =
+        objects.listObjectsBelow(target).stream()
+            .map(entry -> entry.location().key())
+            .filter(key ->
+                key.startsWith(target.getPrefix() + STAGING_PREFIX)
+                    && !key.startsWith(directory.getPrefix()))
+            .toList();
+    Request delete = key -> objects.deleteObject(new S3Location(target.bucket(), key));
+    sendConcurrently(
+        keys.stream().filter(key -> key.endsWith("/" + INTACT_NAME)).toList(), "", delete);
+    sendConcurrently(keys, "", delete);
+  }
+
+  private void checkIntact() throws IOException {
+    if (objects.findObject(directory.resolveName(INTACT_NAME)).isEmpty()) {
+      throw new IOException("another export wrote to this location at the same time");
+    }
   }
 
   @Override

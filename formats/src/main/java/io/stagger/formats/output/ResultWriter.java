@@ -2,8 +2,11 @@ package io.stagger.formats.output;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.api.graph.VertexIds;
+import io.stagger.api.result.ElementType;
 import io.stagger.api.result.ResultCodec;
 import io.stagger.api.result.ResultPart;
+import io.stagger.api.result.ResultValues;
 import io.stagger.formats.file.FileAccess;
 import io.stagger.formats.file.PendingFile;
 import java.io.IOException;
@@ -14,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Writes result parts into the staging location of a {@link StagedOutput}. Thread-safe.
@@ -54,6 +59,12 @@ public final class ResultWriter {
     for (ResultPart part : parts) {
       if (part instanceof ResultPart.Table table) {
         tablesByName.computeIfAbsent(table.name(), _ -> new ArrayList<>()).add(table);
+      } else if (format == OutputFormat.PARQUET
+          && part instanceof ResultPart.ArraySlice slice
+          && isIntegerVector(slice)) {
+        tablesByName
+            .computeIfAbsent(slice.name(), _ -> new ArrayList<>())
+            .add(convertToTable(slice));
       }
     }
     List<PendingFile> written = new ArrayList<>();
@@ -78,6 +89,22 @@ public final class ResultWriter {
       throw createWriteError(stagingLocation, e);
     }
     return written;
+  }
+
+  private static boolean isIntegerVector(ResultPart.ArraySlice slice) {
+    ElementType type = slice.values().type();
+    return slice.columnCount() == 0 && (type == ElementType.INT32 || type == ElementType.INT64);
+  }
+
+  /** Returns a table whose ids are the row indexes. */
+  private static ResultPart.Table convertToTable(ResultPart.ArraySlice slice) {
+    long[] rowIndexes =
+        LongStream.range(slice.firstRow(), slice.firstRow() + slice.getRowCount()).toArray();
+    ResultValues values =
+        slice.values().type() == ElementType.INT64
+            ? slice.values()
+            : ResultValues.of(IntStream.of(slice.values().toIntArray()).asLongStream().toArray());
+    return new ResultPart.Table(slice.name(), new VertexIds.Numeric(rowIndexes), values);
   }
 
   private List<TableRows> selectRows(List<ResultPart.Table> tables, int chunk, int chunkCount) {
@@ -126,6 +153,8 @@ public final class ResultWriter {
             .filter(ResultPart.ArraySlice.class::isInstance)
             .map(ResultPart.ArraySlice.class::cast)
             .filter(slice -> slice.getRowCount() > 0)
+            // The Parquet table of such an array has the same directory.
+            .filter(slice -> format != OutputFormat.PARQUET || !isIntegerVector(slice))
             .sorted(
                 Comparator.comparing(ResultPart.ArraySlice::name)
                     .thenComparingLong(ResultPart.ArraySlice::firstRow))

@@ -1,11 +1,17 @@
 package io.stagger.formats.output;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stagger.api.StaggerException;
+import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.InputFile;
 import io.stagger.formats.file.PendingFile;
+import io.stagger.formats.file.SourceInputStream;
 import io.stagger.formats.file.StagingArea;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -13,6 +19,13 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class StagedOutput implements AutoCloseable {
   /** The file that marks a directory as the complete output of a job. */
   public static final String JOB_FILE = "job.json";
+
+  /**
+   * A field of {@link #JOB_FILE}, which distinguishes it from another program's file of that name.
+   */
+  public static final String JOB_FILE_FIELD = "globalRounds";
+
+  private static final int MAX_JOB_FILE_BYTES = 1 << 20;
 
   private final FileAccess files;
   private final String location;
@@ -81,15 +94,29 @@ public final class StagedOutput implements AutoCloseable {
 
   private void checkReplaceable() throws IOException {
     List<String> names = staging.listTargetNames();
-    if (!names.isEmpty() && !names.contains(JOB_FILE)) {
+    if (!names.isEmpty() && !(names.contains(JOB_FILE) && hasOwnJobFile())) {
       throw StaggerException.invalidInput(
-          ("the output %s already exists and is not empty; it has no %s, so it is not the output"
-                  + " of a job, and --overwrite does not delete it")
+          ("the output %s already exists and is not empty; it has no %s of a Stagger job,"
+                  + " so --overwrite does not delete it")
               .formatted(location, JOB_FILE));
     }
     if (!names.isEmpty() && !overwrite) {
       throw StaggerException.invalidInput(
           "the output %s already exists; pass --overwrite to replace it".formatted(location));
+    }
+  }
+
+  private boolean hasOwnJobFile() throws IOException {
+    return new String(readJobFile(files, location), UTF_8).contains('"' + JOB_FILE_FIELD + '"');
+  }
+
+  /** Reads the {@link #JOB_FILE} of the output at {@code location}. */
+  public static byte[] readJobFile(FileAccess files, String location) throws IOException {
+    String name = location.replaceFirst("/*$", "") + "/" + JOB_FILE;
+    InputFile file =
+        files.listFiles(name).stream().findFirst().orElseThrow(() -> new NoSuchFileException(name));
+    try (ByteSource source = file.opener().open()) {
+      return new SourceInputStream(source).readNBytes(MAX_JOB_FILE_BYTES);
     }
   }
 

@@ -26,6 +26,9 @@ public final class PointReader implements AutoCloseable {
   }
 
   public static PointReader open(FileSplit split, ReadOptions options) {
+    if (options.weighted()) {
+      throw StaggerException.invalidInput("--weighted applies to edges; points have no weights");
+    }
     return OpenSplit.openReader(split, content -> new PointReader(content, options));
   }
 

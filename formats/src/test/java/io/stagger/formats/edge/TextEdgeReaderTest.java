@@ -124,6 +124,21 @@ class TextEdgeReaderTest {
   }
 
   @Test
+  void rejectsACorruptOrTruncatedHeaderOfALaterGzipMember() throws IOException {
+    byte[] member = compressGzip("1 2\n".getBytes(UTF_8));
+    byte[] bytes = Arrays.copyOf(member, 2 * member.length);
+    System.arraycopy(member, 0, bytes, member.length, member.length);
+    byte[] truncated = Arrays.copyOf(bytes, member.length + 5);
+    bytes[member.length] ^= 1;
+
+    for (byte[] content : List.of(bytes, truncated)) {
+      assertThatThrownBy(
+              () -> readEdges(createFile("input", content), RowShape.EDGE, Map.of(), WHOLE_FILE))
+          .hasMessageContaining("no valid gzip header at byte " + member.length);
+    }
+  }
+
+  @Test
   void readsConcatenatedCompressedStreamsAndRejectsTruncatedOnes() throws IOException {
     byte[] text = "1 2\n3 4\n".getBytes(UTF_8);
     for (byte[] stream : List.of(compressGzip(text), Zstd.compress(text))) {

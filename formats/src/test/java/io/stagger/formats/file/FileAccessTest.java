@@ -69,6 +69,14 @@ class FileAccessTest {
   }
 
   @Test
+  void refusesATableWithATransactionLogUnlessAGlobSelectsItsFiles() throws IOException {
+    Files.createDirectory(root.resolve("in/_delta_log"));
+
+    assertThatThrownBy(() -> listNames("in")).hasMessageContaining("_delta_log");
+    assertThat(listNames("in/*.txt")).containsExactly("in/b.txt");
+  }
+
+  @Test
   void rejectsAFileThatChangedAfterTheListing() throws IOException {
     InputFile file = files.listFiles(root + "/in/b.txt").getFirst();
     Files.writeString(root.resolve("in/b.txt"), "in/x.txt");

@@ -1,5 +1,6 @@
 package io.stagger.formats.file;
 
+import static io.stagger.formats.TestFiles.createJobJson;
 import static io.stagger.formats.TestFiles.readEdges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -90,6 +91,18 @@ class S3FileStoreTest {
   }
 
   @Test
+  void publicationDeletesOtherStagingAreasAndFailsTheirExports() {
+    try (StagedOutput other = StagedOutput.create(files, ROOT + "/shared", true, "other")) {
+      publishTable(ROOT + "/shared", OutputFormat.TSV, 1, 1);
+
+      assertThat(files.isVisible(other.getStagingLocation())).isFalse();
+      assertThatThrownBy(() -> other.publish(createJobJson()))
+          .hasMessageContaining("another export");
+    }
+    assertThat(files.listFiles(ROOT + "/shared")).hasSize(2);
+  }
+
+  @Test
   void confinesLocationsToTheRoots() {
     assertThatThrownBy(() -> files.getStagingArea(ROOT + "-sibling/out", "1"))
         .hasMessageContaining("allowed roots");
@@ -115,7 +128,7 @@ class S3FileStoreTest {
         StagedOutput.create(files, location, true, Integer.toString(fileIndex))) {
       new ResultWriter(files, output.getStagingLocation(), format, 0)
           .writeBlock(fileIndex, ResultCodec.encode(List.of(table)));
-      output.publish(new byte[] {'{', '}'});
+      output.publish(createJobJson());
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.stagger.formats.output;
 
+import static io.stagger.formats.TestFiles.createJobJson;
 import static io.stagger.formats.TestFiles.findFile;
 import static io.stagger.formats.TestFiles.readEdges;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,6 +18,7 @@ import io.stagger.formats.npy.NpyArray;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -100,6 +102,49 @@ class StagedOutputTest {
   }
 
   @Test
+  void overwriteKeepsADirectoryWithAnotherProgramsJobFile() throws IOException {
+    Path jobFile =
+        Files.writeString(
+            Files.createDirectory(directory.resolve("out")).resolve("job.json"), "{\"id\": 1}");
+
+    assertThatThrownBy(() -> publishParts(true, createSlice("new", 0)))
+        .hasMessageContaining("does not delete it");
+    assertThat(jobFile).hasContent("{\"id\": 1}");
+  }
+
+  @Test
+  void deletesOnlyAbandonedStagingDirectories() throws IOException {
+    try (StagedOutput abandoned = StagedOutput.create(directory + "/a", false);
+        StagedOutput active = StagedOutput.create(directory + "/b", false)) {
+      Files.setLastModifiedTime(Path.of(abandoned.getStagingLocation()), FileTime.fromMillis(0));
+      publishParts(false, createSlice("new", 0));
+
+      assertThat(directory.toFile().list())
+          .containsOnly("out", Path.of(active.getStagingLocation()).getFileName().toString());
+    }
+  }
+
+  @Test
+  void parquetOutputHasATableOfEachIntegerVector() {
+    try (StagedOutput output = StagedOutput.create(directory + "/out", false)) {
+      var writer =
+          new ResultWriter(
+              FileAccess.createUnrestricted(),
+              output.getStagingLocation(),
+              OutputFormat.PARQUET,
+              0);
+      writer.writeBlock(
+          0, ResultCodec.encode(List.of(createSlice("labels", 2), createSlice("labels", 0))));
+      writer.finish();
+      output.publish(createJobJson());
+    }
+
+    assertThat(readEdges(findFile(directory.resolve("out/labels")), RowShape.EDGE, Map.of(), 100))
+        .containsExactly("2|1", "3|2", "0|1", "1|2");
+    assertThat(directory.resolve("out/labels.npy")).exists();
+  }
+
+  @Test
   void lateWriterCannotReachThePublishedOutput() {
     ResultPart table =
         new ResultPart.Table(
@@ -124,7 +169,7 @@ class StagedOutputTest {
       ResultWriter writer = createWriter(output);
       writer.writeBlock(0, ResultCodec.encode(List.of(parts)));
       writer.finish();
-      output.publish(new byte[0]);
+      output.publish(createJobJson());
     }
   }
 

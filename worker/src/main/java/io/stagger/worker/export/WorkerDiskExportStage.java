@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * checkpoint. That checkpoint lets a later attempt replace what this one has published.
  */
 final class WorkerDiskExportStage implements Stage {
+  private static final String MINIMAL_JOB_JSON = "{\"" + StagedOutput.JOB_FILE_FIELD + "\": null}";
+
   private final StageContext context;
   private final StageAssignment assignment;
   private final ExportSpec spec;
@@ -171,7 +173,8 @@ final class WorkerDiskExportStage implements Stage {
           if (staged.isCreator()) {
             try (staged) {
               staged.publish(
-                  spec.getOptionsOrDefault("job-json", "{}").getBytes(StandardCharsets.UTF_8));
+                  spec.getOptionsOrDefault("job-json", MINIMAL_JOB_JSON)
+                      .getBytes(StandardCharsets.UTF_8));
             }
           }
           return staged;
