@@ -36,9 +36,9 @@ public interface Network {
   }
 
   /**
-   * Registers the listener that learns of a peer whose process has ended: its connection closed and
-   * its port then refused a new one, or another incarnation answered. This is a hint that shortens
-   * failure detection. A silent failure gives no call.
+   * Registers the listener that learns of a peer whose process has ended: its control connection
+   * closed and its port then refused a new one, or another incarnation answered. This is a hint
+   * that shortens failure detection. A silent failure gives no call.
    */
   void setExitListener(Consumer<Peer> listener);
 }

@@ -115,8 +115,12 @@ final class Link {
   void handleClose(Connection closed) {
     if (closed.equals(connection)) {
       connection = null;
-      remainingProbeCount = EXIT_PROBE_COUNT;
-      startConnecting();
+      if (key.service() == Service.CONTROL || !queue.isEmpty() || connecting) {
+        remainingProbeCount = EXIT_PROBE_COUNT;
+        startConnecting();
+      } else {
+        owner.removeLink(key);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.stagger.transport.netty;
 
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
@@ -12,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,6 +39,9 @@ public final class NettyNetwork implements Network {
   private final Map<Link.Key, Link> links = new HashMap<>();
   private Consumer<Peer> exitListener = _ -> {};
   private long nextWarningNanos;
+
+  /** Each job uses other peers, so connections that never closed would grow to a full mesh. */
+  private Duration idleTimeout = Duration.ofSeconds(60);
 
   private NettyNetwork(
       NettyEventLoop eventLoop,
@@ -69,6 +74,15 @@ public final class NettyNetwork implements Network {
         new NettyNetwork(eventLoop, credentials, bindAddress, advertisedHost, advertisedPort);
     eventLoop.execute(() -> network.listener.config().setAutoRead(true));
     return network;
+  }
+
+  /** Applies to the connections that open from now on. Call it on the event loop. */
+  void setIdleTimeout(Duration timeout) {
+    idleTimeout = timeout;
+  }
+
+  int getLinkCount() {
+    return links.size();
   }
 
   int getBoundPort() {
@@ -132,6 +146,12 @@ public final class NettyNetwork implements Network {
           }
         };
     var connection = new Connection(eventLoop, session.channel(), session.peer(), link, dispatcher);
+    if (key.service() != Service.CONTROL) {
+      session
+          .channel()
+          .pipeline()
+          .addLast(new IdleStateHandler(0, 0, idleTimeout.toNanos(), TimeUnit.NANOSECONDS));
+    }
     session.channel().pipeline().addLast(connection);
     link.handleOpen(connection, isOutbound);
   }

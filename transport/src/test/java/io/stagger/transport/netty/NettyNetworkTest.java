@@ -21,6 +21,7 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -117,6 +118,24 @@ class NettyNetworkTest {
       sender.sendMessage(target, 2);
       assertThat(receiver.takeMessage().service()).isEqualTo(Service.CONTROL);
     }
+  }
+
+  @Test
+  void closesIdleDataConnectionOnBothSidesAndReopensItOnUse() throws Exception {
+    sender.eventLoop.execute(() -> sender.network.setIdleTimeout(Duration.ofMillis(200)));
+    sender.sendMessage(receiver.peer, 0);
+    receiver.takeMessage();
+    for (int tag : new int[] {1, 2}) {
+      sender.sendMessage(receiver.peer, Service.STAGE, tag, ByteBuffer.allocate(0));
+      assertThat(receiver.takeMessage().header()).containsExactly(tag);
+      for (TestNode node : List.of(sender, receiver)) {
+        // Only the control link remains.
+        await()
+            .until(() -> node.eventLoop.getGroup().submit(node.network::getLinkCount).get() == 1);
+      }
+    }
+    assertThat(sender.exitedPeers).isEmpty();
+    assertThat(receiver.exitedPeers).isEmpty();
   }
 
   @Test
