@@ -4,6 +4,7 @@ import static io.stagger.algorithms.kmeans.TileBounds.MAX_LEVEL;
 import static jdk.incubator.vector.VectorOperators.MIN;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.invoke.VarHandle;
 import java.lang.management.ManagementFactory;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
@@ -27,6 +28,8 @@ final class VectorDistanceKernel implements DistanceKernel {
   private static final VectorShuffle<Float> SWAP_PAIRS =
       VectorShuffle.fromOp(FLOATS, lane -> lane ^ 1);
 
+  private static final boolean IS_AVX2 =
+      LANES == 8 && !"aarch64".equals(System.getProperty("os.arch"));
   private static final int BLOCK_ROW_COUNT = 6;
 
   /** Adding this rounds a small number to the nearest integer, in the low mantissa bits. */
@@ -120,27 +123,29 @@ final class VectorDistanceKernel implements DistanceKernel {
     FloatVector swapped4 = FloatVector.broadcast(FLOATS, tile.reducedNorms[rows[first + 4]]);
     FloatVector swapped5 = FloatVector.broadcast(FLOATS, tile.reducedNorms[rows[first + 5]]);
     int pairCount = block.length / (2 * LANES);
-    // The step is always 1. Hiding that from the compiler keeps the range checks in the loop, which
-    // stops it from hoisting all broadcasts and spilling the 16 registers of AVX2.
-    int step = LANES == 8 ? Integer.signum(pairCount) : 1;
-    for (int pair = 0; pair < pairCount; pair += step) {
+    for (int pair = 0; pair < pairCount; pair++) {
       FloatVector direct = FloatVector.fromArray(FLOATS, block, pair * 2 * LANES);
       FloatVector swapped = FloatVector.fromArray(FLOATS, block, pair * 2 * LANES + LANES);
       FloatVector point = LongVector.broadcast(LONGS, pairs0[pair]).reinterpretAsFloats();
       direct0 = point.fma(direct, direct0);
       swapped0 = point.fma(swapped, swapped0);
+      preventLoadHoisting();
       point = LongVector.broadcast(LONGS, pairs1[pair]).reinterpretAsFloats();
       direct1 = point.fma(direct, direct1);
       swapped1 = point.fma(swapped, swapped1);
+      preventLoadHoisting();
       point = LongVector.broadcast(LONGS, pairs2[pair]).reinterpretAsFloats();
       direct2 = point.fma(direct, direct2);
       swapped2 = point.fma(swapped, swapped2);
+      preventLoadHoisting();
       point = LongVector.broadcast(LONGS, pairs3[pair]).reinterpretAsFloats();
       direct3 = point.fma(direct, direct3);
       swapped3 = point.fma(swapped, swapped3);
+      preventLoadHoisting();
       point = LongVector.broadcast(LONGS, pairs4[pair]).reinterpretAsFloats();
       direct4 = point.fma(direct, direct4);
       swapped4 = point.fma(swapped, swapped4);
+      preventLoadHoisting();
       point = LongVector.broadcast(LONGS, pairs5[pair]).reinterpretAsFloats();
       direct5 = point.fma(direct, direct5);
       swapped5 = point.fma(swapped, swapped5);
@@ -169,6 +174,16 @@ final class VectorDistanceKernel implements DistanceKernel {
     direct5.intoArray(batch.scores, (position + 5) * batch.columnCount + offset);
     minima[position + 5] =
         Math.min(minima[position + 5], direct5.reinterpretAsInts().reduceLanes(MIN));
+  }
+
+  /**
+   * The compiler would hoist all broadcasts of a step, and spill the 16 registers of AVX2. This
+   * fence stops it, and emits no instruction on x86.
+   */
+  private static void preventLoadHoisting() {
+    if (IS_AVX2) {
+      VarHandle.acquireFence();
+    }
   }
 
   @Override
