@@ -33,6 +33,34 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>process</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- These tests need the packaged command line, and namespaces of their own. -->
+          <execution>
+            <id>process-test</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>process</groups>
+              <!-- They spend much of their time waiting for timeouts. -->
+              <forkCount>2</forkCount>
+              <jvm>${project.basedir}/isolated/bin/java</jvm>
+              <environmentVariables>
+                <JAVA_HOME>${java.home}</JAVA_HOME>
+              </environmentVariables>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
           <!-- The scripts in bin/ run this module's main classes with target/classpath. -->
