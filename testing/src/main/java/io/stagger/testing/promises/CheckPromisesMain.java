@@ -111,6 +111,7 @@ public final class CheckPromisesMain implements Callable<Integer> {
     }
     var recorder = new Recorder(clusterDirectory, directory, seed);
     recorder.importDatasets();
+    recorder.runFaultFreeJob();
     System.err.printf("Recording seed %d in %s%n", seed, directory);
     return recorder;
   }

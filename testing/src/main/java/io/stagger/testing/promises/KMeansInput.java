@@ -47,6 +47,9 @@ final class KMeansInput implements WorkloadInput {
           .writeShard(directory, PART_COUNT, 0, 1);
     }
     points = readRows(directory);
+    if (!seeded) {
+      expectedCentroidsByRound.add(Arrays.copyOf(points, CLUSTER_COUNT));
+    }
   }
 
   @Override
@@ -84,11 +87,15 @@ final class KMeansInput implements WorkloadInput {
   }
 
   private long countWrongFinalRows(Path directory, String hash) throws IOException {
+    if (expectedCentroidsByRound.isEmpty()) {
+      // Only a final result has the seeded centroids. The first one is that of the fault-free job.
+      expectedCentroidsByRound.add(readRows(directory.resolve("initial-centroids.npy")));
+    }
     KMeansVerifier.Report report = reportsByDigest.get(hash);
     if (report == null) {
       report =
           KMeansVerifier.verifyResult(
-              points, seeded ? null : readInitialCentroids(directory), MAX_ROUNDS, directory);
+              points, seeded ? null : expectedCentroidsByRound.getFirst(), MAX_ROUNDS, directory);
       reportsByDigest.put(hash, report);
     }
     return report.wrongCentroidCount() + report.wrongLabelCount() + report.foreignSeedCount();
@@ -97,22 +104,14 @@ final class KMeansInput implements WorkloadInput {
   private long countWrongCentroids(Path directory, int round) {
     while (expectedCentroidsByRound.size() <= round) {
       expectedCentroidsByRound.add(
-          expectedCentroidsByRound.isEmpty()
-              ? readInitialCentroids(directory)
-              : LloydReference.computeClustering(points, expectedCentroidsByRound.getLast(), 1)
-                  .centroids());
+          LloydReference.computeClustering(points, expectedCentroidsByRound.getLast(), 1)
+              .centroids());
     }
     float[][] expected = expectedCentroidsByRound.get(round);
     float[][] actual = readRows(directory.resolve("centroids.npy"));
     return IntStream.range(0, CLUSTER_COUNT)
         .filter(row -> actual.length != CLUSTER_COUNT || !Arrays.equals(actual[row], expected[row]))
         .count();
-  }
-
-  private float[][] readInitialCentroids(Path outputDirectory) {
-    return seeded
-        ? readRows(outputDirectory.resolve("initial-centroids.npy"))
-        : Arrays.copyOf(points, CLUSTER_COUNT);
   }
 
   private static float[][] readRows(Path path) {

@@ -10,6 +10,7 @@ import io.stagger.client.UploadMode;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
+import io.stagger.client.model.Sync;
 import io.stagger.generator.graph.GraphShape;
 import io.stagger.testing.promises.Event.Call;
 import io.stagger.testing.promises.Event.Operation;
@@ -78,6 +79,20 @@ public final class Recorder {
             "the import of dataset %s failed: %s".formatted(name, job.error()));
       }
     }
+  }
+
+  /** Records the seeded k-means job with which later results and rounds are compared. */
+  void runFaultFreeJob() throws IOException {
+    var plan =
+        new JobPlan(
+            "seed%d-fault-free".formatted(seed),
+            Workload.KMEANS_SEEDED,
+            Sync.BARRIER,
+            JobPlan.Source.DATASET);
+    Call submission = submitJob(plan);
+    String jobId = Objects.requireNonNull(submission.job(), submission::toString).id();
+    client.waitForJob(jobId, _ -> {});
+    readResult(plan, jobId);
   }
 
   /** Returns once the job is accepted, has ended, or the call has failed. */

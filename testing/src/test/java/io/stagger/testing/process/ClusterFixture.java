@@ -21,9 +21,9 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,7 +44,8 @@ abstract class ClusterFixture {
   }
 
   @BeforeAll
-  void createCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path temporaryDirectory) throws Exception {
+  void createCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path temporaryDirectory)
+      throws Exception {
     directory = temporaryDirectory;
     cluster = new ProcessCluster(directory.resolve("cluster"), workerCount);
     debugger = new WorkerDebugger(cluster.getWorkers());
@@ -90,7 +91,12 @@ abstract class ClusterFixture {
     assertThat(PromiseChecker.findViolations(events)).isEmpty();
   }
 
-  private static Call repeatCall(Callable<Call> request, Predicate<Event.Job> condition) throws Exception {
-    return Polling.waitUntil("the job proceeds", ProcessCluster.RECOVERY_TIMEOUT, request, call -> call.job() != null && condition.test(call.job()));
+  private static Call repeatCall(Callable<Call> request, Predicate<Event.Job> condition)
+      throws Exception {
+    return Polling.waitUntil(
+        "the job proceeds",
+        ProcessCluster.RECOVERY_TIMEOUT,
+        request,
+        call -> call.job() != null && condition.test(call.job()));
   }
 }

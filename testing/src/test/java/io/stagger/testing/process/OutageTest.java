@@ -33,7 +33,9 @@ class OutageTest extends ClusterFixture {
     cluster.waitUntilHealthy();
     // The remaining majority includes the coordinator that was paused.
     Node leader = cluster.findLeader();
-    cluster.killNodes(List.of(leader.equals(paused) ? cluster.listNodesExcept(List.of(paused)).getFirst() : leader));
+    cluster.killNodes(
+        List.of(
+            leader.equals(paused) ? cluster.listNodesExcept(List.of(paused)).getFirst() : leader));
 
     assertThat(runJob(plan)).isEqualTo(jobId);
     runJob(createPlan(Workload.PAGERANK_WEB));
@@ -44,12 +46,14 @@ class OutageTest extends ClusterFixture {
   void acceptedJobCompletesAfterClusterRestartWithLateWorkers() throws Exception {
     recorder.importDatasets();
     var plan = new JobPlan("outage", Workload.KMEANS_SEEDED, Sync.PARTIAL, JobPlan.Source.DATASET);
-    Future<WorkerDebugger.Call> breakpoint = debugger.stopAtCall(
+    Future<WorkerDebugger.Call> breakpoint =
+        debugger.stopAtCall(
             call -> {
               // No other worker can commit while this condition runs.
               cluster.killNodes(cluster.getWorkers());
               return true;
-            }, "commit");
+            },
+            "commit");
     String jobId = recorder.submitJob(plan).job().id();
     breakpoint.get().resumeThread();
     cluster.killNodes(cluster.getCoordinators()).close();
@@ -82,7 +86,10 @@ class OutageTest extends ClusterFixture {
     assertThat(read.output()).isNull();
     assertThat(read.error().message()).containsPattern("block \\S*\\d");
     cluster.getClient().listJobs().forEach(job -> cluster.getClient().deleteJob(job.id()));
-    cluster.getClient().listDatasets().forEach(dataset -> cluster.getClient().deleteDataset(dataset.name()));
+    cluster
+        .getClient()
+        .listDatasets()
+        .forEach(dataset -> cluster.getClient().deleteDataset(dataset.name()));
   }
 
   private void replaceDisks(List<Node> nodes) throws Exception {

@@ -49,7 +49,9 @@ final class PartialPublish implements WorkerDebugger.Condition {
     boolean isPartlyFed =
         !unfedMembers.isEmpty()
             && IntStream.rangeClosed(1, LAST_FED_MEMBER)
-                .allMatch(fed -> receivedCountsAtTaskStart[fed] >= Math.max(FIRST_LOST_PAYLOAD, sentCountsAtFirstLoss[fed]));
+                .allMatch(fed ->
+                    receivedCountsAtTaskStart[fed]
+                        >= Math.max(FIRST_LOST_PAYLOAD, sentCountsAtFirstLoss[fed]));
     if (isPartlyFed) {
       cluster.killNodes(List.of(victim));
     }

@@ -23,12 +23,15 @@ class PartialPublishTest extends ClusterFixture {
   }
 
   private void killWorkerAfterPartialPublish(Workload workload) throws Exception {
-    Future<WorkerDebugger.Call> kill = debugger.stopAtCall(new PartialPublish(cluster), "send", "deliver", "compute");
+    Future<WorkerDebugger.Call> kill =
+        debugger.stopAtCall(new PartialPublish(cluster), "send", "deliver", "compute");
     Future<String> job = startTask(() -> runJob(createPlan(workload)));
     kill.get(1, TimeUnit.MINUTES).resumeThread();
     job.get();
 
-    assertThat(cluster.getWorkers()).filteredOn(worker -> worker.findProcess().isEmpty()).hasSize(1);
+    assertThat(cluster.getWorkers())
+        .filteredOn(worker -> worker.findProcess().isEmpty())
+        .hasSize(1);
     assertPromisesHold();
   }
 }

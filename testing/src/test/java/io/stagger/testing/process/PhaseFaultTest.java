@@ -43,10 +43,21 @@ class PhaseFaultTest extends ClusterFixture {
   static List<Arguments> listCases() {
     List<Arguments> cases = new ArrayList<>();
     for (Phase phase : Phase.values()) {
-      Fault longForPageRank = phase == Phase.IMPORT || phase == Phase.COMMIT ? Fault.CUT : Fault.PAUSE;
+      Fault longForPageRank =
+          phase == Phase.IMPORT || phase == Phase.COMMIT ? Fault.CUT : Fault.PAUSE;
       for (Fault fault : Fault.values()) {
-        cases.add(Arguments.of(Workload.PAGERANK_HASHED, phase, fault, fault == Fault.KILL || fault == longForPageRank));
-        cases.add(Arguments.of(Workload.KMEANS_INIT, phase, fault, fault != Fault.RESTART && fault != longForPageRank));
+        cases.add(
+            Arguments.of(
+                Workload.PAGERANK_HASHED,
+                phase,
+                fault,
+                fault == Fault.KILL || fault == longForPageRank));
+        cases.add(
+            Arguments.of(
+                Workload.KMEANS_INIT,
+                phase,
+                fault,
+                fault != Fault.RESTART && fault != longForPageRank));
       }
     }
     return cases;
@@ -54,7 +65,8 @@ class PhaseFaultTest extends ClusterFixture {
 
   @ParameterizedTest(name = "{0}: {2} during {1}, until the job ends: {3}")
   @MethodSource("listCases")
-  void resultIsCorrectAfterWorkerFault(Workload workload, Phase phase, Fault fault, boolean lastsUntilJobEnds) throws Exception {
+  void resultIsCorrectAfterWorkerFault(
+      Workload workload, Phase phase, Fault fault, boolean lastsUntilJobEnds) throws Exception {
     assumeTrue(fault != Fault.CUT || VirtualNetwork.isIsolated());
     Future<Call> breakpoint = stopInPhase(phase);
     Future<String> job = startTask(() -> runJob(createPlan(workload)));
@@ -73,8 +85,15 @@ class PhaseFaultTest extends ClusterFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"KMEANS_SEEDED, IMPORT, RESTART", "PAGERANK_WEB, ITERATION, PAUSE", "KMEANS_SEEDED, COMMIT, CUT", "PAGERANK_WEB, COMMIT, KILL", "KMEANS_SEEDED, EXPORT, KILL"})
-  void resultIsCorrectAfterLeaderFault(Workload workload, Phase phase, Fault fault) throws Exception {
+  @CsvSource({
+    "KMEANS_SEEDED, IMPORT, RESTART",
+    "PAGERANK_WEB, ITERATION, PAUSE",
+    "KMEANS_SEEDED, COMMIT, CUT",
+    "PAGERANK_WEB, COMMIT, KILL",
+    "KMEANS_SEEDED, EXPORT, KILL"
+  })
+  void resultIsCorrectAfterLeaderFault(Workload workload, Phase phase, Fault fault)
+      throws Exception {
     assumeTrue(fault != Fault.CUT || VirtualNetwork.isIsolated());
     Future<Call> breakpoint = stopInPhase(phase);
     Future<String> job = startTask(() -> runJob(createPlan(workload)));
@@ -95,16 +114,27 @@ class PhaseFaultTest extends ClusterFixture {
     return switch (phase) {
       case IMPORT ->
           debugger.stopAtCall(
-              call -> call.isInStage(".*import") && callCount.getAndAdd(call.methodName().equals("commit") ? 1 : 0) > 0,
-              "commit", "submitTask");
-      case ITERATION -> debugger.stopAtCall(call -> call.isInIteration() && callCount.incrementAndGet() == ITERATION_TASK_ORDINAL, "compute");
-      case COMMIT -> debugger.stopAtCall(call -> call.isInIteration() && isFinalCommit(call), "commit");
-      case EXPORT -> debugger.stopAtCall(call -> call.isInStage("export") && callCount.incrementAndGet() == 5, "submitTask");
+              call ->
+                  call.isInStage(".*import")
+                      && callCount.getAndAdd(call.methodName().equals("commit") ? 1 : 0) > 0,
+              "commit",
+              "submitTask");
+      case ITERATION ->
+          debugger.stopAtCall(
+              call -> call.isInIteration() && callCount.incrementAndGet() == ITERATION_TASK_ORDINAL,
+              "compute");
+      case COMMIT ->
+          debugger.stopAtCall(call -> call.isInIteration() && isFinalCommit(call), "commit");
+      case EXPORT ->
+          debugger.stopAtCall(
+              call -> call.isInStage("export") && callCount.incrementAndGet() == 5, "submitTask");
     };
   }
 
   private static boolean isFinalCommit(Call call) {
-    return ((StringReference) Call.readField(call.arguments().getFirst(), "name")).value().equals("COMMIT_KIND_FINAL");
+    return ((StringReference) Call.readField(call.arguments().getFirst(), "name"))
+        .value()
+        .equals("COMMIT_KIND_FINAL");
   }
 
   private AutoCloseable injectFault(Fault fault, Node node) throws Exception {

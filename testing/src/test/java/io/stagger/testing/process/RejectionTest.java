@@ -49,10 +49,13 @@ class RejectionTest extends ClusterFixture {
     Files.writeString(directory.resolve("malformed.tsv"), "1 2\n".repeat(700) + "3 x\n2 1\n");
     Files.writeString(directory.resolve("empty.tsv"), "");
     float[] values = new float[400];
-    new NpyArray(new long[] {100, 4}, ResultValues.of(values)).write(directory.resolve("valid.npy"));
+    new NpyArray(new long[] {100, 4}, ResultValues.of(values))
+        .write(directory.resolve("valid.npy"));
     values[4 * 57 + 2] = Float.NaN;
     new NpyArray(new long[] {100, 4}, ResultValues.of(values)).write(directory.resolve("nan.npy"));
-    Files.write(directory.resolve("truncated.npy"), Arrays.copyOf(Files.readAllBytes(directory.resolve("valid.npy")), 900));
+    Files.write(
+        directory.resolve("truncated.npy"),
+        Arrays.copyOf(Files.readAllBytes(directory.resolve("valid.npy")), 900));
   }
 
   @ParameterizedTest
@@ -63,13 +66,18 @@ class RejectionTest extends ClusterFixture {
     "kmeans --input truncated.npy --k 2, truncated.npy.*truncated.*900",
     "kmeans --input valid.npy --k 101, k .*101.*100"
   })
-  void badInputIsNamedAndLeavesNothingBehind(String arguments, String messagePattern) throws Exception {
+  void badInputIsNamedAndLeavesNothingBehind(String arguments, String messagePattern)
+      throws Exception {
     ErrorDetail error = runFailingJob(arguments, 2);
 
     assertThat(error.message()).containsPattern(messagePattern);
     assertThat(cluster.getClient().listDatasets()).isEmpty();
     assertThat(cluster.getClient().listJobs()).allMatch(job -> job.state().hasEnded());
-    Polling.waitUntil("the workers have deleted every block", ProcessCluster.RECOVERY_TIMEOUT, this::listBlockFiles, List::isEmpty);
+    Polling.waitUntil(
+        "the workers have deleted every block",
+        ProcessCluster.RECOVERY_TIMEOUT,
+        this::listBlockFiles,
+        List::isEmpty);
     assertThat(cluster.getClient().getCluster().blockCount()).isZero();
   }
 
@@ -84,7 +92,9 @@ class RejectionTest extends ClusterFixture {
       assertThat(error.message()).contains("needs 2 failure domains, but 1 answer");
     }
     cluster.waitUntilHealthy();
-    assertThat(cluster.getClient().listJobs()).extracting(JobStatus::idempotencyKey).doesNotContain("refused");
+    assertThat(cluster.getClient().listJobs())
+        .extracting(JobStatus::idempotencyKey)
+        .doesNotContain("refused");
   }
 
   @Test
@@ -92,7 +102,9 @@ class RejectionTest extends ClusterFixture {
     JobPlan plan = createPlan(Workload.PAGERANK_WEB);
     String jobId = runJob(plan);
     ClientConfig config = ClientConfig.read(cluster.getDirectory().path());
-    var client = new StaggerClient(new ClientConfig(config.coordinators(), "wrong-token", config.certificateAuthority()));
+    var client =
+        new StaggerClient(
+            new ClientConfig(config.coordinators(), "wrong-token", config.certificateAuthority()));
     List<ThrowingCallable> requests =
         List.of(
             client::getCluster,
@@ -100,10 +112,16 @@ class RejectionTest extends ClusterFixture {
             () -> client.getTrace(jobId),
             () -> client.deleteJob(jobId),
             () -> client.drainWorker("worker-0"),
-            () -> client.submitJob(JobRequest.forAlgorithm("pagerank", InputKind.GRAPH).setDataset("graph"), _ -> {}));
+            () ->
+                client.submitJob(
+                    JobRequest.forAlgorithm("pagerank", InputKind.GRAPH).setDataset("graph"),
+                    _ -> {}));
 
     for (ThrowingCallable request : requests) {
-      assertThatThrownBy(request).isInstanceOfSatisfying(StaggerException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED));
+      assertThatThrownBy(request)
+          .isInstanceOfSatisfying(
+              StaggerException.class,
+              e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED));
     }
     assertThat(runJob(plan)).isEqualTo(jobId);
     assertPromisesHold();
@@ -114,7 +132,9 @@ class RejectionTest extends ClusterFixture {
   @Test
   void workerJoinsOnlyWithNodeKey() throws Exception {
     Path foreign = ClusterDirectory.createLocal(directory.resolve("foreign"), 1).path();
-    String arguments = "worker --cluster foreign --index 9 --worker-memory 200m --host " + VirtualNetwork.getClientAddress();
+    String arguments =
+        "worker --cluster foreign --index 9 --worker-memory 200m --host "
+            + VirtualNetwork.getClientAddress();
     copyClusterFiles(foreign, "cluster.properties", "credentials/ca.crt");
     Process worker = startCommand(arguments);
     try {
@@ -133,16 +153,26 @@ class RejectionTest extends ClusterFixture {
   }
 
   private void waitForWorkerState(String workerId, String state) throws Exception {
-    Polling.waitUntil(workerId + " is " + state, ProcessCluster.RECOVERY_TIMEOUT, () -> listWorkerStates(workerId), states -> states.contains(state));
+    Polling.waitUntil(
+        workerId + " is " + state,
+        ProcessCluster.RECOVERY_TIMEOUT,
+        () -> listWorkerStates(workerId),
+        states -> states.contains(state));
   }
 
   private List<String> listWorkerStates(String workerId) {
-    return cluster.getClient().getCluster().workers().stream().filter(worker -> worker.id().equals(workerId)).map(ClusterStatus.Worker::state).toList();
+    return cluster.getClient().getCluster().workers().stream()
+        .filter(worker -> worker.id().equals(workerId))
+        .map(ClusterStatus.Worker::state)
+        .toList();
   }
 
   private void copyClusterFiles(Path target, String... names) throws IOException {
     for (String name : names) {
-      Files.copy(cluster.getDirectory().path().resolve(name), target.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(
+          cluster.getDirectory().path().resolve(name),
+          target.resolve(name),
+          StandardCopyOption.REPLACE_EXISTING);
     }
   }
 
@@ -155,7 +185,8 @@ class RejectionTest extends ClusterFixture {
 
   private ErrorDetail runFailingJob(String arguments, int expectedExitCode) throws Exception {
     Process process = startCommand(arguments + " --cluster cluster --json --output outputs/result");
-    ErrorDetail error = Json.parse(process.getInputStream().readAllBytes(), ErrorResponse.class).error();
+    ErrorDetail error =
+        Json.parse(process.getInputStream().readAllBytes(), ErrorResponse.class).error();
     assertThat(process.waitFor()).as("the exit code of %s", error).isEqualTo(expectedExitCode);
     assertThat(outputParent).isEmptyDirectory();
     return error;
@@ -163,7 +194,12 @@ class RejectionTest extends ClusterFixture {
 
   private Process startCommand(String arguments) throws IOException {
     var builder = new ProcessBuilder(arguments.split(" ", -1));
-    builder.command().addFirst(Path.of(System.getProperty("stagger.home"), "bin", "stagger").toString());
-    return builder.directory(directory.toFile()).redirectError(directory.resolve("command.log").toFile()).start();
+    builder
+        .command()
+        .addFirst(Path.of(System.getProperty("stagger.home"), "bin", "stagger").toString());
+    return builder
+        .directory(directory.toFile())
+        .redirectError(directory.resolve("command.log").toFile())
+        .start();
   }
 }

@@ -13,12 +13,11 @@ import com.sun.jdi.VirtualMachine;
 import com.sun.jdi.connect.Connector;
 import com.sun.jdi.connect.ListeningConnector;
 import com.sun.jdi.event.BreakpointEvent;
-import com.sun.jdi.event.EventSet;
 import com.sun.jdi.event.ClassPrepareEvent;
+import com.sun.jdi.event.EventSet;
 import com.sun.jdi.request.ClassPrepareRequest;
-import com.sun.jdi.request.EventRequestManager;
-import com.sun.jdi.request.BreakpointRequest;
 import com.sun.jdi.request.EventRequest;
+import com.sun.jdi.request.EventRequestManager;
 import io.stagger.cli.launcher.Node;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +46,13 @@ final class WorkerDebugger implements AutoCloseable {
   }
 
   /** A call whose thread, the event loop of {@code worker}, is suspended. */
-  record Call(Node worker, ThreadReference thread, String methodName, ObjectReference attempt, List<Value> arguments, CountDownLatch resumption) {
+  record Call(
+      Node worker,
+      ThreadReference thread,
+      String methodName,
+      ObjectReference attempt,
+      List<Value> arguments,
+      CountDownLatch resumption) {
     static Value readField(Value object, String name) {
       var reference = (ObjectReference) object;
       return reference.getValue(reference.referenceType().fieldByName(name));
@@ -57,10 +62,16 @@ final class WorkerDebugger implements AutoCloseable {
       return ((IntegerValue) readField(object, name)).value();
     }
 
-    /** Returns whether the stage is in a package of the worker that matches {@code packagePattern}. */
+    /**
+     * Returns whether the stage is in a package of the worker that matches {@code packagePattern}.
+     */
     boolean isInStage(String packagePattern) {
       Value stage = readField(attempt, "stage");
-      return stage != null && stage.type().name().matches("io\\.stagger\\.worker\\.(%s)\\..*".formatted(packagePattern));
+      return stage != null
+          && stage
+              .type()
+              .name()
+              .matches("io\\.stagger\\.worker\\.(%s)\\..*".formatted(packagePattern));
     }
 
     boolean isInIteration() {
@@ -72,11 +83,15 @@ final class WorkerDebugger implements AutoCloseable {
     }
   }
 
-  private record Trigger(Condition condition, List<String> methodNames, CompletableFuture<Call> result) {
+  private record Trigger(
+      Condition condition, List<String> methodNames, CompletableFuture<Call> result) {
     void setBreakpoints(ReferenceType type) {
       for (Method method : type.methods()) {
         if (methodNames.contains(method.name())) {
-          enableRequest(type.virtualMachine().eventRequestManager().createBreakpointRequest(method.location()));
+          enableRequest(
+              type.virtualMachine()
+                  .eventRequestManager()
+                  .createBreakpointRequest(method.location()));
         }
       }
     }
@@ -107,7 +122,9 @@ final class WorkerDebugger implements AutoCloseable {
       listeners.add(() -> connector.stopListening(arguments));
       Files.writeString(
           worker.directory().resolve("node.properties"),
-          "\nworker-java-option=-agentlib:jdwp=transport=dt_socket,suspend=n,address=" + host + address.substring(address.lastIndexOf(':')),
+          "\nworker-java-option=-agentlib:jdwp=transport=dt_socket,suspend=n,address="
+              + host
+              + address.substring(address.lastIndexOf(':')),
           StandardOpenOption.APPEND);
       Callable<Void> acceptLoop =
           () -> {
@@ -155,7 +172,8 @@ final class WorkerDebugger implements AutoCloseable {
         if (event instanceof BreakpointEvent breakpoint) {
           handleBreakpoint(worker, breakpoint);
         } else if (event instanceof ClassPrepareEvent loading) {
-          ((Trigger) event.request().getProperty(Trigger.class)).setBreakpoints(loading.referenceType());
+          ((Trigger) event.request().getProperty(Trigger.class))
+              .setBreakpoints(loading.referenceType());
         }
       }
       events.resume();
@@ -170,10 +188,20 @@ final class WorkerDebugger implements AutoCloseable {
     }
     try {
       StackFrame frame = event.thread().frame(0);
-      var call = new Call(worker, event.thread(), event.location().method().name(), frame.thisObject(), frame.getArgumentValues(), new CountDownLatch(1));
+      var call =
+          new Call(
+              worker,
+              event.thread(),
+              event.location().method().name(),
+              frame.thisObject(),
+              frame.getArgumentValues(),
+              new CountDownLatch(1));
       boolean stops;
       synchronized (trigger.condition()) {
-        stops = !trigger.result().isDone() && trigger.condition().isMet(call) && trigger.result().complete(call);
+        stops =
+            !trigger.result().isDone()
+                && trigger.condition().isMet(call)
+                && trigger.result().complete(call);
       }
       if (stops) {
         call.resumption().await();

@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Alters a valid history, and expects exactly the rule that the alteration breaks. */
 class PromiseCheckerTest {
   private static final OutputSummary OUTPUT = new OutputSummary("digest", 0, 0, 0, 0);
-  private static final String REFUSAL = "storing results safely needs 2 failure domains, but 1 answer";
+  private static final String REFUSAL =
+      "storing results safely needs 2 failure domains, but 1 answer";
   private static final long SHORTAGE_MILLIS = 1_000;
   private static final long FINAL_MILLIS = 100_000;
 
@@ -39,7 +40,11 @@ class PromiseCheckerTest {
     addError(SUBMIT, 0, "a", ErrorCode.OUTCOME_UNKNOWN);
     addResponse(SUBMIT, 10, createJob("a", JobState.RUNNING), null);
     addError(READ_LATEST_ROUND, 20, "a", ErrorCode.NOT_FOUND);
-    addResponse(READ_LATEST_ROUND, 30, createJob("a", JobState.RUNNING), new OutputSummary("round", 0, 0.01, 0.02, 0));
+    addResponse(
+        READ_LATEST_ROUND,
+        30,
+        createJob("a", JobState.RUNNING),
+        new OutputSummary("round", 0, 0.01, 0.02, 0));
     addResponse(READ_STATUS, 40, createJob("a", JobState.COMPLETE), null);
     addError(READ_STATUS, 50, "a", ErrorCode.UNAVAILABLE);
     addError(SUBMIT, SHORTAGE_MILLIS, "refused", ErrorCode.REFUSED);
@@ -104,7 +109,8 @@ class PromiseCheckerTest {
 
   @Test
   void findsChangedResult() {
-    addResponse(READ_RESULT, 60, createJob("a", JobState.COMPLETE), new OutputSummary("other", 0, 0, 0, 0));
+    addResponse(
+        READ_RESULT, 60, createJob("a", JobState.COMPLETE), new OutputSummary("other", 0, 0, 0, 0));
     assertBrokenRules(Rule.P1_RESULT_IS_IMMUTABLE, Rule.P2_KMEANS_IS_REPRODUCIBLE);
   }
 
@@ -117,14 +123,19 @@ class PromiseCheckerTest {
   @ParameterizedTest
   @CsvSource({"1, 0, 0", "0, 5e-10, 4e-10", "0, 1e-10, 2e-9", "0, NaN, 0"})
   void findsWrongResult(long wrongRowCount, double l1Distance, double errorBound) {
-    addCompleteJob("b", 0, new OutputSummary(OUTPUT.digest(), wrongRowCount, l1Distance, errorBound, 0));
+    addCompleteJob(
+        "b", 0, new OutputSummary(OUTPUT.digest(), wrongRowCount, l1Distance, errorBound, 0));
     assertBrokenRules(Rule.P2_RESULT_MATCHES_REFERENCE);
   }
 
   @ParameterizedTest
   @CsvSource({"1, 0, 0", "0, 0.2, 0", "0, 0, 1e-10"})
   void findsMixedRound(long wrongRowCount, double l1Distance, double sumError) {
-    addResponse(READ_LATEST_ROUND, 35, createJob("a", JobState.RUNNING), new OutputSummary("round", wrongRowCount, l1Distance, 0.1, sumError));
+    addResponse(
+        READ_LATEST_ROUND,
+        35,
+        createJob("a", JobState.RUNNING),
+        new OutputSummary("round", wrongRowCount, l1Distance, 0.1, sumError));
     assertBrokenRules(Rule.P3_ROUND_IS_WHOLE);
   }
 
@@ -137,7 +148,11 @@ class PromiseCheckerTest {
 
   @Test
   void findsSecondJobUnderOneKey() {
-    addResponse(SUBMIT, 25, new Job("job-other", "a", JobState.RUNNING, true, 0, null, 0, null, null), null);
+    addResponse(
+        SUBMIT,
+        25,
+        new Job("job-other", "a", JobState.RUNNING, true, 0, null, 0, null, null),
+        null);
     assertBrokenRules(Rule.P4_KEY_NAMES_ONE_JOB);
   }
 
@@ -156,7 +171,15 @@ class PromiseCheckerTest {
   @ParameterizedTest
   @CsvSource({"1, no capacity", "20000, '" + REFUSAL + "'"})
   void findsLateOrUnexplainedRefusal(long durationMillis, String message) {
-    events.add(new Call(SUBMIT, SHORTAGE_MILLIS, SHORTAGE_MILLIS + durationMillis, createPlan("b"), null, null, new ErrorDetail(ErrorCode.REFUSED, message, null)));
+    events.add(
+        new Call(
+            SUBMIT,
+            SHORTAGE_MILLIS,
+            SHORTAGE_MILLIS + durationMillis,
+            createPlan("b"),
+            null,
+            null,
+            new ErrorDetail(ErrorCode.REFUSED, message, null)));
     assertBrokenRules(Rule.P5_SHORTAGE_IS_REFUSED);
   }
 
@@ -167,7 +190,8 @@ class PromiseCheckerTest {
   }
 
   private void assertBrokenRules(Rule... expected) {
-    assertThat(PromiseChecker.findViolations(events).stream().map(Violation::rule).distinct()).containsExactlyInAnyOrder(expected);
+    assertThat(PromiseChecker.findViolations(events).stream().map(Violation::rule).distinct())
+        .containsExactlyInAnyOrder(expected);
   }
 
   private void addCompleteJob(String key, long submitMillis, OutputSummary output) {
@@ -176,11 +200,21 @@ class PromiseCheckerTest {
   }
 
   private void addResponse(Operation operation, long startMillis, Job job, OutputSummary output) {
-    events.add(new Call(operation, startMillis, startMillis + 1, createPlan(job.key()), job, output, null));
+    events.add(
+        new Call(
+            operation, startMillis, startMillis + 1, createPlan(job.key()), job, output, null));
   }
 
   private void addError(Operation operation, long startMillis, String key, ErrorCode code) {
-    events.add(new Call(operation, startMillis, startMillis + 1, createPlan(key), null, null, new ErrorDetail(code, REFUSAL, null)));
+    events.add(
+        new Call(
+            operation,
+            startMillis,
+            startMillis + 1,
+            createPlan(key),
+            null,
+            null,
+            new ErrorDetail(code, REFUSAL, null)));
   }
 
   private static JobPlan createPlan(String key) {
