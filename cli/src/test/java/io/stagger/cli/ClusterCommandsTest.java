@@ -81,6 +81,7 @@ class ClusterCommandsTest {
         [kmeans]
         input = "points"
         output = "clusters-{date}"
+        warm-start = "clusters-{previous-date}"
         k = 3
         [pagerank]
         input = "night.tsv"

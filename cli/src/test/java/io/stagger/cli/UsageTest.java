@@ -31,6 +31,7 @@ class UsageTest {
         "pagerank --local --input @in --output @out --rounds 3 --sync partial | barrier",
         "pagerank --cluster @c --dataset d --vertices @v --output @out | dataset import",
         "kmeans --local --input @in --output @out | --k",
+        "submit --local --jar @none.jar --input @in --output @out | not a readable jar",
         "job list --cluster @c | not a cluster directory",
         "cluster start --cluster @c --coordinators 2 | 1, 3 or 5",
         "cluster start --cluster @c --workers 1 | --workers",

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
@@ -66,6 +67,8 @@ public final class CommandRunner {
       case ExecutionException _ -> describeError(Objects.requireNonNull(exception.getCause()));
       case ParameterException _ ->
           new ErrorDetail(ErrorCode.INVALID_INPUT, String.valueOf(exception.getMessage()), null);
+      case NoSuchFileException missing ->
+          new ErrorDetail(ErrorCode.INVALID_INPUT, missing.getFile() + " does not exist", null);
       case IOException _, UncheckedIOException _ ->
           new ErrorDetail(ErrorCode.INVALID_INPUT, exception.toString(), null);
       default -> {

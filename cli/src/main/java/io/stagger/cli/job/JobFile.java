@@ -3,18 +3,15 @@ package io.stagger.cli.job;
 import io.stagger.client.JobOutput;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
-import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.FileAccess;
-import io.stagger.formats.file.InputFile;
+import io.stagger.formats.output.StagedOutput;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
 /** Reads the {@code job.json} of an output directory. */
 public final class JobFile {
-  private static final int MAX_BYTES = 1 << 20;
 
   private JobFile() {}
 
@@ -27,10 +24,8 @@ public final class JobFile {
         : !Files.isRegularFile(Path.of(name))) {
       return Optional.empty();
     }
-    InputFile file = files.listFiles(name).getFirst();
-    try (ByteSource source = file.opener().open()) {
-      byte[] json = new byte[(int) Math.min(file.size(), MAX_BYTES)];
-      source.read(0, ByteBuffer.wrap(json));
+    try {
+      byte[] json = StagedOutput.readJobFile(files, location);
       return Optional.ofNullable(Json.parse(json, JobStatus.class))
           .filter(job -> job.idempotencyKey() != null);
     } catch (IOException e) {

@@ -80,11 +80,14 @@ public final class RunCommand extends JobHostCommand {
   @Nullable String runId;
 
   // Off by default, since a later job may read an earlier one's output, and both must fit in memory
-  // to gain anything. Turn it on for independent jobs; journal/process-launch.md has the gain.
+  // to gain anything. Turn it on to overlap independent jobs; see journal/process-launch.md.
   @Option(
       names = "--concurrent",
       description = "Submit all jobs at once. No job may read another's output.")
   boolean concurrent;
+
+  @Option(names = "--overwrite", description = "Let every job replace an earlier result.")
+  boolean overwrite;
 
   @Override
   public Integer call() throws Exception {
@@ -155,6 +158,7 @@ public final class RunCommand extends JobHostCommand {
     deadline = deadline == null ? defaults.deadline : deadline;
     runId = runId == null ? defaults.runId : runId;
     concurrent |= defaults.concurrent;
+    overwrite |= defaults.overwrite;
   }
 
   private AlgorithmCommand parseJob(String name, List<String> arguments) {
@@ -176,6 +180,7 @@ public final class RunCommand extends JobHostCommand {
     if (command.outputOptions.location == null) {
       throw StaggerException.invalidInput("%s, [%s]: 'output' is required".formatted(file, name));
     }
+    command.outputOptions.overwrite |= overwrite;
     return command;
   }
 

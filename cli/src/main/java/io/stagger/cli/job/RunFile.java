@@ -60,12 +60,26 @@ record RunFile(List<String> runArguments, Map<String, List<String>> jobs) {
           .propertyStream()
           .filter(entry -> !entry.getKey().equals("command"))
           .forEach(entry -> addArguments(arguments, file, entry.getKey(), "", entry.getValue()));
+      arguments.removeIf(argument -> isMissingWarmStart(argument, date.minusDays(1)));
       jobs.put(name, arguments);
     });
     if (jobs.isEmpty()) {
       throw StaggerException.invalidInput(file + " has no job table, such as [pagerank]");
     }
     return new RunFile(runArguments, jobs);
+  }
+
+  // Otherwise the first night, and every night after a missed one, would fail.
+  private static boolean isMissingWarmStart(String argument, LocalDate previousDate) {
+    String location = argument.substring(argument.indexOf('=') + 1);
+    boolean missing =
+        argument.startsWith("--warm-start=")
+            && location.contains(previousDate.toString())
+            && !FileAccess.createUnrestricted().isVisible(location);
+    if (missing) {
+      System.err.printf("%s does not exist, so its job runs without a warm start.%n", location);
+    }
+    return missing;
   }
 
   private static void addArguments(

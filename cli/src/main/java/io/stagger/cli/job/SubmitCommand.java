@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
+import java.util.jar.JarFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -64,6 +65,12 @@ public final class SubmitCommand extends GraphCommand {
 
   @Override
   JobRequest describeAlgorithm(Map<String, String> inputOptions) throws IOException {
+    try (var _ = new JarFile(jar.toFile())) {
+      // Opening it is the check.
+    } catch (IOException e) {
+      throw StaggerException.invalidInput(
+          "--jar %s is not a readable jar: %s".formatted(jar, e.getMessage()));
+    }
     byte[] content = Files.readAllBytes(jar);
     JobRequest request;
     try (var loader = new URLClassLoader(new URL[] {jar.toUri().toURL()})) {

@@ -16,11 +16,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 
 /** Starts and stops the node processes of one machine. */
 public final class NodeLauncher {
   private static final Duration EXIT_CHECK_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   private final ClusterDirectory cluster;
   private final boolean attached;
@@ -54,6 +55,15 @@ public final class NodeLauncher {
         startedProcesses.put(node, process);
         Files.writeString(node.getPidFile(), process.pid() + "\n");
       }
+      // A process has no command line during exec, so findProcess would report it as down.
+      startedProcesses.forEach((node, process) -> {
+        while (downNodes.contains(node)
+            && process.isAlive()
+            && !(process.info().command().orElse("").contains("/bin/java")
+                && node.findProcess().isPresent())) {
+          LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+      });
       return downNodes;
     }
   }
@@ -114,7 +124,7 @@ public final class NodeLauncher {
         child.destroyForcibly().waitFor();
       }
       while (node.findProcess().isPresent()) {
-        Thread.sleep(EXIT_POLL_INTERVAL);
+        Thread.sleep(POLL_INTERVAL);
       }
     }
   }
