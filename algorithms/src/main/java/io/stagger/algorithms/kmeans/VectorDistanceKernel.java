@@ -19,6 +19,9 @@ import jdk.incubator.vector.VectorSpecies;
  * <p>Each step broadcasts two dimensions of a point at once, against two vectors that hold those
  * dimensions of one block of centroids. A broadcast thus feeds two FMAs although the block is only
  * one vector wide, which keeps the groups that bounds can skip small.
+ *
+ * <p>bin/lib/worker.options forbids inlining any method of this class, so no loop may call one for
+ * each step.
  */
 final class VectorDistanceKernel implements DistanceKernel {
   private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
@@ -28,8 +31,13 @@ final class VectorDistanceKernel implements DistanceKernel {
   private static final VectorShuffle<Float> SWAP_PAIRS =
       VectorShuffle.fromOp(FLOATS, lane -> lane ^ 1);
 
-  private static final boolean IS_AVX2 =
+  /**
+   * The compiler would hoist all broadcasts of a step, and spill the 16 registers of AVX2. A fence
+   * between rows stops it, and emits no instruction on x86.
+   */
+  private static final boolean PREVENTS_HOISTING =
       LANES == 8 && !"aarch64".equals(System.getProperty("os.arch"));
+
   private static final int BLOCK_ROW_COUNT = 6;
 
   /** Adding this rounds a small number to the nearest integer, in the low mantissa bits. */
@@ -129,23 +137,33 @@ final class VectorDistanceKernel implements DistanceKernel {
       FloatVector point = LongVector.broadcast(LONGS, pairs0[pair]).reinterpretAsFloats();
       direct0 = point.fma(direct, direct0);
       swapped0 = point.fma(swapped, swapped0);
-      preventLoadHoisting();
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
       point = LongVector.broadcast(LONGS, pairs1[pair]).reinterpretAsFloats();
       direct1 = point.fma(direct, direct1);
       swapped1 = point.fma(swapped, swapped1);
-      preventLoadHoisting();
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
       point = LongVector.broadcast(LONGS, pairs2[pair]).reinterpretAsFloats();
       direct2 = point.fma(direct, direct2);
       swapped2 = point.fma(swapped, swapped2);
-      preventLoadHoisting();
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
       point = LongVector.broadcast(LONGS, pairs3[pair]).reinterpretAsFloats();
       direct3 = point.fma(direct, direct3);
       swapped3 = point.fma(swapped, swapped3);
-      preventLoadHoisting();
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
       point = LongVector.broadcast(LONGS, pairs4[pair]).reinterpretAsFloats();
       direct4 = point.fma(direct, direct4);
       swapped4 = point.fma(swapped, swapped4);
-      preventLoadHoisting();
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
       point = LongVector.broadcast(LONGS, pairs5[pair]).reinterpretAsFloats();
       direct5 = point.fma(direct, direct5);
       swapped5 = point.fma(swapped, swapped5);
@@ -174,16 +192,6 @@ final class VectorDistanceKernel implements DistanceKernel {
     direct5.intoArray(batch.scores, (position + 5) * batch.columnCount + offset);
     minima[position + 5] =
         Math.min(minima[position + 5], direct5.reinterpretAsInts().reduceLanes(MIN));
-  }
-
-  /**
-   * The compiler would hoist all broadcasts of a step, and spill the 16 registers of AVX2. This
-   * fence stops it, and emits no instruction on x86.
-   */
-  private static void preventLoadHoisting() {
-    if (IS_AVX2) {
-      VarHandle.acquireFence();
-    }
   }
 
   @Override
