@@ -1,0 +1,21 @@
+# k-means seeding
+
+k-means|| with two steps of 2k samples compares every point with about 4k candidates. That is four unpruned
+passes, where all 31 pruned Lloyd rounds cost nine. It then clusters the candidates on one machine.
+k-means++ on a uniform sample is cheap, but misses small distant clusters.
+
+`SeedSelector` draws from the k-means++ distribution itself, by thinning a Poisson process. On the generated
+points it needs three rounds: fetch one point, sum the distances to it, and sample about 3k candidates.
+That took 0.2 microseconds a point when warm, about 5% of an unpruned pass. The replay for k = 2,000 took 0.15 to
+0.2 s warm and 0.5 to 0.8 s in a cold one-core JVM. Every worker replays for itself, so none waits for a straggler.
+
+Inertia after 30 rounds, relative to k-means||, in a NumPy model (mean and standard deviation). The model's
+k-means|| has two steps, then weighted k-means++ and ten Lloyd rounds on the candidates.
+
+| Data | Runs | k-means++ | k-means\|\| | Random rows |
+|---|--:|--:|--:|--:|
+| SIPU a3, k = 50 | 20 | 1.046 (0.082) | 1 (0.088) | 1.293 (0.160) |
+| MNIST, k = 50 | 5 | 0.999 (0.002) | 1 (0.001) | 1.000 (0.002) |
+| 40,000 generated points, k = 200 | 5 | 0.994 (0.001) | 1 (0.002) | 0.993 (0.000) |
+
+k-means++ is as good in high dimensions. On the two-dimensional set it is 4.6% worse, which is 1.7 standard errors.
