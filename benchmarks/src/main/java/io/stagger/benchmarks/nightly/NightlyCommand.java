@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -88,6 +89,13 @@ public final class NightlyCommand extends BaseCommand {
       defaultValue = "default",
       description = "One set of engine switches, or 'default'. Repeat it to compare sets.")
   List<String> tunings = new ArrayList<>();
+
+  @Option(
+      names = "--exclude",
+      paramLabel = "REGEX",
+      description =
+          "Omit configurations whose label matches, such as 'barrier (persistent|crash)'.")
+  @Nullable Pattern excludedLabels;
 
   @Option(names = "--repeats", description = "Timed runs of each configuration. Default: 3.")
   int repeatCount = 3;
@@ -169,6 +177,12 @@ public final class NightlyCommand extends BaseCommand {
         }
       }
     }
+    configurations.removeIf(configuration ->
+        excludedLabels != null && excludedLabels.matcher(configuration.getLabel()).matches());
+    if (configurations.isEmpty()) {
+      throw StaggerException.invalidInput(
+          "--exclude " + excludedLabels + " matches every configuration");
+    }
     return configurations;
   }
 
@@ -181,7 +195,7 @@ public final class NightlyCommand extends BaseCommand {
     row.addValue("export", status.seconds().exportSeconds());
     row.addValue("waitFraction", status.waitFraction());
     System.err.printf(
-        "%s: %.2f s (import %.2f, iterate %.2f, export %.2f), %d rounds, %d global, wait %.3f, discarded %.3f, %d reassigned; verified%n",
+        "%s: %.2f s (import %.2f, iterate %.2f, export %.2f), %d rounds, %d global, wait %.3f, discarded %.3f, %d reassigned, %.1f MB sent while iterating; verified%n",
         label,
         job.seconds(),
         status.seconds().importSeconds(),
@@ -191,7 +205,8 @@ public final class NightlyCommand extends BaseCommand {
         status.globalRounds(),
         status.waitFraction(),
         status.discardedFraction(),
-        status.reassignedPartitions());
+        status.reassignedPartitions(),
+        status.networkBytes().iterateBytes() / 1e6);
   }
 
   private String formatReport(Map<String, Samples> rows, Samples totals) {

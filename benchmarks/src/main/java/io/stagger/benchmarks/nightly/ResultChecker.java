@@ -86,7 +86,8 @@ public final class ResultChecker {
       return;
     }
     Path marker =
-        Files.createDirectories(workload.cacheDirectory.resolve("verified")).resolve(digest);
+        Files.createDirectories(workload.cacheDirectory.resolve("verified"))
+            .resolve(digest + "." + mode);
     if (!Files.exists(marker)) {
       System.err.println("Running the k-means reference");
       float[][] points = KMeansVerifier.readPoints(inputFiles, ReadOptions.DEFAULT);
@@ -98,9 +99,7 @@ public final class ResultChecker {
               ? KMeansVerifier.verifyResult(points, null, workload.maxRounds, output)
               : KMeansVerifier.verifyResult(points, centroids, 0, output);
       requireMatch(report.isMatch(), report);
-      if (mode == Mode.FULL) {
-        Files.writeString(marker, report + "\n");
-      }
+      Files.writeString(marker, report + "\n");
     }
     clusteringDigest = digest;
   }
