@@ -27,9 +27,6 @@ final class GrantPolicy<M> {
   /** A slow member is expected to stay slow, so its handover pays off over this many rounds. */
   private static final int PAYBACK_ROUND_COUNT = 4;
 
-  /** A round waits for the longest of many rebuilds, which far exceeds their mean. */
-  private static final int REBUILD_MARGIN_FACTOR = 2;
-
   /** Hides a request's round trip. A larger grant multiplies the error of the estimates. */
   private static final long TARGET_GRANT_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -70,11 +67,8 @@ final class GrantPolicy<M> {
       return new Plan<>(candidates, false);
     }
     boolean hasCache = hasCurrentCache(candidates.getFirst());
-    long rebuildDelay =
-        hasCache
-            ? Math.max(0, REBUILD_MARGIN_FACTOR * thief.getRebuildNanos() - thief.getSliceNanos())
-            : 0;
-    long nanosPerTransfer = estimateTransferNanos(thief.getRebuildNanos() / 4);
+    long rebuildDelay = hasCache ? Math.max(0, thief.getRebuildNanos() - thief.getSliceNanos()) : 0;
+    long nanosPerTransfer = estimateTransferNanos(rebuildDelay / 4);
     // The estimate grows with a stalled transfer, so a paused thief cannot block the others.
     long activeNanos =
         isTransferring
@@ -88,9 +82,7 @@ final class GrantPolicy<M> {
           case MOVE -> hasCache;
           case REBUILD -> false;
         };
-    boolean isSlow =
-        progress.getSliceNanos() > 2 * thief.getSliceNanos()
-            && table.getOwnedShare() < SHEDDING_OWNED_SHARE;
+    boolean isSlow = progress.getSliceNanos() > 2 * thief.getSliceNanos();
     long firstResultNanos =
         thiefBusyNanos
             + (movesCaches ? moveDelay : rebuildDelay) / (isSlow ? PAYBACK_ROUND_COUNT : 1)

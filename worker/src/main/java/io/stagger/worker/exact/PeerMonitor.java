@@ -19,6 +19,7 @@ final class PeerMonitor {
 
   private static final int SILENT_TICKS_BEFORE_PROBE = 4;
   private static final int MIN_TIMEOUT_TICKS = 6;
+  private static final int MAX_ROUND_SHARE_TICKS = 30;
 
   /** A longer round trip indicates a pause of the peer, and says nothing about the load. */
   private static final int MAX_ROUND_TRIP_TICKS = 40;
@@ -32,6 +33,8 @@ final class PeerMonitor {
   private final BitSet probedMembers = new BitSet();
   private final BitSet suspectedMembers = new BitSet();
   private long tick;
+  private long roundStartTick;
+  private long previousRoundTicks;
 
   /** Starts high, because the first rounds share the links with the replication of the input. */
   private double peakRoundTripTicks = MIN_TIMEOUT_TICKS;
@@ -41,6 +44,11 @@ final class PeerMonitor {
     this.messenger = messenger;
     lastMessageTicks = new long[context.getAssignment().getMembersCount()];
     probeTicks = new long[lastMessageTicks.length];
+  }
+
+  void startRound() {
+    previousRoundTicks = tick - roundStartTick;
+    roundStartTick = tick;
   }
 
   boolean isSuspected(int member) {
@@ -55,8 +63,15 @@ final class PeerMonitor {
     return suspectedMembers.stream().filter(this::isSuspected).toArray();
   }
 
+  /** Returns how long the reply of a suspected {@code member} is overdue. */
+  long getOverdueNanos(int member) {
+    return (tick - probeTicks[member] - getTimeoutTicks()) * TICK_INTERVAL.toNanos();
+  }
+
   int getTimeoutTicks() {
-    return Math.max(MIN_TIMEOUT_TICKS, (int) (3 * peakRoundTripTicks));
+    return Math.max(
+        Math.clamp(previousRoundTicks / 4, MIN_TIMEOUT_TICKS, MAX_ROUND_SHARE_TICKS),
+        (int) (3 * peakRoundTripTicks));
   }
 
   /** Records a message from {@code member}, and returns whether that ended a suspicion. */
@@ -75,7 +90,7 @@ final class PeerMonitor {
     if (member != context.getMemberIndex()
         && context.getPlacement().isLive(member)
         && !probedMembers.get(member)
-        && tick - lastMessageTicks[member] >= SILENT_TICKS_BEFORE_PROBE) {
+        && tick - lastMessageTicks[member] >= getProbeIntervalTicks()) {
       probedMembers.set(member);
       probeTicks[member] = tick;
       messenger.send(member, ExactMessage.newBuilder().setProbe(Signal.getDefaultInstance()));
@@ -95,5 +110,11 @@ final class PeerMonitor {
         .filter(member -> tick - probeTicks[member] >= getTimeoutTicks())
         .forEach(suspectedMembers::set);
     return suspectedMembers.cardinality() > suspectedCount;
+  }
+
+  /** Grows with the duration of rounds, so a peer gets only a few probes in each. */
+  private int getProbeIntervalTicks() {
+    long roundTicks = Math.max(previousRoundTicks, tick - roundStartTick);
+    return Math.clamp(roundTicks / 2, SILENT_TICKS_BEFORE_PROBE, MAX_ROUND_SHARE_TICKS);
   }
 }

@@ -26,6 +26,8 @@ final class SliceThief<M> {
   /** A shorter round does not justify the messages of a forecast. */
   private static final long MIN_NANOS_BEFORE_FORECAST = Duration.ofMillis(15).toNanos();
 
+  private static final long MAX_CLAIM_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final StageServices services;
   private final SliceTable<M> table;
   private final SliceScheduler<M> scheduler;
@@ -92,7 +94,7 @@ final class SliceThief<M> {
     groupRemoteSlices()
         .forEach((owner, slices) -> {
           services.monitor().probeIfSilent(owner);
-          if (services.monitor().isSuspected(owner)) {
+          if (shouldClaim(owner, slices.size())) {
             claimSlices(owner, slices);
           }
         });
@@ -132,6 +134,17 @@ final class SliceThief<M> {
     groupRemoteSlices()
         .forEach((owner, slices) ->
             services.messenger().send(owner, createMessage.apply(describeThief(slices))));
+  }
+
+  /** Most stalls are short, so this member first waits as long as the rebuilds would take. */
+  private boolean shouldClaim(int owner, int sliceCount) {
+    long rebuildNanos =
+        sliceCount
+            * scheduler.getProgress().estimateRebuildNanos()
+            / services.context().getThreadCount();
+    return services.monitor().isSuspected(owner)
+        && services.monitor().getOverdueNanos(owner)
+            >= Math.min(rebuildNanos, MAX_CLAIM_DELAY_NANOS);
   }
 
   private void claimSlices(int owner, List<Slice<M>> slices) {
