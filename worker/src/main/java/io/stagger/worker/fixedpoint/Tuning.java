@@ -28,7 +28,7 @@ record Tuning(
    * 2 sqrt(N), but decodes and sends most values twice. Set {@code exchange=grid} on a smaller
    * cluster whose links between groups are slow. See journal/fixed-point-exchange.md.
    */
-  private static final int MAX_DIRECT_MEMBERS = 128;
+  private static final int MAX_DIRECT_MEMBERS = 64;
 
   static Tuning of(StageAssignment assignment, FixedPointJob job) {
     JobParameters switches = new JobParameters(assignment.getSpec().getTuningMap(), Map.of());

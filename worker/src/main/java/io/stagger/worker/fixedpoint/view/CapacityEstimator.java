@@ -3,6 +3,7 @@ package io.stagger.worker.fixedpoint.view;
 import static java.util.Objects.requireNonNull;
 
 import io.stagger.worker.fixedpoint.proto.MemberProgress;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +21,7 @@ final class CapacityEstimator {
   private static final double RECOVERED_RATIO = 0.7;
   private static final double MIN_BUSY_FRACTION = 0.7;
   private static final float MIN_CAPACITY = 0.01f;
-  private static final long MIN_LAG_NANOS = 200_000_000;
+
   private static final long MIN_SLOW_NANOS = 1_000_000_000;
   private static final long RELAPSE_NANOS = 3_000_000_000L;
 
@@ -44,6 +45,11 @@ final class CapacityEstimator {
   }
 
   private final Map<Integer, History> histories = new HashMap<>();
+  private final long minLagNanos;
+
+  CapacityEstimator(Duration minLag) {
+    minLagNanos = minLag.toNanos();
+  }
 
   /** Updates {@code capacities} from the latest {@code progress} of the active members. */
   void updateCapacities(
@@ -63,7 +69,7 @@ final class CapacityEstimator {
             findMedian(healthy, MemberProgress::getPeakSpeed),
             findMedian(healthy, MemberProgress::getSustainedSpeed));
     // The first load reflects the data size and the JIT compiler's state, as a view change does.
-    double requiredLagNanos = Math.max(MIN_LAG_NANOS, 2 * medians.loadNanos());
+    double requiredLagNanos = Math.max((double) minLagNanos, 2 * medians.loadNanos());
     Map<Integer, Float> changes = new HashMap<>();
     boolean worthwhile = false;
     for (MemberProgress member : progress) {
@@ -109,11 +115,11 @@ final class CapacityEstimator {
   }
 
   /** Compares rounds, or else the first load. Returns 1 if there is too little evidence. */
-  private static double computeSpeedRatio(MemberProgress member, Medians medians) {
+  private double computeSpeedRatio(MemberProgress member, Medians medians) {
     if (member.getIntervalCount() > 0 && medians.peakSpeed() > 0) {
       return member.getPeakSpeed() / medians.peakSpeed();
     }
-    if (medians.loadedFraction() < 1 || member.getLoadNanos() < MIN_LAG_NANOS / 2) {
+    if (medians.loadedFraction() < 1 || member.getLoadNanos() < minLagNanos / 2) {
       return 1;
     }
     double ratio =

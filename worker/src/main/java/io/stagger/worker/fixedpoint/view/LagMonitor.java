@@ -18,6 +18,7 @@ public final class LagMonitor {
   static final int VIEW_CHANGE_ROUNDS = 5;
 
   private static final int TIMEOUT_TICKS = 20;
+  private static final int MIN_LAG_TICKS = 8;
   private static final int MAX_BACKOFF = 5;
   private static final long BACKOFF_RESET_NANOS = 30_000_000_000L;
 
@@ -35,7 +36,7 @@ public final class LagMonitor {
   private final Subject subject;
   private final int member;
   private final int tickMillis;
-  private final CapacityEstimator estimator = new CapacityEstimator();
+  private final CapacityEstimator estimator;
 
   /** Counted in this member's ticks, so that its own pause does not make others look silent. */
   private final Map<Integer, Integer> silentTicks = new TreeMap<>();
@@ -53,6 +54,7 @@ public final class LagMonitor {
     this.view = view;
     member = context.getMemberIndex();
     tickMillis = Math.clamp(context.getAssignment().getMembersCount(), 25, 100);
+    estimator = new CapacityEstimator(Duration.ofMillis(tickMillis).multipliedBy(MIN_LAG_TICKS));
   }
 
   public void start() {
