@@ -4,11 +4,11 @@ import io.stagger.api.StaggerException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -24,14 +24,15 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
  * The S3 operations that Stagger uses, and the only class that loads the AWS SDK.
  *
- * <p>The endpoint, region and credentials are all explicit, so the SDK contacts no other address,
- * such as an instance metadata service.
+ * <p>The region and credentials are explicit, so the SDK contacts no address but the store: in
+ * particular, no instance metadata service.
  */
 final class S3Objects {
   /** An object. {@code fingerprint} changes with its content. */
@@ -47,22 +48,22 @@ final class S3Objects {
     String endpoint =
         environment.getOrDefault(
             "AWS_ENDPOINT_URL_S3", environment.getOrDefault("AWS_ENDPOINT_URL", ""));
-    if (!endpoint.matches("https?://.+")) {
+    String region =
+        environment.getOrDefault("AWS_REGION", environment.getOrDefault("AWS_DEFAULT_REGION", ""));
+    S3ClientBuilder builder = S3Client.builder();
+    if (endpoint.matches("https?://.+")) {
+      builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true);
+    } else if (!endpoint.isEmpty() || region.isEmpty()) {
       throw StaggerException.invalidInput(
-          "s3:// needs an HTTP(S) URL in the environment variable AWS_ENDPOINT_URL of the client and of each worker,"
-              + " such as https://s3.us-east-1.amazonaws.com");
+          "s3:// needs AWS_REGION, or an HTTP(S) URL in AWS_ENDPOINT_URL, in the environment"
+              + " of the client and of each worker");
     }
-    return S3Client.builder()
+    return builder
         .httpClientBuilder(UrlConnectionHttpClient.builder())
         .defaultsMode(DefaultsMode.STANDARD)
         .overrideConfiguration(
             overrides -> overrides.defaultProfileFile(ProfileFile.aggregator().build()))
-        .endpointOverride(URI.create(endpoint))
-        .forcePathStyle(true)
-        .region(
-            Region.of(
-                environment.getOrDefault(
-                    "AWS_REGION", environment.getOrDefault("AWS_DEFAULT_REGION", "us-east-1"))))
+        .region(region.isEmpty() ? Region.US_EAST_1 : Region.of(region))
         .credentialsProvider(createCredentials(environment))
         // Many S3-compatible servers reject the SDK's optional checksum trailers.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -143,6 +144,11 @@ final class S3Objects {
   }
 
   void putObject(S3Location location, Path content) throws IOException {
+    long size = Files.size(content);
+    if (size > S3MultipartUpload.PART_BYTES) {
+      translateErrors(() -> new S3MultipartUpload(client, location, size).uploadFile(content));
+      return;
+    }
     translateErrors(() ->
         client.putObject(
             request -> request.bucket(location.bucket()).key(location.key()), content));
@@ -155,6 +161,14 @@ final class S3Objects {
   }
 
   void copyObject(S3Location source, S3Location target) throws IOException {
+    long size =
+        translateErrors(() ->
+                client.headObject(request -> request.bucket(source.bucket()).key(source.key())))
+            .contentLength();
+    if (size > S3MultipartUpload.PART_BYTES) {
+      translateErrors(() -> new S3MultipartUpload(client, target, size).copyObject(source));
+      return;
+    }
     translateErrors(() ->
         client.copyObject(request ->
             request
@@ -169,9 +183,13 @@ final class S3Objects {
         client.deleteObject(request -> request.bucket(location.bucket()).key(location.key())));
   }
 
-  private static <T> T translateErrors(Supplier<T> request) throws IOException {
+  private interface Request<T> {
+    T send() throws IOException;
+  }
+
+  private static <T> T translateErrors(Request<T> request) throws IOException {
     try {
-      return request.get();
+      return request.send();
     } catch (SdkException e) {
       throw new IOException(e.getMessage(), e);
     }

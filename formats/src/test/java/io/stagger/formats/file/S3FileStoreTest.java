@@ -15,11 +15,14 @@ import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.formats.output.StagedOutput;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -100,6 +103,24 @@ class S3FileStoreTest {
           .hasMessageContaining("another export");
     }
     assertThat(files.listFiles(ROOT + "/shared")).hasSize(2);
+  }
+
+  @Test
+  void uploadsAndCopiesALargeFileInParts() throws IOException {
+    byte[] content = new byte[S3MultipartUpload.PART_BYTES + 7];
+    new Random(1).nextBytes(content);
+    try (StagedOutput output = StagedOutput.create(files, ROOT + "/large", false, "1")) {
+      PendingFile file = files.createFile(output.getStagingLocation(), "array.npy");
+      Files.write(file.getTemporaryPath(), content);
+      file.commit();
+      output.publish(createJobJson());
+    }
+
+    try (ByteSource source =
+        files.listFiles(ROOT + "/large/array.npy").getFirst().opener().open()) {
+      assertThat(Arrays.mismatch(new SourceInputStream(source).readAllBytes(), content))
+          .isEqualTo(-1);
+    }
   }
 
   @Test
