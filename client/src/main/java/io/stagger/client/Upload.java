@@ -42,6 +42,10 @@ final class Upload implements AutoCloseable {
         blocks.add(new FileBlock(file, offset));
       }
     }
+    if (!blocks.isEmpty()) {
+      // Otherwise each transfer thread would wait for its own refusal, one after another.
+      var _ = getLeaseId();
+    }
     List<String> handles =
         ParallelTransfer.transferAll(blocks, block -> uploadBlock(readBlock(block)));
     List<UploadedFile> uploaded = new ArrayList<>();
