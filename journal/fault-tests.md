@@ -1,0 +1,62 @@
+# Fault tests on real processes
+
+The simulator replaces Ratis, Netty, TLS, HTTP, the client and the launcher, so it cannot find their bugs. `bin/check-promises` and the
+tests in `io.stagger.testing.process` run all of them. Every product bug below was in one of those parts.
+
+## Design
+
+| Problem | Chosen | Rejected without a trial |
+|---|---|---|
+| Cut links | A network namespace for each node, and nftables on the router between them. It needs no root, and links use TLS as between machines. | A TCP proxy acknowledges what it drops, so no retransmission timer runs. On loopback, a packet does not name its sender. |
+| One-way cut | Drop only packets with a payload. | Dropping acknowledgements too stops both directions. |
+| Full disk | Fill a 512 MiB tmpfs until `ENOSPC`. | A file size limit leaves the reported free space unchanged. |
+| Hit a phase that lasts 50 ms | A debugger breakpoint in `StageAttempt` | Polling is slower than the phase. Failpoints would put test code into the product. |
+| Die after feeding five workers | The debugger discards the victim's sends to the others, and kills it once five receivers have each started a task after its message. | Suspending the victim between two sends also suspends the thread that flushes them. |
+| Hangs | After each batch of faults, repair and all current jobs must finish. | With continuous faults, the next restart would end a hang. |
+| History size | The recorder compares each output with the reference and keeps a digest and the distances. | Keeping thousands of outputs |
+| Retention of 20 exported results | Many results stay unread until the final phase. A missing one is excused only after 20 later exports. | Excusing every missing result would void P1. |
+
+## Runs of `bin/check-promises`
+
+Three coordinators, six workers and four clients, on a shared 32-core machine. For seeds 1 to 8 its load average reached 260.
+
+| Seed | Faults | Complete jobs | With reassignment | Results read | Intermediate rounds read | Violations |
+|--:|--:|--:|--:|--:|--:|---|
+| 1 | 3 | 201 | 56 | 276 | 117 | A, which ended the run |
+| 1, with A fixed | 60 | 481 | 201 | 636 | 828 | B |
+| 2 | 60 | 570 | 257 | 756 | 1,133 | C |
+| 3 | 61 | 515 | 221 | 674 | 1,031 | C |
+| 4 | 60 | 451 | 185 | 611 | 764 | None |
+| 5 | 51 | 401 | 141 | 535 | 678 | C twice, D twice |
+| 6 | 51 | 595 | 198 | 786 | 839 | C, D ten times |
+| 7, `record` and `reread` | 0 | 4 | 2 | 14 | 7 | D eight times |
+| 8, `record` and `reread` | 0 | 24 | 3 | 51 | 29 | None |
+
+The first start of seed 8 recorded nothing: its client was a newer build than the cluster, which rejected it.
+
+| | Symptom | Cause |
+|---|---|---|
+| A | After an election, one client found no leader for 120 s, while another with open connections kept working. | The JDK's HTTPS server makes a reverse DNS lookup before each handshake, and the test network has no name server. Reverse lookups are now off. The first guess, stalled repair, was wrong. |
+| B | A worker was reported as exited 1 ms after its start. | `/proc/PID/cmdline` did not show the arguments just after 30 of 200 starts through `setsid`. The launcher could then start a node twice. |
+| C | A refusal took 12.2 s, against a limit of 10 s. | Each of four upload threads repeated the 3 s admission probe in turn. |
+| D | The recorder could not check an intermediate round of seeded k-means. | A recorder bug: it read the initial centroids from the round, but only a final result has them. It now takes them from a fault-free job. |
+
+## Runs of the real-process tests
+
+| Run | Outcome |
+|---|---|
+| First | 48 of 50 passed. Both failures were test bugs: an option that `stagger worker` does not have, and the debugger reporting its own kill as an error. |
+| Second, not as root | 50 of 50 passed. |
+| Third, not as root, without a job that only loaded classes before each case | 47 passed and none failed before the run was stopped to free the machine. |
+
+## Review of the simulator's corruption rule
+
+Commit 98a510c made `CommittedBlocksAreSyncedInTwoDomains` exempt the one file that a fault corrupted, instead of every file synced at that
+time. That is stricter about wrongful deletion of the other files. It was weaker in one case: a corrupted file that was never synced counted
+as a copy. The file is now exempt only once it has been seen synced.
+
+## Not covered
+
+- Overflow of the 256 MiB send queue: these workloads send a few megabytes.
+- The grid topologies, which start above 32 and 128 workers.
+- Loss of unsynced writes, which only the simulator and real machines inject.
