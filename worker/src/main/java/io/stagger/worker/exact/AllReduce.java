@@ -52,6 +52,7 @@ final class AllReduce {
   }
 
   void startRound(int round, boolean allowsProvisionalTotal) {
+    streamSenders(rolesByRound.headMap(round)).forEach(ScatterGather::releasePartials);
     currentRound = round;
     this.allowsProvisionalTotal = allowsProvisionalTotal;
     closeRoles(rolesByRound.headMap(round - RETAINED_ROUND_COUNT));
@@ -118,7 +119,11 @@ final class AllReduce {
   }
 
   private Stream<ScatterGather> streamActiveSenders() {
-    return rolesByRound.tailMap(currentRound).values().stream()
+    return streamSenders(rolesByRound.tailMap(currentRound));
+  }
+
+  private static Stream<ScatterGather> streamSenders(Map<Integer, RoundRoles> rounds) {
+    return rounds.values().stream()
         .flatMap(roles ->
             Stream.concat(
                 Stream.of(roles.ownSums()),

@@ -25,7 +25,7 @@ final class RootReducer {
   private final StageServices services;
   private final TotalPublisher publisher;
   private final Consumer<Annotations> onComplete;
-  private final CoverSelector selector = new CoverSelector();
+  private CoverSelector selector = new CoverSelector();
   private Cancellable lateTimer = () -> {};
   private State state = State.COLLECTING;
 
@@ -46,6 +46,7 @@ final class RootReducer {
       Cover cover = selector.selectCover();
       if (cover.slices().cardinality() == sliceCount) {
         state = State.COMPLETE;
+        selector = new CoverSelector();
         lateTimer.cancel();
         publishSum(cover);
       }

@@ -36,7 +36,8 @@ final class RowCodec {
     for (long key : keys) {
       position = encodeRow(key, requireNonNull(table.findRow(key)), output, position);
     }
-    return output.limit(position);
+    // Senders retain the encoding, which is typically a third of the capacity.
+    return allocateBuffer(position).put(output.limit(position)).flip();
   }
 
   /** Returns the sum of {@code encodings}. */

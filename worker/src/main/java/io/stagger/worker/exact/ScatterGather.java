@@ -80,6 +80,13 @@ final class ScatterGather {
     }
   }
 
+  /** Frees the partials of a round that is complete, so that no reducer needs them again. */
+  void releasePartials() {
+    partials.clear();
+    headers.clear();
+    sentCounts.forEach(Int2IntMap::clear);
+  }
+
   void onShardTotal(Total header, ByteBuffer payload) {
     int shard = header.getRole() - fanout.firstRole();
     if (exactShards.get(shard)) {
@@ -95,6 +102,9 @@ final class ScatterGather {
     boolean isExact = exactShards.cardinality() == totals.length;
     if (isExact || (isFirstOfShard && receivedShards.cardinality() == totals.length)) {
       onTotal.accept(new TotalSums(!isExact, avoidedMembers, List.of(totals)));
+    }
+    if (isExact) {
+      Arrays.fill(totals, ByteBuffer.allocate(0));
     }
   }
 
