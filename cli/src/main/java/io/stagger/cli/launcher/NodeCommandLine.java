@@ -13,16 +13,27 @@ final class NodeCommandLine {
   /** Below this, a worker's JVM is tuned for footprint instead of speed. */
   private static final long SMALL_WORKER_BYTES = 512 * MIB;
 
+  /** Above this, workers run at low priority, so that coordinators get the CPU to keep a leader. */
+  private static final int MAX_WORKERS_PER_CORE = 8;
+
   private NodeCommandLine() {}
 
   static ProcessBuilder createProcessBuilder(Node node, Settings settings, boolean attached) {
     ProcessBuilder builder = new ProcessBuilder();
     List<String> command = builder.command();
+    boolean isWorker = node.role() == Node.Role.WORKER;
+    boolean hasLowPriority =
+        isWorker
+            && settings.getWorkerCount()
+                > MAX_WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors();
     // A session of its own keeps the terminal's signals from the node. macOS has no setsid.
-    if (System.getProperty("os.name").equals("Linux")) {
+    // Linux's autogroup scheduling applies nice values only within one session.
+    if (System.getProperty("os.name").equals("Linux") && !(attached && hasLowPriority)) {
       command.add("setsid");
     }
-    boolean isWorker = node.role() == Node.Role.WORKER;
+    if (hasLowPriority) {
+      command.addAll(List.of("nice", "-n", "19"));
+    }
     if (isWorker && !settings.getWorkerCpus().isEmpty()) {
       command.addAll(List.of("taskset", "-c", chooseCpus(node, settings)));
     }
@@ -71,11 +82,23 @@ final class NodeCommandLine {
             threadCount == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC"));
     if (dataBytes < SMALL_WORKER_BYTES) {
       command.addAll(List.of("-Xms16m", "-Xmn8m", "-XX:TrimNativeHeapInterval=10000"));
+      // One pool of network buffers, in chunks of 512 KiB.
+      command.addAll(
+          List.of(
+              "-Dio.netty.allocator.type=pooled",
+              "-Dio.netty.allocator.numDirectArenas=1",
+              "-Dio.netty.allocator.numHeapArenas=0",
+              "-Dio.netty.allocator.maxOrder=6"));
       builder.environment().put("MALLOC_ARENA_MAX", "1");
     } else {
       // Parsed edges are short-lived, so the young generation should hold a whole import.
       long initialMib = Math.min(dataBytes / 2 / MIB, 768L * threadCount);
-      command.addAll(List.of("-Xms" + initialMib + "m", "-Xmn" + initialMib * 2 / 3 + "m"));
+      long youngMib = initialMib * 2 / 3;
+      if (threadCount == 1) {
+        // Young pages stay resident, and more of them gain one thread nothing (journal/scale.md).
+        youngMib = Math.min(youngMib, 128);
+      }
+      command.addAll(List.of("-Xms" + initialMib + "m", "-Xmn" + youngMib + "m"));
       command.add("-XX:+UseTransparentHugePages");
       builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     }

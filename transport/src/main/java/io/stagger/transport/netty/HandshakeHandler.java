@@ -99,9 +99,12 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<ByteBuf> {
         isClient ? context.newSucceededFuture() : writeFrame(context, ownHello.toByteArray());
     String link = ownHello.getSameHostLink();
     if (!link.isEmpty() && link.equals(hello.getSameHostLink())) {
+      // Netty may defer the listener, and TLS must not read the peer's plain text in the meantime.
+      context.channel().config().setAutoRead(false);
       helloWritten.addListener(write -> {
-        if (write.isSuccess()) {
+        if (write.isSuccess() && context.channel().isActive()) {
           context.pipeline().remove(SslHandler.class);
+          context.channel().config().setAutoRead(true);
         }
       });
     }
