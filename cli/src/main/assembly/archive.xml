@@ -20,6 +20,7 @@
         <include>bin/lib/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>examples/**</include>
         <include>LICENSE</include>
         <include>README.md</include>
       </includes>

@@ -2,6 +2,7 @@ package io.stagger.api;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -34,6 +35,19 @@ public record JobParameters(Map<String, String> values, Map<String, ByteBuffer> 
     return parseValue(name, "a number", Double::valueOf).orElse(defaultValue);
   }
 
+  public boolean getBoolean(String name, boolean defaultValue) {
+    return findChoice(name, "true", "false").map(Boolean::valueOf).orElse(defaultValue);
+  }
+
+  /** Returns the value of {@code name}, which must be one of {@code choices} if it is set. */
+  public Optional<String> findChoice(String name, String... choices) {
+    Optional<String> value = findString(name);
+    if (value.isPresent() && !List.of(choices).contains(value.get())) {
+      throw createValueError(name, String.join(" or ", choices));
+    }
+    return value;
+  }
+
   /** Returns a read-only, little-endian view of the attachment {@code name}. */
   public Optional<ByteBuffer> findAttachment(String name) {
     return Optional.ofNullable(attachments.get(name))
@@ -44,10 +58,12 @@ public record JobParameters(Map<String, String> values, Map<String, ByteBuffer> 
     try {
       return findString(name).map(parser);
     } catch (NumberFormatException e) {
-      throw new StaggerException(
-          ErrorCode.INVALID_INPUT,
-          "parameter %s must be %s, but is '%s'".formatted(name, expected, values.get(name)),
-          e);
+      throw createValueError(name, expected);
     }
+  }
+
+  private StaggerException createValueError(String name, String expected) {
+    return StaggerException.invalidInput(
+        "parameter %s must be %s, but is '%s'".formatted(name, expected, values.get(name)));
   }
 }

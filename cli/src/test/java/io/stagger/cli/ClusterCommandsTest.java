@@ -40,6 +40,14 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void rejectsAnUnknownTuningSwitchAndWeightedPoints() throws IOException {
+    runOnCluster("pagerank --input @graph --tuning max-stalenes=0 --output @x")
+        .requireError(2, "'max-stalenes'");
+    runOnCluster("kmeans --input @points --k 2 --weighted --output @x")
+        .requireError(2, "--weighted");
+  }
+
+  @Test
   void attachesARepeatedCommandToTheSameJob() throws IOException {
     String command = "kmeans --input @points --k 5 --idempotency-key night-1 ";
     JsonNode id = runOnCluster(command + "--detach").requireSuccess().get("id");

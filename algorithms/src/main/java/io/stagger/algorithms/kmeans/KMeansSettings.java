@@ -27,15 +27,11 @@ record KMeansSettings(
     if (maxRounds < 0) {
       throw invalidInput("max-rounds must not be negative, but is " + maxRounds);
     }
-    String pruning = parameters.findString("pruning").orElse("true");
-    if (!pruning.matches("true|false")) {
-      throw invalidInput("pruning must be true or false, but is '%s'".formatted(pruning));
-    }
     return new KMeansSettings(
         clusterCount,
         maxRounds,
         parameters.getLong("seed", 0),
-        Boolean.parseBoolean(pruning),
+        parameters.getBoolean("pruning", true),
         parameters
             .findAttachment("init")
             .map(content -> parseCentroids(content, clusterCount, dataset.dimensionCount()))

@@ -8,7 +8,6 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -75,18 +74,6 @@ public final class SimulatedDisk implements Disk {
     copy.capacityBytes = capacityBytes;
     copy.syncIgnored = syncIgnored;
     return copy;
-  }
-
-  /** Changes the first byte of a random file, which is never padding in a stored block. */
-  public void corruptRandomFile(RandomGenerator random) {
-    List<String> names =
-        entries.entrySet().stream()
-            .filter(entry -> entry.getValue().content.length > 0)
-            .map(Map.Entry::getKey)
-            .toList();
-    if (!names.isEmpty()) {
-      corruptFile(names.get(random.nextInt(names.size())), 0);
-    }
   }
 
   /** Changes the byte at {@code position}. Repeating the call does not restore it. */

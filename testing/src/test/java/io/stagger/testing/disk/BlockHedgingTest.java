@@ -53,7 +53,7 @@ class BlockHedgingTest {
 
   @Test
   void oneWayCutIsHedged() {
-    cluster.network.cutLink("node1", "node0");
+    cluster.network.cutLink("host-1", "host-0");
     assertHoldersWithin(Duration.ofSeconds(1), 0, SPARE);
   }
 

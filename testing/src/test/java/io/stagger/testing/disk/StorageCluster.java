@@ -26,7 +26,7 @@ final class StorageCluster {
     network = new SimulatedNetwork(simulator);
     for (int i = 0; i < failureDomains.length(); i++) {
       String domain = failureDomains.substring(i, i + 1);
-      nodes.add(new StorageNode(simulator, network, "node" + i, domain, new SimulatedDisk()));
+      nodes.add(new StorageNode(simulator, network, "host-" + i, domain, new SimulatedDisk()));
     }
   }
 

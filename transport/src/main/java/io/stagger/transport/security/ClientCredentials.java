@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.cert.X509Certificate;
-import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 
@@ -19,12 +17,10 @@ public final class ClientCredentials {
   public static final String API_TOKEN_FILE = "api-token";
   private static final int MIN_TOKEN_LENGTH = 32;
 
-  private final Path directory;
   private final X509Certificate caCertificate;
   private final String apiToken;
 
   private ClientCredentials(Path directory) {
-    this.directory = directory;
     caCertificate = CredentialFiles.readCertificate(directory.resolve(CA_CERTIFICATE_FILE));
     apiToken = CredentialFiles.readText(directory.resolve(API_TOKEN_FILE)).strip();
     if (apiToken.length() < MIN_TOKEN_LENGTH) {
@@ -38,14 +34,6 @@ public final class ClientCredentials {
   /** Loads the two files. A missing or damaged one gives {@link ErrorCode#UNAUTHENTICATED}. */
   public static ClientCredentials load(Path directory) {
     return new ClientCredentials(directory);
-  }
-
-  /** Copies the client's files, and no node key, with owner-only permissions. */
-  public void copyTo(Path targetDirectory) throws IOException {
-    for (String name : List.of(CA_CERTIFICATE_FILE, API_TOKEN_FILE)) {
-      CredentialFiles.writeText(
-          targetDirectory.resolve(name), CredentialFiles.readText(directory.resolve(name)));
-    }
   }
 
   public X509Certificate getCaCertificate() {

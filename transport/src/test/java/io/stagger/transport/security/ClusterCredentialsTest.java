@@ -48,7 +48,11 @@ class ClusterCredentialsTest {
   void clientCopyHasTheTokenButNoNodeKey() throws IOException {
     Path copy = directory.resolve("client");
     ClientCredentials original = credentials.getClientCredentials();
-    original.copyTo(copy);
+    Files.createDirectory(copy);
+    for (String name :
+        List.of(ClientCredentials.CA_CERTIFICATE_FILE, ClientCredentials.API_TOKEN_FILE)) {
+      Files.copy(directory.resolve("node").resolve(name), copy.resolve(name));
+    }
     assertThat(original.matchesApiToken(ClientCredentials.load(copy).getApiToken())).isTrue();
     assertThat(original.matchesApiToken("")).isFalse();
     assertThat(copy.resolve(ClusterCredentials.NODE_KEY_FILE)).doesNotExist();

@@ -5,8 +5,8 @@ import io.stagger.api.StaggerException;
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.SyncMode;
+import io.stagger.worker.stage.TuningSwitches;
 import java.time.Duration;
-import java.util.Map;
 
 /**
  * The engine switches of a fixed-point job.
@@ -31,20 +31,20 @@ record Tuning(
   private static final int MAX_DIRECT_MEMBERS = 64;
 
   static Tuning of(StageAssignment assignment, FixedPointJob job) {
-    JobParameters switches = new JobParameters(assignment.getSpec().getTuningMap(), Map.of());
+    JobParameters switches = TuningSwitches.parse(assignment.getSpec());
     boolean barrier =
         assignment.getSpec().getSyncMode() == SyncMode.SYNC_MODE_BARRIER
             || job.getFixedRoundCount() > 0;
     int maxStaleness = parseCount(switches, "max-staleness", 4, 64);
-    boolean reassignment = parseChoice(switches, "reassignment", "true", "false", true);
+    boolean reassignment = switches.getBoolean("reassignment", true);
     boolean large = assignment.getMembersCount() > MAX_DIRECT_MEMBERS;
-    boolean eagerSweeps = parseChoice(switches, "eager-sweeps", "true", "false", true);
+    boolean eagerSweeps = switches.getBoolean("eager-sweeps", true);
     return new Tuning(
         barrier ? 0 : maxStaleness,
         parseCount(switches, "grace-percent", 100, 1000),
         !barrier && eagerSweeps,
         !barrier && reassignment,
-        parseChoice(switches, "exchange", "grid", "direct", large),
+        switches.findChoice("exchange", "grid", "direct").map("grid"::equals).orElse(large),
         Duration.ofMillis(
             parseCount(switches, "checkpoint-interval-millis", 3000, Integer.MAX_VALUE)));
   }
@@ -56,19 +56,5 @@ record Tuning(
           "tuning %s must be from 0 to %d, but is %d".formatted(name, max, value));
     }
     return value;
-  }
-
-  private static boolean parseChoice(
-      JobParameters switches,
-      String name,
-      String whenTrue,
-      String whenFalse,
-      boolean defaultValue) {
-    String value = switches.findString(name).orElse(defaultValue ? whenTrue : whenFalse);
-    if (!value.equals(whenTrue) && !value.equals(whenFalse)) {
-      throw StaggerException.invalidInput(
-          "tuning %s must be %s or %s, but is '%s'".formatted(name, whenTrue, whenFalse, value));
-    }
-    return value.equals(whenTrue);
   }
 }

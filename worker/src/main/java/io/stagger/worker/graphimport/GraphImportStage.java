@@ -28,9 +28,9 @@ import io.stagger.worker.graphimport.layout.VertexOrder;
 import io.stagger.worker.graphimport.rows.RowLoader.RowFormat;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.TuningSwitches;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -75,7 +75,7 @@ public final class GraphImportStage extends LaneStage {
     IdType idType = listing.getIdType();
     ReadOptions edgeOptions = ReadOptions.parse(spec.getInput().getOptionsMap());
     ReadOptions vertexOptions = ReadOptions.parse(spec.getVertexList().getOptionsMap());
-    JobParameters tuning = new JobParameters(spec.getTuningMap(), Map.of());
+    JobParameters tuning = TuningSwitches.parse(spec);
     GraphOptions options =
         new GraphOptions(
             idType == IdType.STRING,

@@ -8,6 +8,7 @@ import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.Listing;
+import io.stagger.worker.stage.TuningSwitches;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -47,7 +48,7 @@ public final class InputListing {
     this.listing = listing;
     this.rules = rules;
     this.estimator = estimator;
-    JobParameters tuning = new JobParameters(rules.assignment().getSpec().getTuningMap(), Map.of());
+    JobParameters tuning = TuningSwitches.parse(rules.assignment().getSpec());
     boolean hasPartitionCount = tuning.findString(PARTITIONS_PER_WORKER).isPresent();
     minSplitBytes =
         Math.max(1, tuning.getLong("split-bytes", hasPartitionCount ? 1 : DEFAULT_MIN_SPLIT_BYTES));

@@ -1,6 +1,5 @@
 package io.stagger.worker.pointimport;
 
-import io.stagger.api.JobParameters;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.transport.proto.StageProgress;
@@ -8,9 +7,9 @@ import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.StageInput;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.TuningSwitches;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -58,7 +57,7 @@ final class PartitionProducer {
             .toArray();
     double shareCount = readBytes[member] * memberCount / Math.max(1, listing.getTotalBytes());
     int partitionsPerMember =
-        new JobParameters(context.getAssignment().getSpec().getTuningMap(), Map.of())
+        TuningSwitches.parse(context.getAssignment().getSpec())
             .getInt(
                 InputListing.PARTITIONS_PER_WORKER,
                 Math.max(PARTITIONS_PER_MEMBER, 2 * context.getThreadCount()));

@@ -1,11 +1,11 @@
 package io.stagger.worker.graphimport.exchange;
 
-import io.stagger.api.JobParameters;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.SyncMode;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.graphimport.proto.ExchangeHeader;
 import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.TuningSwitches;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -45,12 +45,11 @@ public final class LaneGroup {
     JobSpec spec = context.getAssignment().getSpec();
     reassignsWork =
         spec.getSyncMode() != SyncMode.SYNC_MODE_BARRIER
-            && Boolean.parseBoolean(spec.getTuningOrDefault("reassignment", "true"));
+            && TuningSwitches.parse(spec).getBoolean("reassignment", true);
     memberSpeeds = new double[memberCount];
     Arrays.fill(memberSpeeds, 1);
     int directLimit =
-        new JobParameters(spec.getTuningMap(), Map.of())
-            .getInt("import-direct-limit", MAX_DIRECT_MEMBER_COUNT);
+        TuningSwitches.parse(spec).getInt("import-direct-limit", MAX_DIRECT_MEMBER_COUNT);
     int columnCount = memberCount <= directLimit ? 1 : (int) Math.ceil(Math.sqrt(memberCount));
     grid = new Grid(memberCount, columnCount);
     firstLanes = new int[memberCount + 1];
