@@ -1,6 +1,7 @@
 package io.stagger.algorithms.graph;
 
 import io.stagger.api.JobParameters;
+import io.stagger.api.StaggerException;
 import io.stagger.api.fixedpoint.FixedPointAlgorithm;
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.fixedpoint.GraphSummary;
@@ -14,6 +15,10 @@ public final class ShortestPaths implements FixedPointAlgorithm {
 
   @Override
   public FixedPointJob createJob(JobParameters parameters, GraphSummary graph) {
-    return new DistanceJob(parameters, graph.metadata().weighted());
+    if (!graph.metadata().weighted()) {
+      throw StaggerException.invalidInput(
+          "sssp needs edge weights: import the graph with the option weighted, or use bfs to count edges");
+    }
+    return new DistanceJob(parameters, /* weighted= */ true);
   }
 }

@@ -131,7 +131,8 @@ class GraphAlgorithmsTest {
     "pagerank, tolerance, NaN, tolerance must be",
     "pagerank, tolerance, 1e-15, float64 can certify only",
     "pagerank, rounds, 0, rounds must be",
-    "sssp, source, 12, not a vertex of the graph",
+    "sssp, source, 12, sssp needs edge weights",
+    "bfs, source, 12, not a vertex of the graph",
     "bfs, tolerance, 1, source is required",
     "wcc, tolerance, 1, undirected"
   })
