@@ -1,9 +1,12 @@
 package io.stagger.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
@@ -106,6 +109,31 @@ class ClusterCommandsTest {
     assertThat(retried.at("/jobs/pagerank/vertexCount").asInt()).isEqualTo(2);
     assertThat(runNightly("1 1\n").requireSuccess().at("/jobs/pagerank/vertexCount").asInt())
         .isEqualTo(1);
+  }
+
+  @Test
+  void reportsThatARunReusesAnEarlierJob() throws IOException {
+    Files.writeString(
+        directory.resolve("reuse.toml"), "[pagerank]\ninput = 'graph'\noutput = 'reused'\n");
+    JsonNode job = runOnCluster("run @reuse.toml --run-id 1").requireSuccess().at("/jobs/pagerank");
+    String[] expected = {"earlier job " + job.get("id").asText(), job.get("submitTime").asText(), "--run-id"};
+    assertThat(captureStandardError("run @reuse.toml --run-id 1")).contains(expected);
+    Files.move(directory.resolve("reused"), directory.resolve("moved"));
+    assertThat(captureStandardError("run @reuse.toml --run-id 1")).contains(expected);
+    assertThat(captureStandardError("run @reuse.toml --run-id 2 --overwrite"))
+        .doesNotContain("earlier job");
+  }
+
+  private static String captureStandardError(String commandLine) throws IOException {
+    PrintStream original = System.err;
+    var output = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(output, true, UTF_8));
+    try {
+      runOnCluster(commandLine).requireSuccess();
+    } finally {
+      System.setErr(original);
+    }
+    return output.toString(UTF_8);
   }
 
   private static CommandResult runNightly(String edges) throws IOException {

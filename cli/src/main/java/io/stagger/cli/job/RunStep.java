@@ -58,10 +58,14 @@ record RunStep(
                 job.state() == JobState.COMPLETE && job.idempotencyKey().startsWith(baseKey));
     if (exported.isPresent()) {
       System.err.printf("%s is already complete in %s%n", name, output.location());
+      printReuseNotice(exported.get());
       return exported.get();
     }
     StaggerClient.checkOutput(output);
     JobRequest request = command.createRequest().setIdempotencyKey(baseKey + attempt);
+    history.stream()
+        .filter(job -> job.idempotencyKey().equals(request.getIdempotencyKey()))
+        .forEach(this::printReuseNotice);
     if (deadline != null) {
       request.setDeadline(
           Duration.ofMillis(Math.max(1, Duration.between(Instant.now(), deadline).toMillis())));
@@ -77,11 +81,17 @@ record RunStep(
         .map(job -> Duration.ofMillis((long) (job.seconds().total() * 1e3)));
   }
 
+  private void printReuseNotice(JobStatus job) {
+    System.err.printf(
+        "%s: attached to the earlier job %s, submitted at %s. Changes to shards on other machines are not detected; to recompute, pass a new --run-id and --overwrite.%n",
+        name, job.id(), job.submitTime());
+  }
+
   private String getKeyPrefix() {
     return "run/" + name + "/";
   }
 
-  /** Changes whenever the answer could, so that a run never returns the result of older inputs. */
+  /** Covers the options and the input files that this machine sees, but not remote shards. */
   private String computeFingerprint(StaggerClient client)
       throws IOException, NoSuchAlgorithmException {
     List<Object> parts =
