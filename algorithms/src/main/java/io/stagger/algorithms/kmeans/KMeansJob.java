@@ -20,6 +20,9 @@ import java.util.Map;
 final class KMeansJob implements ExactRoundJob<KMeansModel> {
   private static final String SHIFT_METRIC = "centroidShift";
 
+  /** Measured: every job with less ran out of memory. See journal/model-memory.md. */
+  private static final long MEMORY_BYTES_PER_CENTROID_VALUE = 104;
+
   private final JobContext context;
   private final ModelFactory models;
   private final int clusterCount;
@@ -30,6 +33,11 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
     models = new ModelFactory(context);
     clusterCount = settings.clusterCount();
     dimensionCount = dataset.dimensionCount();
+  }
+
+  @Override
+  public long estimateModelMemoryBytes() {
+    return MEMORY_BYTES_PER_CENTROID_VALUE * clusterCount * dimensionCount;
   }
 
   @Override

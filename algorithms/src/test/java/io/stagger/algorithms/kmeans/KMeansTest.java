@@ -12,6 +12,8 @@ import static org.assertj.core.api.Assertions.within;
 import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
 import io.stagger.api.exact.SequentialRunner;
+import io.stagger.api.points.ExponentRange;
+import io.stagger.api.points.PointDataset;
 import io.stagger.api.result.ResultPart;
 import io.stagger.generator.points.PointShape;
 import java.util.Arrays;
@@ -55,6 +57,13 @@ class KMeansTest {
     assertThatThrownBy(() -> LINE.createRunner(parameters, 4))
         .isInstanceOf(StaggerException.class)
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void estimatesDocumentedModelMemory() {
+    var dataset = new PointDataset(200_000, 768, ExponentRange.FLOAT32);
+    var job = new KMeans().createJob(createSeededParameters(2000, 30, 0), dataset);
+    assertThat(Math.ceilDiv(job.estimateModelMemoryBytes(), 1 << 20)).isEqualTo(153);
   }
 
   @Test

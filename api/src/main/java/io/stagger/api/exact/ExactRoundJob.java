@@ -21,6 +21,14 @@ import java.util.List;
  * @param <M> the immutable model, including whatever a worker precomputes once per round
  */
 public interface ExactRoundJob<M> {
+  /**
+   * Returns the memory that all copies of the model and its sums need on each worker, or 0 if it is
+   * unknown. The job is refused before its first round if a worker has less.
+   */
+  default long estimateModelMemoryBytes() {
+    return 0;
+  }
+
   M createInitialModel();
 
   /** Describes {@code model}. Must take constant time. */

@@ -1,10 +1,13 @@
 package io.stagger.worker.exact;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.ErrorCode;
 import io.stagger.api.JobParameters;
+import io.stagger.api.StaggerException;
 import io.stagger.api.exact.ExactRoundAlgorithm;
 import io.stagger.api.exact.ExactRoundJob;
 import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.exact.proto.ExactMessage;
 import io.stagger.worker.pointimport.PointLayout;
 import io.stagger.worker.stage.Placement;
@@ -12,7 +15,9 @@ import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +30,7 @@ public final class ExactRoundStage implements Stage {
   private final StageContext context;
   private final PointLayout points;
   private final List<Delivery> deferredDeliveries = new ArrayList<>();
+  private final Map<Integer, List<ByteBuffer>> fragmentsBySender = new HashMap<>();
   private @Nullable RoundDriver<?> driver;
 
   public ExactRoundStage(StageContext context) {
@@ -36,16 +42,23 @@ public final class ExactRoundStage implements Stage {
   public void start() {
     ExactRoundAlgorithm algorithm = (ExactRoundAlgorithm) context.getAlgorithm();
     JobParameters parameters = context.getParameters();
+    WorkerInfo worker = context.getAssignment().getMembers(context.getMemberIndex());
     context.<ExactRoundJob<?>>compute(
         "create job",
-        () -> algorithm.createJob(parameters, points.getDataset()),
+        () -> requireModelMemory(algorithm.createJob(parameters, points.getDataset()), worker),
         job -> loadFirstState(job));
   }
 
   @Override
   public void onMessage(int sender, byte[] header, ByteBuffer payload)
       throws InvalidProtocolBufferException {
-    deliverMessage(new Delivery(sender, ExactMessage.parseFrom(header), payload));
+    ExactMessage message = ExactMessage.parseFrom(header);
+    List<ByteBuffer> fragments = fragmentsBySender.computeIfAbsent(sender, _ -> new ArrayList<>());
+    fragments.add(payload);
+    if (!message.hasFragment()) {
+      fragmentsBySender.remove(sender);
+      deliverMessage(new Delivery(sender, message, RowCodec.concatenateBuffers(fragments)));
+    }
   }
 
   @Override
@@ -54,6 +67,20 @@ public final class ExactRoundStage implements Stage {
       driver.onPlacementChanged(previous, current);
       retryDeferredDeliveries();
     }
+  }
+
+  private static ExactRoundJob<?> requireModelMemory(ExactRoundJob<?> job, WorkerInfo worker) {
+    long modelBytes = job.estimateModelMemoryBytes();
+    if (modelBytes > worker.getMemoryBytes()) {
+      throw new StaggerException(
+          ErrorCode.REFUSED,
+          "the model and its sums need at least %d MiB of memory on every worker, but worker %s has %d MiB for jobs; raise --worker-memory or use a smaller model, such as a lower k"
+              .formatted(
+                  Math.ceilDiv(modelBytes, 1 << 20),
+                  worker.getNodeId(),
+                  worker.getMemoryBytes() >> 20));
+    }
+    return job;
   }
 
   private <M> void loadFirstState(ExactRoundJob<M> job) {

@@ -67,7 +67,7 @@ final class RoundDriver<M> implements AllReduce.Listener {
       case CLAIM -> donor.onClaim(sender, message.getClaim());
       case OFFER -> thief.onOffer(sender, round, message.getOffer().getRemainingNanos());
       case GRANT -> thief.onGrant(sender, round, message.getGrant(), payload);
-      case PROBE_REPLY, BODY_NOT_SET -> {}
+      case PROBE_REPLY, FRAGMENT, BODY_NOT_SET -> {}
     }
     advanceWork();
   }

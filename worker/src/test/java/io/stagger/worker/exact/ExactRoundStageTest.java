@@ -111,6 +111,30 @@ class ExactRoundStageTest {
     assertThat(scenario.harness.awaitFailure().getMessage()).contains("reassignment", "maybe");
   }
 
+  @Test
+  void refusesModelThatExceedsWorkerMemory() {
+    ExactScenario scenario =
+        new ExactScenario(new StageHarness(8, 2), 2, 1, new HashChainJob(3, true, 1 << 29));
+    scenario.startAttempt();
+    assertThat(scenario.harness.awaitFailure().getMessage()).contains("4096 MiB", "3072 MiB");
+    assertThat(scenario.taskCounts).doesNotContainKey("initial model");
+  }
+
+  @Test
+  void sendsSnapshotAboveNetworkMessageLimitInFragments() {
+    ExactScenario scenario =
+        new ExactScenario(new StageHarness(9, 4), 4, 4, new HashChainJob(14, true, 33 << 20));
+    scenario.startAttempt();
+    scenario.runUntilRound(3);
+    scenario.harness.getProcess(2).pause();
+    scenario.runUntilRound(9);
+    scenario.harness.getProcess(2).resume();
+    scenario.finishAndVerify();
+    assertThat(scenario.deliveries)
+        .anyMatch(delivery -> delivery.receiver() == 2 && delivery.message().hasFragment())
+        .anyMatch(delivery -> delivery.sender() == 2 && delivery.message().getSenderRound() > 9);
+  }
+
   private static Duration runWithStragglers(String topology, SyncMode mode, double slowdown) {
     ExactScenario scenario = new ExactScenario(3, MEMBER_COUNT, 10);
     scenario.spec.setSyncMode(mode).putTuning("topology", topology);

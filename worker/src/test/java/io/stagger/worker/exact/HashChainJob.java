@@ -18,10 +18,18 @@ import java.util.stream.Stream;
 /**
  * A job whose model is a hash of all earlier sums, so a row that is lost, stale or counted twice in
  * any round changes the result.
+ *
+ * @param modelBytes the length to which an encoded model is padded
  */
-record HashChainJob(int lastRound, boolean hasCache) implements ExactRoundJob<HashChainJob.Model> {
+record HashChainJob(int lastRound, boolean hasCache, int modelBytes)
+    implements ExactRoundJob<HashChainJob.Model> {
   static final int INITIALIZATION_ROUND_COUNT = 2;
   private static final int KEY_COUNT = 41;
+  private static final int MIN_MODEL_BYTES = 12;
+
+  HashChainJob(int lastRound, boolean hasCache) {
+    this(lastRound, hasCache, MIN_MODEL_BYTES);
+  }
 
   record Model(int round, long hash) {}
 
@@ -75,7 +83,16 @@ record HashChainJob(int lastRound, boolean hasCache) implements ExactRoundJob<Ha
 
   @Override
   public ByteBuffer encodeModel(Model model) {
-    return ByteBuffer.allocate(12).putInt(model.round()).putLong(model.hash()).flip();
+    return encodePaddedModel(model, modelBytes);
+  }
+
+  private static ByteBuffer encodePaddedModel(Model model, int byteCount) {
+    return ByteBuffer.allocate(byteCount).putInt(model.round()).putLong(model.hash()).clear();
+  }
+
+  @Override
+  public long estimateModelMemoryBytes() {
+    return 8L * modelBytes;
   }
 
   @Override
@@ -126,7 +143,9 @@ record HashChainJob(int lastRound, boolean hasCache) implements ExactRoundJob<Ha
 
     @Override
     public ByteBuffer encodeCache() {
-      return combinedModel == null ? ByteBuffer.allocate(0) : encodeModel(combinedModel);
+      return combinedModel == null
+          ? ByteBuffer.allocate(0)
+          : encodePaddedModel(combinedModel, MIN_MODEL_BYTES);
     }
 
     @Override
