@@ -116,7 +116,9 @@ class ClusterCommandsTest {
     Files.writeString(
         directory.resolve("reuse.toml"), "[pagerank]\ninput = 'graph'\noutput = 'reused'\n");
     JsonNode job = runOnCluster("run @reuse.toml --run-id 1").requireSuccess().at("/jobs/pagerank");
-    String[] expected = {"earlier job " + job.get("id").asText(), job.get("submitTime").asText(), "--run-id"};
+    String[] expected = {
+      "earlier job " + job.get("id").asText(), job.get("submitTime").asText(), "--run-id"
+    };
     assertThat(captureStandardError("run @reuse.toml --run-id 1")).contains(expected);
     Files.move(directory.resolve("reused"), directory.resolve("moved"));
     assertThat(captureStandardError("run @reuse.toml --run-id 1")).contains(expected);

@@ -23,8 +23,13 @@ import picocli.CommandLine.Command;
         "Generate data, run the nightly with stragglers in both sync modes on a temporary cluster, verify and compare.",
     footer = {"%nExample:", "  stagger demo"})
 public final class DemoCommand extends BaseCommand {
-  private static final int MIN_WORKER_COUNT = 4;
-  private static final int MAX_WORKER_COUNT = 16;
+  private static final int MIN_WORKER_COUNT = 2;
+
+  /** The largest count at which {@link StragglerSchedule#FIFTH_SLOW} slows exactly one worker. */
+  private static final int MAX_WORKER_COUNT = 7;
+
+  /** Barrier mode runs last, so that any remaining JIT warm-up counts against partial mode. */
+  private static final List<Sync> SYNC_MODES = List.of(Sync.PARTIAL, Sync.BARRIER);
 
   /** One timed nightly. */
   record Run(Sync sync, double seconds, JobStatus pagerank, JobStatus kmeans) {
@@ -45,15 +50,18 @@ public final class DemoCommand extends BaseCommand {
       System.err.println("Generating " + nightly.describeInputs());
       nightly.generateInputs();
       System.err.printf("Starting %d workers, each its own failure domain%n", workerCount);
-      try (var cluster = TemporaryCluster.start(1, Map.of("workers", "" + workerCount))) {
+      try (var cluster =
+          TemporaryCluster.start(1, Map.of("workers", "" + workerCount, "worker-threads", "1"))) {
         StaggerClient client = cluster.getClient();
         System.err.println("Running the nightly once untimed, so that the JVMs compile the code");
         nightly.runJobs(client, Sync.PARTIAL);
         try (var _ =
             new StragglerInjector(
-                cluster.getDirectory(), client, StragglerSchedule.PERSISTENT, 1, workersPerCore)) {
-          for (Sync sync : List.of(Sync.PARTIAL, Sync.BARRIER)) {
-            System.err.printf("Running the nightly in %s mode, with 2 workers 3x slow%n", sync);
+                cluster.getDirectory(), client, StragglerSchedule.FIFTH_SLOW, 1, workersPerCore)) {
+          System.err.println("Running both modes untimed, to compile the straggler handling too");
+          SYNC_MODES.forEach(sync -> nightly.runJobs(client, sync));
+          for (Sync sync : SYNC_MODES) {
+            System.err.printf("Running the nightly in %s mode, with 1 worker 3x slow%n", sync);
             runs.add(nightly.runJobs(client, sync));
           }
         }
@@ -62,7 +70,7 @@ public final class DemoCommand extends BaseCommand {
       nightly.verifyResults(runs);
       return printResult(
           Map.of("verified", true, "workerCount", workerCount, "runs", runs),
-          "%nThe nightly over %s.%n2 of %d workers ran 3x slow. Both modes match the references.%n%n%s"
+          "%nThe nightly over %s.%n1 of %d workers ran 3x slow, drawn again every 5 s. Both modes match the references.%n%n%s"
               .formatted(
                   nightly.describeInputs(),
                   workerCount,

@@ -30,11 +30,11 @@ import java.util.Map;
  * The demo's inputs, jobs and checks. The inputs grow with the core count, to keep its duration.
  */
 record DemoNightly(Path directory, int coreCount) {
-  private static final long EDGES_PER_CORE = 1_500_000;
-  private static final long POINTS_PER_CORE = 30_000;
+  private static final long EDGES_PER_CORE = 500_000;
+  private static final long POINTS_PER_CORE = 150_000;
   private static final int DIMENSION_COUNT = 64;
-  private static final int CLUSTER_COUNT = 500;
-  private static final int MAX_ROUNDS = 30;
+  private static final int CLUSTER_COUNT = 128;
+  private static final int MAX_ROUNDS = 10;
   private static final int PART_COUNT = 16;
 
   String describeInputs() {
