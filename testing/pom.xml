@@ -52,6 +52,7 @@
               <groups>process</groups>
               <!-- They spend much of their time waiting for timeouts. -->
               <forkCount>2</forkCount>
+              <argLine>--enable-native-access=ALL-UNNAMED -Xmx1g -XX:+UseSerialGC -XX:TieredStopAtLevel=1</argLine>
               <jvm>${project.basedir}/isolated/bin/java</jvm>
               <environmentVariables>
                 <JAVA_HOME>${java.home}</JAVA_HOME>

@@ -23,6 +23,8 @@ import picocli.CommandLine.ScopeType;
     description =
         "Start a local cluster, record concurrent clients under faults, and check the history.")
 public final class CheckPromisesMain implements Callable<Integer> {
+  private static final int CENTROID_COUNT = 256;
+
   @Option(
       names = "--help",
       usageHelp = true,
@@ -96,7 +98,7 @@ public final class CheckPromisesMain implements Callable<Integer> {
   int rereadResults(
       @Option(names = "--cluster", required = true, paramLabel = "DIR") Path clusterDirectory)
       throws Exception {
-    return finishRecording(new Recorder(clusterDirectory, directory, seed));
+    return finishRecording(new Recorder(clusterDirectory, directory, seed, CENTROID_COUNT));
   }
 
   @Command(name = "check", description = "Check a finished history, without a cluster.")
@@ -109,7 +111,7 @@ public final class CheckPromisesMain implements Callable<Integer> {
       throw StaggerException.invalidInput(
           "--directory %s already has a history".formatted(directory));
     }
-    var recorder = new Recorder(clusterDirectory, directory, seed);
+    var recorder = new Recorder(clusterDirectory, directory, seed, CENTROID_COUNT);
     recorder.importDatasets();
     recorder.runFaultFreeJob();
     System.err.printf("Recording seed %d in %s%n", seed, directory);

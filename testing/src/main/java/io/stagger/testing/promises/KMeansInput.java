@@ -28,16 +28,17 @@ import java.util.stream.IntStream;
 final class KMeansInput implements WorkloadInput {
   private static final int POINT_COUNT = 20_000;
   private static final int DIMENSION_COUNT = 32;
-  private static final int CLUSTER_COUNT = 256;
   private static final int MAX_ROUNDS = 30;
 
   private final float[][] points;
   private final boolean seeded;
+  private final int centroidCount;
   private final List<float[][]> expectedCentroidsByRound = new ArrayList<>();
   private final Map<String, KMeansVerifier.Report> reportsByDigest = new HashMap<>();
 
-  KMeansInput(Path directory, boolean seeded, long seed) throws IOException {
+  KMeansInput(Path directory, boolean seeded, long seed, int centroidCount) throws IOException {
     this.seeded = seeded;
+    this.centroidCount = centroidCount;
     if (!Files.exists(directory)) {
       new PointGenerator(
               seeded ? PointShape.TOPICS : PointShape.UNSTRUCTURED,
@@ -48,7 +49,7 @@ final class KMeansInput implements WorkloadInput {
     }
     points = readRows(directory);
     if (!seeded) {
-      expectedCentroidsByRound.add(Arrays.copyOf(points, CLUSTER_COUNT));
+      expectedCentroidsByRound.add(Arrays.copyOf(points, centroidCount));
     }
   }
 
@@ -57,15 +58,15 @@ final class KMeansInput implements WorkloadInput {
     // At the default slice size, so few points would leave nothing to reassign.
     JobRequest request =
         JobRequest.forAlgorithm("kmeans", InputKind.POINTS)
-            .putParameter("k", CLUSTER_COUNT)
+            .putParameter("k", centroidCount)
             .putParameter("max-rounds", MAX_ROUNDS)
             .putTuning("min-slice-rows", 250);
     if (seeded) {
       return request.putParameter("seed", 1);
     }
-    ByteBuffer bytes = ByteBuffer.allocate(CLUSTER_COUNT * DIMENSION_COUNT * Float.BYTES);
+    ByteBuffer bytes = ByteBuffer.allocate(centroidCount * DIMENSION_COUNT * Float.BYTES);
     FloatBuffer values = bytes.order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer();
-    Arrays.stream(points, 0, CLUSTER_COUNT).forEach(values::put);
+    Arrays.stream(points, 0, centroidCount).forEach(values::put);
     return request.putAttachment("init", bytes.array());
   }
 
@@ -109,8 +110,8 @@ final class KMeansInput implements WorkloadInput {
     }
     float[][] expected = expectedCentroidsByRound.get(round);
     float[][] actual = readRows(directory.resolve("centroids.npy"));
-    return IntStream.range(0, CLUSTER_COUNT)
-        .filter(row -> actual.length != CLUSTER_COUNT || !Arrays.equals(actual[row], expected[row]))
+    return IntStream.range(0, centroidCount)
+        .filter(row -> actual.length != centroidCount || !Arrays.equals(actual[row], expected[row]))
         .count();
   }
 

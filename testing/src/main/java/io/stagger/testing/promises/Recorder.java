@@ -8,6 +8,7 @@ import io.stagger.client.JobRequest;
 import io.stagger.client.StaggerClient;
 import io.stagger.client.UploadMode;
 import io.stagger.client.model.ErrorDetail;
+import io.stagger.client.model.InputKind;
 import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Sync;
@@ -40,7 +41,8 @@ public final class Recorder {
   private final Map<Workload, WorkloadInput> inputs = new EnumMap<>(Workload.class);
 
   /** Generates the inputs that {@code directory} lacks, and continues its history. */
-  public Recorder(Path clusterDirectory, Path directory, long seed) throws IOException {
+  public Recorder(Path clusterDirectory, Path directory, long seed, int centroidCount)
+      throws IOException {
     this.directory = Files.createDirectories(directory).toRealPath();
     this.seed = seed;
     client =
@@ -53,8 +55,8 @@ public final class Recorder {
           switch (workload) {
             case PAGERANK_WEB -> new PageRankInput(path, GraphShape.WEB, seed);
             case PAGERANK_HASHED -> new PageRankInput(path, GraphShape.HASHED, seed);
-            case KMEANS_INIT -> new KMeansInput(path, false, seed);
-            case KMEANS_SEEDED -> new KMeansInput(path, true, seed);
+            case KMEANS_INIT -> new KMeansInput(path, false, seed, centroidCount);
+            case KMEANS_SEEDED -> new KMeansInput(path, true, seed, centroidCount);
           });
     }
   }
@@ -104,6 +106,11 @@ public final class Recorder {
       case UPLOAD ->
           request.setInput(getJobInput(plan.workload())).setUploadMode(UploadMode.ALWAYS);
       case DATASET -> request.setDataset(getDatasetName(plan.workload()));
+    }
+    if (plan.source() == JobPlan.Source.DATASET) {
+      // These jobs also cover the topologies that only large clusters use by default.
+      request.putTuning(
+          plan.workload().inputKind == InputKind.GRAPH ? "exchange" : "topology", "grid");
     }
     return appendCall(
         makeCall(Operation.SUBMIT, plan, () -> client.submitJob(request, _ -> {})).call());

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
@@ -32,6 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("process")
 @Timeout(240)
 abstract class ClusterFixture {
+  private static final int CENTROID_COUNT = 32;
+
   private final int workerCount;
 
   Path directory;
@@ -48,8 +51,12 @@ abstract class ClusterFixture {
       throws Exception {
     directory = temporaryDirectory;
     cluster = new ProcessCluster(directory.resolve("cluster"), workerCount);
+    // On two cores, JIT compilation takes much of the time. Only workers need C2.
+    cluster
+        .getDirectory()
+        .updateMachineSettings(Map.of("coordinator-java-option", "-XX:TieredStopAtLevel=1"));
     debugger = new WorkerDebugger(cluster.getWorkers());
-    recorder = new Recorder(cluster.getDirectory().path(), directory, 1);
+    recorder = new Recorder(cluster.getDirectory().path(), directory, 1, CENTROID_COUNT);
   }
 
   @BeforeEach
