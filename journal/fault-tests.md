@@ -1,7 +1,7 @@
 # Fault tests on real processes
 
 The simulator replaces Ratis, Netty, TLS, HTTP, the client and the launcher, so it cannot find their bugs. `bin/check-promises` and the
-tests in `io.stagger.testing.process` run all of them. Every product bug below was in one of those parts.
+tests in `io.stagger.testing.process` run all of them. Bugs A to C below were in those parts.
 
 ## Design
 
@@ -31,6 +31,13 @@ Three coordinators, six workers and four clients, on a shared 32-core machine. F
 | 6 | 51 | 595 | 198 | 786 | 839 | C, D ten times |
 | 7, `record` and `reread` | 0 | 4 | 2 | 14 | 7 | D eight times |
 | 8, `record` and `reread` | 0 | 24 | 3 | 51 | 29 | None |
+| 2, with A to D fixed; from here on, jobs on datasets use the grid | 61 | 922 | 309 | 1,198 | 1,044 | None |
+| 3, likewise | 61 | 733 | 255 | 955 | 961 | None |
+| 5, likewise | 51 | 505 | 177 | 656 | 734 | None |
+| 11, commit 2a18fb4 | 80 | 983 | 348 | 1,286 | 1,179 | None |
+| 12, commit 2a18fb4 | 80 | 873 | 317 | 1,118 | 1,065 | E: one read, reported twice |
+| 13, commit 2a18fb4 | 81 | 1,187 | 410 | 1,533 | 1,309 | None |
+| 14, commit 2a18fb4 | 81 | 1,005 | 371 | 1,300 | 1,202 | None |
 
 The first start of seed 8 recorded nothing: its client was a newer build than the cluster, which rejected it.
 
@@ -40,6 +47,17 @@ The first start of seed 8 recorded nothing: its client was a newer build than th
 | B | A worker was reported as exited 1 ms after its start. | `/proc/PID/cmdline` did not show the arguments just after 30 of 200 starts through `setsid`. The launcher could then start a node twice. |
 | C | A refusal took 12.2 s, against a limit of 10 s. | Each of four upload threads repeated the 3 s admission probe in turn. |
 | D | The recorder could not check an intermediate round of seeded k-means. | A recorder bug: it read the initial centroids from the round, but only a final result has them. It now takes them from a fault-free job. |
+| E | A result expired 7 exports after its second export, not 20. | Retention deleted it while that export was in flight, 20 exports after its first. The export finished from its pinned blocks. Not fixed. |
+
+## Run on real machines
+
+Commit 4f80adf on five machines with 10 workers: 12 pauses and partitions, then power loss on all machines. Two recorders, with seeds 101 and
+102, ran at once. Together they saw 437 complete jobs, 566 results and 706 intermediate rounds.
+
+Checked separately, the histories had 41 and 9 violations of `P1_RESULT_IS_READABLE`, because each lacked the other's exports. The merged
+history has none. All 274 missing results had been exported, each before at least 20 exports of other jobs. 133 results were first read in
+the final phase, and were correct. The merge reports 104 violations of `P2_KMEANS_IS_REPRODUCIBLE`, a rule that does not apply across seeds,
+whose points differ; the separate histories have none.
 
 ## Runs of the real-process tests
 
@@ -48,6 +66,8 @@ The first start of seed 8 recorded nothing: its client was a newer build than th
 | First | 48 of 50 passed. Both failures were test bugs: an option that `stagger worker` does not have, and the debugger reporting its own kill as an error. |
 | Second, not as root | 50 of 50 passed. |
 | Third, not as root, without a job that only loaded classes before each case | 47 passed and none failed before the run was stopped to free the machine. |
+| Fourth, on two cores that other processes also used | 50 of 50 passed, in 10 min 22 s. |
+| Fifth, likewise, with k = 32 instead of 256, and without C2 in coordinators and the test JVM | 50 of 50 passed, in 7 min 52 s. The target is 7 min. The two changes were not timed separately. |
 
 ## Review of the simulator's corruption rule
 
@@ -58,5 +78,5 @@ as a copy. The file is now exempt only once it has been seen synced.
 ## Not covered
 
 - Overflow of the 256 MiB send queue: these workloads send a few megabytes.
-- The grid topologies, which start above 32 and 128 workers.
+- Grids of more than six workers, and algorithms other than PageRank and k-means.
 - Loss of unsynced writes, which only the simulator and real machines inject.
