@@ -43,3 +43,8 @@ two-copy rule rejects its commit too. It is not in the script; `CommitRuleTest` 
 
 Bytes cost no time, inputs are tiny, and there are at most 11 workers. The export stage and the join
 stage are covered only by their own seeded tests.
+
+## Long run
+
+At 2a18fb4, 100,980 seeds from 1,000,000 up passed, with 2.1 billion events and 399,881 faults. The four
+planted bugs failed 600, 600, 9 and 12 of 600 seeds there.

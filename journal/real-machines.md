@@ -1,0 +1,57 @@
+# From loopback to 800 workers
+
+Virtual machines with 8 workers each, a full share of the nightly for each worker, and one run for each
+figure. `docs/performance.md` has the final results.
+
+## The network
+
+| Test with plain sockets | Received MB/s | Busy cores |
+|---|--:|--:|
+| 8-core machine, one peer | 15-214 | 0.4-2.1 |
+| 8-core machine, 12 peers | 171-362 | 1.9-3.7 |
+| 1-core machine, 7 peers | 73-115 | 1.0 |
+
+So one link is slow and erratic, many links together are not, and bytes cost CPU.
+
+## What 104 workers showed
+
+| Problem | Change | Before | After |
+|---|---|--:|--:|
+| A worker's replicas went to the next 16 workers, which are three machines. | Consecutive replicas, and those of one machine's workers, go to different machines. | Point import 74-79 s | 19 s |
+| PageRank in partial mode was slower than in barrier mode: 62 rounds against 39, with 450 reassignments on a healthy cluster. | Extrapolation, the grid, and stricter reassignment, measured together; see `fixed-point-*.md` | Iterate 6.8 s | 2.3-3.2 s |
+| k-means spent 69 s a worker in map. | Kernel tuning; see `kmeans-kernel.md` | 69 s | 54 s |
+
+Keeping replicas inside the partition group was the first design. At 800 workers a group is four machines,
+so it would have had the first problem too; it was dropped without a run.
+
+Commit 140673d made a k-means round take about 30 s at 400 workers. The first guess was JIT profile
+pollution by PageRank. The cause was calls in the kernel's inner loop, removed in f421a59.
+
+## 400 workers
+
+These answers were not compared with a second run. PageRank took 17.3 s without stragglers (0c0902a), and
+k-means 100.1 s under `rotating` (423e495).
+
+## Each mechanism, under `rotating`
+
+Iterate seconds at 2a18fb4, in the order of the runs. The k-means inertia was equal in all four, but only
+the first two were compared by checksum.
+
+| | Both | Barrier | Slack only | Reassignment only |
+|---|--:|--:|--:|--:|
+| k-means, 24 workers | 99.6 | 126.9 | 101.2 | 75.1 |
+| k-means, 104 workers | 78.9 | 116.5 | 99.4 | 72.0 |
+| PageRank, 24 workers | 2.1 | 2.7 | 2.4 | 2.4 |
+| PageRank, 104 workers | 3.1 | 2.7 | 2.3 | 3.2 |
+
+Reassignment alone beat the default for k-means at both sizes. The default's runs were their JVMs' first
+k-means, which at 800 workers cost at least 6 s, and the one at 24 workers had slow replication. So this
+does not settle the default; alternating runs are needed. The PageRank differences are within the noise.
+
+## Remaining gaps at 800 workers
+
+- k-means map: 48-55 s a worker, against 23 s on a quiet core. 31 unpruned passes took 112 s.
+- k-means waits for a third of its time, and makes 80,000 reassignments.
+- Reading 320 MB of points takes 4.0 s (10.9 s on the slowest worker) the first time and 1.7 s later.
+  Iteration starts after the slowest.
+- A PageRank round takes 280 ms, of which about 60 ms is compute.
