@@ -49,7 +49,7 @@ The first start of seed 8 recorded nothing: its client was a newer build than th
 | D | The recorder could not check an intermediate round of seeded k-means. | A recorder bug: it read the initial centroids from the round, but only a final result has them. It now takes them from a fault-free job. |
 | E | A result expired 7 exports after its second export, not 20. | Retention deleted it while that export was in flight, 20 exports after its first. The export finished from its pinned blocks. Not fixed. |
 
-## Run on real machines
+## Runs on real machines
 
 Commit 4f80adf on five machines with 10 workers: 12 pauses and partitions, then power loss on all machines. Two recorders, with seeds 101 and
 102, ran at once. Together they saw 437 complete jobs, 566 results and 706 intermediate rounds.
@@ -58,6 +58,11 @@ Checked separately, the histories had 41 and 9 violations of `P1_RESULT_IS_READA
 history has none. All 274 missing results had been exported, each before at least 20 exports of other jobs. 133 results were first read in
 the final phase, and were correct. The merge reports 104 violations of `P2_KMEANS_IS_REPRODUCIBLE`, a rule that does not apply across seeds,
 whose points differ; the separate histories have none.
+
+Commit 2a18fb4 on five machines with 10 workers, seed 203, five clients, 7 minutes: 167 complete jobs, 234 results, 441 intermediate rounds
+and no violation. The faults were four partitions (one one-way, one total), a pause, power loss twice on one machine and three times on all,
+and the destruction of a coordinator's machine. Rotating stragglers ran until the first power loss on all machines. The power loss nearest
+to a `COMPLETE` came about 1.5 s after it.
 
 ## Runs of the real-process tests
 
