@@ -122,6 +122,13 @@ public final class JobTermination {
     jobs.removeEndedJob(job);
   }
 
+  /** An export in flight is about to make the result the most recently exported one. */
+  private boolean isBeingExported(String jobId) {
+    return state.listLeases().stream().anyMatch(lease -> lease.getResultJobId().equals(jobId))
+        || jobs.listActiveJobs().stream()
+            .anyMatch(job -> job.getSpec().getExport().getSourceJobId().equals(jobId));
+  }
+
   private void applyRetention() {
     List<JobRecord> ended =
         jobs.listJobs().stream().filter(job -> !JobTable.isActive(job)).toList();
@@ -129,6 +136,7 @@ public final class JobTermination {
         .filter(job -> job.hasLastRound() && job.getExportVersion() > 0)
         .sorted(Comparator.comparingLong(JobRecord::getExportVersion).reversed())
         .skip(RETAINED_RESULT_COUNT)
+        .filter(job -> !isBeingExported(job.getId()))
         .forEach(job -> jobs.putJob(job.toBuilder().clearLastRound()));
     ended.stream()
         .filter(job -> !job.hasLastRound())

@@ -151,6 +151,20 @@ class CoordinatorScenarioTest {
   }
 
   @Test
+  void retentionKeepsAResultThatIsBeingExportedAgain() {
+    startCluster(2, 1L << 32);
+    String jobId = submitJob(workload.createSpec());
+    assertCompletesCorrectly(jobId);
+    client.call(service -> service.openResult(jobId, false));
+
+    for (int index = 0; index < 22; index++) {
+      assertCompletesCorrectly(submitJob(workload.createSpec()));
+    }
+
+    assertCompletesCorrectly(jobId);
+  }
+
+  @Test
   void aKeyAttachesToItsJobAndRejectsOtherParameters() {
     startCluster(2, 1L << 32);
     JobSpec.Builder spec = workload.createSpec().setIdempotencyKey("nightly");
