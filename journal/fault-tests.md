@@ -47,7 +47,7 @@ The first start of seed 8 recorded nothing: its client was a newer build than th
 | B | A worker was reported as exited 1 ms after its start. | `/proc/PID/cmdline` did not show the arguments just after 30 of 200 starts through `setsid`. The launcher could then start a node twice. |
 | C | A refusal took 12.2 s, against a limit of 10 s. | Each of four upload threads repeated the 3 s admission probe in turn. |
 | D | The recorder could not check an intermediate round of seeded k-means. | A recorder bug: it read the initial centroids from the round, but only a final result has them. It now takes them from a fault-free job. |
-| E | A result expired 7 exports after its second export, not 20. | Retention deleted it while that export was in flight, 20 exports after its first. The export finished from its pinned blocks. Not fixed. |
+| E | A result expired 7 exports after its second export, not 20. | Retention deleted it while that export was in flight, 20 exports after its first. The export finished from its pinned blocks. Retention now skips a result that is being exported (1fa2b0d); its simulator test fails without the fix. |
 
 ## Runs on real machines
 
@@ -63,6 +63,9 @@ Commit 2a18fb4 on five machines with 10 workers, seed 203, five clients, 7 minut
 and no violation. The faults were four partitions (one one-way, one total), a pause, power loss twice on one machine and three times on all,
 and the destruction of a coordinator's machine. Rotating stragglers ran until the first power loss on all machines. The power loss nearest
 to a `COMPLETE` came about 1.5 s after it.
+
+Commit 1fa2b0d, likewise, seed 304, 3 minutes: 187 complete jobs, 258 results, 420 intermediate rounds and no violation. The faults were
+two partitions, power loss twice on all machines, and the destruction of a coordinator's machine.
 
 ## Runs of the real-process tests
 

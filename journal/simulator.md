@@ -48,3 +48,4 @@ stage are covered only by their own seeded tests.
 
 At 2a18fb4, 100,980 seeds from 1,000,000 up passed, with 2.1 billion events and 399,881 faults. The four
 planted bugs failed 600, 600, 9 and 12 of 600 seeds there.
+10,000 more seeds passed at 1fa2b0d.
