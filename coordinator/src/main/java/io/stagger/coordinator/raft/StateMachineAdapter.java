@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -89,9 +90,24 @@ final class StateMachineAdapter extends BaseStateMachine {
       DurableFiles.sync(file.resolveSibling(".."));
       invoker.restoreSnapshot(content);
       setLastAppliedTermIndex(snapshot.getTermIndex());
+    } else {
+      checkNoSnapshotExists();
     }
     getLifeCycle().transition(LifeCycle.State.STARTING);
     getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  /**
+   * Ratis reports no snapshot if any checksum file is malformed. Without its snapshot, a member
+   * whose log is purged applies nothing, but can still win an election.
+   */
+  private void checkNoSnapshotExists() throws IOException {
+    Path directory = snapshots.getSnapshotFile(0, 0).toPath().resolveSibling(".");
+    try (Stream<Path> files = Files.list(directory)) {
+      if (files.anyMatch(file -> file.toFile().getName().matches("snapshot\\.\\d+_\\d+"))) {
+        throw new IOException("a snapshot checksum file in %s is unreadable".formatted(directory));
+      }
+    }
   }
 
   @Override

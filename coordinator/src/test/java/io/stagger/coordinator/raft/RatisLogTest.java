@@ -193,6 +193,17 @@ class RatisLogTest {
   }
 
   @Test
+  void soleMemberRefusesAMalformedChecksumFile() throws IOException {
+    cluster = new RaftCluster(root, 1);
+    for (int index = 0; index < RaftCluster.SNAPSHOT_INTERVAL + 2; index++) {
+      cluster.commitEntry("entry");
+    }
+    cluster.stopAll();
+    Files.writeString(cluster.listFiles(0, "snapshot.*\\.md5").getLast(), "malformed");
+    assertThatThrownBy(cluster::startAll).hasMessageContaining("is unreadable");
+  }
+
+  @Test
   void memberStopsWhenItCannotWriteItsLog() throws IOException {
     cluster = new RaftCluster(root, 1);
     cluster.commitEntry("first");
