@@ -38,6 +38,10 @@ Three coordinators, six workers and four clients, on a shared 32-core machine. F
 | 12, commit 2a18fb4 | 80 | 873 | 317 | 1,118 | 1,065 | E: one read, reported twice |
 | 13, commit 2a18fb4 | 81 | 1,187 | 410 | 1,533 | 1,309 | None |
 | 14, commit 2a18fb4 | 81 | 1,005 | 371 | 1,300 | 1,202 | None |
+| 12, commit 1fa2b0d | 38 | | | | | F, which ended the run |
+| 21, commit 1fa2b0d | 45 | 700 | 226 | 916 | 655 | None |
+| 22, commit 1fa2b0d | 47 | 641 | 220 | 837 | 637 | None |
+| 23, commit 1fa2b0d | 23 | | | | | F, which ended the run |
 
 The first start of seed 8 recorded nothing: its client was a newer build than the cluster, which rejected it.
 
@@ -48,6 +52,7 @@ The first start of seed 8 recorded nothing: its client was a newer build than th
 | C | A refusal took 12.2 s, against a limit of 10 s. | Each of four upload threads repeated the 3 s admission probe in turn. |
 | D | The recorder could not check an intermediate round of seeded k-means. | A recorder bug: it read the initial centroids from the round, but only a final result has them. It now takes them from a fault-free job. |
 | E | A result expired 7 exports after its second export, not 20. | Retention deleted it while that export was in flight, 20 exports after its first. The export finished from its pinned blocks. Retention now skips a result that is being exported (1fa2b0d); its simulator test fails without the fix. |
+| F | After the leader was lost, the cluster had no working leader for six minutes. | An earlier fault had damaged a snapshot's checksum file. Ratis logs that and reports no snapshot, so the member ran without its state and later won the election. It now counts as a corrupt disk (b2a983c). |
 
 ## Runs on real machines
 
