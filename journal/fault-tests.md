@@ -93,3 +93,11 @@ as a copy. The file is now exempt only once it has been seen synced.
 - Overflow of the 256 MiB send queue: these workloads send a few megabytes.
 - Grids of more than six workers, and algorithms other than PageRank and k-means.
 - Loss of unsynced writes, which only the simulator and real machines inject.
+
+## Open failure
+
+At b2a983c, seeds 23 and 31 to 35 passed: 205 faults and 2,426 complete jobs. Seed 12 passed fault 38, then made no progress for over a
+minute after fault 54, an empty disk on one coordinator, and was stopped unchecked. The other follower, itself an earlier replacement,
+rejected every append from index 14000, so nothing committed. The cause is not diagnosed. Its last exception was:
+
+    java.lang.IllegalStateException: Entry term less than RaftLog's last term: 17, entry: term: 16
