@@ -92,7 +92,6 @@ final class JobScheduler {
     List<WorkerInfo> responsive = sessions.listResponsive();
     int earlierJobCount = 0;
     for (JobRecord job : activeJobs) {
-
       advanceJob(job, responsive, JobTable.isAuxiliary(job) ? 0 : earlierJobCount++);
     }
   }
@@ -114,10 +113,12 @@ final class JobScheduler {
     } else if (JobStage.getLastStage(job).isFinished()) {
       confirmResult(job, timers);
     } else if (domainCount < BlockClient.DURABLE_COPY_COUNT) {
-      monitor.setWaitReason(job.getId(), Admission.describeDomainShortage(domainCount));
+      monitor.setWaitReason(job.getId(), FailureDomainProbe.describeDomainShortage(domainCount));
       if (!job.getAccepted() && nowNanos - timers.lastEnoughDomainsNanos > REFUSAL_DELAY_NANOS) {
         failJob(
-            job, FailureKind.FAILURE_KIND_REFUSED, Admission.describeDomainShortage(domainCount));
+            job,
+            FailureKind.FAILURE_KIND_REFUSED,
+            FailureDomainProbe.describeDomainShortage(domainCount));
       }
     } else if (earlierJobCount >= maxRunningJobs) {
       monitor.setWaitReason(job.getId(), "queued behind " + earlierJobCount + " jobs");

@@ -28,6 +28,7 @@ final class Leader {
   private final WorkerSessions sessions;
   private final DirectiveSender directives;
   private final JobMonitor monitor;
+  private final FailureDomainProbe domainProbe;
   private final Admission admission;
   private final JobScheduler scheduler;
   private final CommitQueue commits;
@@ -44,7 +45,8 @@ final class Leader {
     directives = new DirectiveSender(term, sessions);
     monitor = new JobMonitor(term);
     waiters = new ConditionWaiters(term.getLoop());
-    admission = new Admission(term, sessions, directives, waiters);
+    domainProbe = new FailureDomainProbe(term, sessions, directives, waiters);
+    admission = new Admission(term, sessions);
     repair = new RepairScheduler(term, sessions, random);
     scheduler =
         new JobScheduler(term, sessions, monitor, admission, repair, settings.maxRunningJobs());
@@ -73,6 +75,10 @@ final class Leader {
 
   JobMonitor getMonitor() {
     return monitor;
+  }
+
+  FailureDomainProbe getDomainProbe() {
+    return domainProbe;
   }
 
   Admission getAdmission() {

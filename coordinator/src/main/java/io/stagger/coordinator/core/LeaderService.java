@@ -48,7 +48,7 @@ final class LeaderService implements ClusterService {
     /** A refusal is confirmed like a read, because workers do not answer a deposed leader. */
     void runIfDomainsAnswer(Leader leader, Consumer<Leader> step) {
       leader
-          .getAdmission()
+          .getDomainProbe()
           .probeFailureDomains(
               () -> runStep(() -> step.accept(currentLeader.get())),
               refusal -> runAsLeader(_ -> future.completeExceptionally(refusal)));

@@ -47,10 +47,6 @@ public final class Placement {
     return liveMembers.get(member);
   }
 
-  public int[] listLiveMembers() {
-    return liveMembers.stream().toArray();
-  }
-
   public int getPartitionCount() {
     return owners.length;
   }

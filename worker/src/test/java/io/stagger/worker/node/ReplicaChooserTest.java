@@ -26,7 +26,7 @@ class ReplicaChooserTest {
     ReplicaChooser chooser = new ReplicaChooser(members);
     int[] copyCounts = new int[members.size()];
 
-    for (int owner : placement.listLiveMembers()) {
+    for (int owner : IntStream.range(0, members.size()).toArray()) {
       int[] holders =
           IntStream.range(0, PARTITIONS_PER_WORKER)
               .map(ordinal -> chooser.chooseMember(owner, ordinal, placement))

@@ -258,7 +258,7 @@ public final class StageHarness {
   }
 
   private void notifyMembers(Consumer<AttemptTable> action) {
-    for (int member : placement.listLiveMembers()) {
+    for (int member : IntStream.range(0, workers.size()).filter(placement::isLive).toArray()) {
       WorkerInfo worker = workers.get(member);
       AttemptTable table = tables.get(member);
       Runnable notification =
