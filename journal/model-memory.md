@@ -42,7 +42,7 @@ Single runs of 10 rounds, at the smallest `--worker-memory` that the estimate ad
 | 200,000 x 128 | 2,000 | 12 | 163m |
 
 `MemoryLimitTest` repeats this on a small case. None of these runs had faults. A job waits only for earlier or running jobs, to avoid a deadlock,
-so the cached points of a later job that waits for its model are not counted.
+so the points of a later job that waits for its model are not counted. Workers therefore drop a job's cached partitions once it has had no attempt for 2 s.
 
 ## Message size
 

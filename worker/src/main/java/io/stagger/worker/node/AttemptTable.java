@@ -59,12 +59,11 @@ final class AttemptTable {
       attempt.close();
       finalReports.add(attempt.takeReport());
       attempts.remove(attempt.getAssignment().getAttemptId());
+      String jobId = attempt.getAssignment().getJobId();
+      environment.loop().schedule(MEMORY_RELEASE_DELAY, () -> releaseCacheIfIdle(jobId));
     }
     applyPlacementChanges();
-    if (jobCaches.keySet().removeIf(jobId -> !isJobActive(jobId))) {
-      hasUnreleasedMemory = true;
-      environment.loop().schedule(MEMORY_RELEASE_DELAY, this::releaseMemory);
-    }
+    hasUnreleasedMemory |= jobCaches.keySet().removeIf(jobId -> !isJobActive(jobId));
     if (stateChanged) {
       replayEarlyFrames();
     }
@@ -82,8 +81,7 @@ final class AttemptTable {
         assignment.getJobId(),
         attemptId);
     if (assignment.getKind() == StageKind.STAGE_KIND_IMPORT) {
-      hasUnreleasedMemory |= jobCaches.remove(assignment.getJobId()) != null;
-      releaseMemory();
+      releaseCache(assignment.getJobId());
     }
     Map<BlockId, Object> jobCache =
         jobCaches.computeIfAbsent(assignment.getJobId(), _ -> new LinkedHashMap<>());
@@ -132,7 +130,15 @@ final class AttemptTable {
     frames.forEach(frame -> onFrame(frame.sender(), frame.header(), frame.payload()));
   }
 
-  private void releaseMemory() {
+  /** Admission gives the memory of a waiting job to earlier ones, so its cache must not stay. */
+  private void releaseCacheIfIdle(String jobId) {
+    if (!hasAttempt(jobId)) {
+      releaseCache(jobId);
+    }
+  }
+
+  private void releaseCache(String jobId) {
+    hasUnreleasedMemory |= jobCaches.remove(jobId) != null;
     if (hasUnreleasedMemory) {
       hasUnreleasedMemory = false;
       environment.releaseMemory().run();
@@ -146,8 +152,11 @@ final class AttemptTable {
   }
 
   private boolean isJobActive(String jobId) {
-    return directive.getActiveJobIdsList().contains(jobId)
-        || attempts.values().stream()
-            .anyMatch(attempt -> attempt.getAssignment().getJobId().equals(jobId));
+    return directive.getActiveJobIdsList().contains(jobId) || hasAttempt(jobId);
+  }
+
+  private boolean hasAttempt(String jobId) {
+    return attempts.values().stream()
+        .anyMatch(attempt -> attempt.getAssignment().getJobId().equals(jobId));
   }
 }

@@ -183,6 +183,11 @@ public final class StageHarness {
     notifyMembers(table -> table.startAttempt(started));
   }
 
+  /** Ends the attempt without starting another, while its job stays active. */
+  public void endAttempt() {
+    notifyMembers(table -> table.applyDirective(createDirective().build()));
+  }
+
   /** Kills a member's process and declares it lost. */
   public void killMember(int member) {
     processes.get(member).kill();
@@ -247,14 +252,18 @@ public final class StageHarness {
   private void publishDirective() {
     notifyMembers(table ->
         table.applyDirective(
-            Directive.newBuilder()
-                .setNextScope(assignment.getAttemptId() + 1)
-                .addActiveJobIds(assignment.getJobId())
+            createDirective()
                 .addAttempts(
                     ActiveAttempt.newBuilder()
                         .setAttemptId(assignment.getAttemptId())
                         .addAllChanges(changes))
                 .build()));
+  }
+
+  private Directive.Builder createDirective() {
+    return Directive.newBuilder()
+        .setNextScope(assignment.getAttemptId() + 1)
+        .addActiveJobIds(assignment.getJobId());
   }
 
   private void notifyMembers(Consumer<AttemptTable> action) {
