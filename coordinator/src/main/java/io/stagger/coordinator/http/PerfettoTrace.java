@@ -7,8 +7,15 @@ import io.stagger.coordinator.proto.WorkerTimeline;
 import io.stagger.transport.proto.TraceSpan;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
 
-/** Writes a job's spans in the Chrome trace event format, with one process for each worker. */
+/**
+ * Writes a job's spans in the Chrome trace event format, with one process for each worker.
+ *
+ * <p>Perfetto follows Linux: thread ids are unique across processes, a process has the id of its
+ * first thread, and 0 is the idle thread. It drops a span that overlaps the end of another.
+ */
 final class PerfettoTrace {
   private PerfettoTrace() {}
 
@@ -18,8 +25,10 @@ final class PerfettoTrace {
     try (JsonGenerator json = new JsonFactory().createGenerator(output)) {
       json.writeStartObject();
       json.writeArrayFieldStart("traceEvents");
-      for (int index = 0; index < timeline.getWorkersCount(); index++) {
-        writeWorker(json, timeline.getWorkers(index), index + 1, originMicros);
+      int processId = 1;
+      for (WorkerTimeline worker : timeline.getWorkersList()) {
+        writeWorker(json, worker, processId);
+        processId += writeSpans(json, worker.getSpansList(), processId, originMicros);
       }
       json.writeEndArray();
       json.writeEndObject();
@@ -27,8 +36,7 @@ final class PerfettoTrace {
     return new Response(200, "application/json", output.toByteArray());
   }
 
-  private static void writeWorker(
-      JsonGenerator json, WorkerTimeline worker, int processId, long originMicros)
+  private static void writeWorker(JsonGenerator json, WorkerTimeline worker, int processId)
       throws IOException {
     writeEventStart(json, "process_name", "M", processId, 0);
     json.writeObjectFieldStart("args");
@@ -44,14 +52,35 @@ final class PerfettoTrace {
     json.writeNumberField("discardedSeconds", worker.getStatistics().getDiscardedNanos() / 1e9);
     json.writeEndObject();
     json.writeEndObject();
+  }
 
-    for (TraceSpan span : worker.getSpansList()) {
-      String phase = span.getDurationMicros() == 0 ? "i" : "X";
-      writeEventStart(json, span.getName(), phase, processId, span.getThreadIndex());
-      json.writeNumberField("ts", span.getStartMicros() - originMicros);
-      json.writeNumberField("dur", span.getDurationMicros());
+  /**
+   * Returns the thread count. Rounding or a clock adjustment can make a span start before the
+   * previous span of its thread ends; it is then shortened to start there.
+   */
+  private static int writeSpans(
+      JsonGenerator json, List<TraceSpan> spans, int processId, long originMicros)
+      throws IOException {
+    int threadCount = 1 + spans.stream().mapToInt(TraceSpan::getThreadIndex).max().orElse(0);
+    long[] endMicrosByThread = new long[threadCount];
+    for (TraceSpan span :
+        spans.stream().sorted(Comparator.comparingLong(TraceSpan::getStartMicros)).toList()) {
+      int thread = span.getThreadIndex();
+      long reportedStartMicros = span.getStartMicros() - originMicros;
+      if (span.getDurationMicros() == 0) {
+        writeEventStart(json, span.getName(), "i", processId, thread);
+        json.writeNumberField("ts", reportedStartMicros);
+      } else {
+        long startMicros = Math.max(reportedStartMicros, endMicrosByThread[thread]);
+        endMicrosByThread[thread] =
+            Math.max(startMicros + 1, reportedStartMicros + span.getDurationMicros());
+        writeEventStart(json, span.getName(), "X", processId, thread);
+        json.writeNumberField("ts", startMicros);
+        json.writeNumberField("dur", endMicrosByThread[thread] - startMicros);
+      }
       json.writeEndObject();
     }
+    return threadCount;
   }
 
   private static void writeEventStart(
@@ -61,7 +90,6 @@ final class PerfettoTrace {
     json.writeStringField("name", name);
     json.writeStringField("ph", phase);
     json.writeNumberField("pid", processId);
-    // Thread id 0 is the idle thread to Perfetto.
-    json.writeNumberField("tid", threadIndex + 1);
+    json.writeNumberField("tid", processId + threadIndex);
   }
 }

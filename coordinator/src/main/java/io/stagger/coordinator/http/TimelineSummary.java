@@ -82,7 +82,7 @@ record TimelineSummary(
     double scale = 100.0 / (intervalMicros * threadCount);
     return new Worker(
         worker.getNodeId(),
-        // Overlapping stages number their threads independently, so the sum can exceed 100.
+        // Spans are rounded up to 1 microsecond, so the sum can exceed 100.
         Arrays.stream(busyMicros)
             .mapToInt(busy -> (int) Math.min(100, Math.round(busy * scale)))
             .toArray(),

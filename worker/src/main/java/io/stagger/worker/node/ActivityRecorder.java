@@ -3,17 +3,14 @@ package io.stagger.worker.node;
 import io.stagger.transport.proto.StageStatistics;
 import io.stagger.transport.proto.TraceSpan;
 import io.stagger.transport.runtime.EventLoop;
-import java.util.ArrayDeque;
+import io.stagger.worker.node.ComputeThreads.Task;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
+import java.util.Set;
 
-/**
- * Records one member's compute time, wait time, traffic and trace spans. It follows the compute
- * pool from the event loop: a task starts when one of the attempt's threads is free.
- */
+/** Records one member's compute time, wait time, traffic and trace spans. */
 final class ActivityRecorder {
   /** Bounds a heartbeat. Further spans are dropped; the statistics stay exact. */
   private static final int MAX_PENDING_SPANS = 4_000;
@@ -21,31 +18,21 @@ final class ActivityRecorder {
   /** Consecutive spans of one name and thread are merged across a gap up to this long. */
   private static final long MERGE_GAP_MICROS = 300;
 
-  /** One compute task. */
-  static final class Task {
-    private final String name;
-    private int threadIndex = -1;
-    private long startNanos;
-
-    private Task(String name) {
-      this.name = name;
-    }
-  }
-
   private final EventLoop loop;
+  private final ComputeThreads threads;
   private final int threadCount;
   private final long wallOffsetMicros;
   private final StageStatistics.Builder statistics = StageStatistics.newBuilder();
-  private final Queue<Task> queuedTasks = new ArrayDeque<>();
-  private final BitSet busyThreads = new BitSet();
+  private final Set<Task> pendingTasks = new LinkedHashSet<>();
   private final List<TraceSpan.Builder> spans = new ArrayList<>();
   private final int[] lastSpanIndexes;
   private boolean running;
   private long accountedNanos;
 
-  ActivityRecorder(EventLoop loop, int threadCount) {
+  ActivityRecorder(EventLoop loop, ComputeThreads threads) {
     this.loop = loop;
-    this.threadCount = threadCount;
+    this.threads = threads;
+    threadCount = threads.getThreadCount();
     wallOffsetMicros = loop.currentTimeMillis() * 1_000 - loop.nanoTime() / 1_000;
     lastSpanIndexes = new int[threadCount];
     Arrays.fill(lastSpanIndexes, -1);
@@ -54,21 +41,18 @@ final class ActivityRecorder {
   Task recordSubmission(String name) {
     accountTime();
     running = true;
-    Task task = new Task(name);
-    queuedTasks.add(task);
-    startQueuedTask();
+    Task task = threads.addTask(name);
+    pendingTasks.add(task);
     return task;
   }
 
   void recordCompletion(Task task) {
     accountTime();
-    if (task.threadIndex < 0) {
-      queuedTasks.remove(task);
-      return;
+    pendingTasks.remove(task);
+    threads.removeTask(task);
+    if (task.threadIndex >= 0) {
+      addTaskSpan(task);
     }
-    busyThreads.clear(task.threadIndex);
-    addTaskSpan(task);
-    startQueuedTask();
   }
 
   void recordMessage(long byteCount) {
@@ -97,6 +81,9 @@ final class ActivityRecorder {
   void stop() {
     accountTime();
     running = false;
+    // The callbacks of an ended attempt are dropped, so its tasks record no completion.
+    pendingTasks.forEach(threads::removeTask);
+    pendingTasks.clear();
   }
 
   StageStatistics getStatistics() {
@@ -109,16 +96,6 @@ final class ActivityRecorder {
     spans.clear();
     Arrays.fill(lastSpanIndexes, -1);
     return taken;
-  }
-
-  private void startQueuedTask() {
-    int threadIndex = busyThreads.nextClearBit(0);
-    if (threadIndex < threadCount && !queuedTasks.isEmpty()) {
-      Task task = queuedTasks.remove();
-      task.threadIndex = threadIndex;
-      task.startNanos = accountedNanos;
-      busyThreads.set(threadIndex);
-    }
   }
 
   private void addTaskSpan(Task task) {
@@ -151,7 +128,7 @@ final class ActivityRecorder {
     long nowNanos = loop.nanoTime();
     if (running) {
       long elapsedNanos = nowNanos - accountedNanos;
-      int busyCount = busyThreads.cardinality();
+      int busyCount = Math.min(threadCount, pendingTasks.size());
       statistics.setComputeNanos(statistics.getComputeNanos() + elapsedNanos * busyCount);
       statistics.setWaitNanos(statistics.getWaitNanos() + elapsedNanos * (threadCount - busyCount));
     }

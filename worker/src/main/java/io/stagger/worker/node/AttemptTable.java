@@ -31,6 +31,7 @@ final class AttemptTable {
 
   private final WorkerEnvironment environment;
   private final AttemptHost host;
+  private final ComputeThreads computeThreads;
   private final Map<Long, StageAttempt> attempts = new LinkedHashMap<>();
   private final Map<String, Map<BlockId, Object>> jobCaches = new HashMap<>();
   private final List<AttemptReport> finalReports = new ArrayList<>();
@@ -45,6 +46,8 @@ final class AttemptTable {
   AttemptTable(WorkerEnvironment environment, AttemptHost host) {
     this.environment = environment;
     this.host = host;
+    computeThreads =
+        new ComputeThreads(environment.loop(), environment.computePool().getThreadCount());
   }
 
   /** Applies the newest directive, and returns whether it ended an attempt. */
@@ -85,7 +88,8 @@ final class AttemptTable {
     }
     Map<BlockId, Object> jobCache =
         jobCaches.computeIfAbsent(assignment.getJobId(), _ -> new LinkedHashMap<>());
-    StageAttempt attempt = new StageAttempt(environment, host, assignment, jobCache);
+    StageAttempt attempt =
+        new StageAttempt(environment, host, computeThreads, assignment, jobCache);
     attempts.put(attemptId, attempt);
     attempt.start();
     applyPlacementChanges();

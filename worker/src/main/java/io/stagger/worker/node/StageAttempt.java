@@ -73,6 +73,7 @@ final class StageAttempt implements StageContext {
   StageAttempt(
       WorkerEnvironment environment,
       AttemptHost host,
+      ComputeThreads computeThreads,
       StageAssignment assignment,
       Map<BlockId, Object> jobCache) {
     this.environment = environment;
@@ -87,7 +88,7 @@ final class StageAttempt implements StageContext {
     groups = new PartitionGroups(assignment.getMembersList());
     placement = Placement.of(assignment);
     loop = new AttemptLoop(environment.loop(), this::failJob);
-    activity = new ActivityRecorder(loop, environment.computePool().getThreadCount());
+    activity = new ActivityRecorder(loop, computeThreads);
     links =
         new AttemptLinks(
             loop, environment.network(), assignment, memberIndex, activity, this::deliver);
@@ -274,7 +275,7 @@ final class StageAttempt implements StageContext {
 
   @Override
   public <T> void compute(String name, Callable<T> task, Consumer<T> onResult) {
-    ActivityRecorder.Task recorded = activity.recordSubmission(name);
+    ComputeThreads.Task recorded = activity.recordSubmission(name);
     submitTask(
         environment.computePool(),
         new AttemptTask<>(name, loop, task),
