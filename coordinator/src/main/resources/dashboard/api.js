@@ -30,33 +30,9 @@ export function takeTokenFromUrl() {
   }
 }
 
-const usesTls = location.protocol === "https:";
-let coordinatorId;
-let processToken;
-
-async function signLines(...lines) {
-  const encoder = new TextEncoder();
-  const algorithm = { name: "HMAC", hash: "SHA-256" };
-  const secret = encoder.encode(getToken());
-  const key = await crypto.subtle.importKey("raw", secret, algorithm, false, ["sign"]);
-  const signature = await crypto.subtle.sign("HMAC", key, encoder.encode(lines.join("\n")));
-  return btoa(String.fromCharCode(...new Uint8Array(signature)));
-}
-
-/** Without TLS, another process may have taken over the port. See ServerProof.java. */
-async function authenticateServer() {
-  const nonce = crypto.randomUUID();
-  const proof = await fetchJson(`/v1/proof?${nonce}`);
-  coordinatorId ??= proof.id;
-  if (proof.signature !== (await signLines("server", coordinatorId, proof.serverNonce, nonce))) {
-    throw new SignInRequiredError("The cluster rejects this token.");
-  }
-  processToken = await signLines("client", proof.serverNonce);
-}
-
 export async function fetchResponse(path) {
   const response = await fetch(path, {
-    headers: { Authorization: `Bearer ${usesTls ? getToken() : processToken}` },
+    headers: { Authorization: `Bearer ${getToken()}` },
     redirect: "error",
     signal: AbortSignal.timeout(30_000),
   });
@@ -75,9 +51,6 @@ export async function fetchJson(path) {
 
 /** Throws unless this coordinator leads, and opens the leader's page if there is another. */
 export async function requireLeader() {
-  if (!usesTls) {
-    await authenticateServer();
-  }
   const coordinator = await fetchJson("/v1/coordinator");
   if (coordinator.leader) {
     return;

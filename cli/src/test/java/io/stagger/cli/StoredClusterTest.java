@@ -32,6 +32,7 @@ class StoredClusterTest {
     addCredentialsAndPorts();
     try {
       runOnCluster("cluster start");
+      assertThat(directory.resolve("cluster/client.json")).content().contains("https://");
       List<JsonNode> jobs = runOnCluster("job list").findParents("algorithm");
       assertThat(jobs)
           .map(job -> job.get("algorithm").asText())
@@ -69,6 +70,9 @@ class StoredClusterTest {
     for (String name : List.of("credentials", "client.json")) {
       Files.move(template.resolve(name), cluster.resolve(name));
     }
+    // Release 0.1.0 served loopback clusters without TLS.
+    Path clientFile = cluster.resolve("client.json");
+    Files.writeString(clientFile, Files.readString(clientFile).replace("https://", "http://"));
     List<String> addresses =
         Files.readAllLines(template.resolve("cluster.properties")).stream()
             .filter(line -> line.startsWith("coordinator-addresses"))

@@ -17,21 +17,32 @@ import java.util.TreeMap;
 /**
  * The file {@code client.json} of a cluster directory: all that a client needs.
  *
- * @param coordinators the base URL of each coordinator, by node id
+ * @param coordinators the base URL of each coordinator, by node id. The scheme {@code http}, which
+ *     earlier releases wrote for loopback, becomes {@code https}.
  * @param token the bearer token of the HTTP API
- * @param certificateAuthority the PEM certificate that {@code https} coordinators must chain to
+ * @param certificateAuthority the PEM certificate that coordinators must chain to
  */
 public record ClientConfig(
     Map<String, URI> coordinators, String token, String certificateAuthority) {
   public static final String FILE_NAME = "client.json";
 
   public ClientConfig {
-    coordinators = Collections.unmodifiableMap(new TreeMap<>(coordinators));
+    Map<String, URI> urls = new TreeMap<>(coordinators);
+    urls.replaceAll((_, url) -> convertToHttps(url));
+    coordinators = Collections.unmodifiableMap(urls);
     Objects.requireNonNull(token, "token is required");
     Objects.requireNonNull(certificateAuthority, "certificateAuthority is required");
     if (coordinators.isEmpty() || token.isEmpty()) {
       throw new IllegalArgumentException("coordinators and token must not be empty");
     }
+  }
+
+  private static URI convertToHttps(URI url) {
+    if (!"https".equals(url.getScheme()) && !"http".equals(url.getScheme())) {
+      throw new IllegalArgumentException(
+          "a coordinator URL must start with https://, but is " + url);
+    }
+    return URI.create("https:" + url.getRawSchemeSpecificPart());
   }
 
   public static ClientConfig read(Path clusterDirectory) {

@@ -6,7 +6,6 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.client.model.ErrorResponse;
 import io.stagger.client.model.Json;
-import io.stagger.client.model.ServerProof;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,10 +16,6 @@ import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
-import java.time.Duration;
-import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -28,27 +23,22 @@ import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one request to one coordinator, once. It uses {@link HttpURLConnection} because that starts
- * much faster than {@code java.net.http} (journal/http-stack.md).
+ * Sends requests over TLS, so only a server with the cluster's certificate receives the token. It
+ * uses {@link HttpURLConnection} because that starts much faster than {@code java.net.http}
+ * (journal/http-stack.md).
  */
-final class HttpTransport {
+final class HttpTransport implements ApiTransport {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
   private final ClientConfig config;
-  private final Map<URI, String> processTokens = new ConcurrentHashMap<>();
   private @Nullable SSLSocketFactory socketFactory;
 
   HttpTransport(ClientConfig config) {
     this.config = config;
   }
 
-  /**
-   * Returns the response body.
-   *
-   * @throws StaggerException with the server's code; or {@code UNAVAILABLE} if no byte of the
-   *     request was sent; or {@code OUTCOME_UNKNOWN} if the connection failed after that
-   */
-  byte[] sendRequest(URI coordinator, ApiRequest request) {
+  @Override
+  public byte[] sendRequest(URI coordinator, ApiRequest request) {
     HttpURLConnection connection;
     try {
       connection = openConnection(coordinator, request);
@@ -74,31 +64,6 @@ final class HttpTransport {
     }
   }
 
-  /**
-   * Must precede other requests to a coordinator process without TLS, which never gets the API
-   * token.
-   */
-  void authenticateServer(String id, URI coordinator, Duration timeout) {
-    if (usesTls(coordinator)) {
-      return;
-    }
-    String nonce = UUID.randomUUID().toString();
-    ApiRequest request =
-        ApiRequest.of("GET", ServerProof.PATH + "?%s", nonce).withResponseTimeout(timeout);
-    ServerProof proof = parseResponse(sendRequest(coordinator, request), ServerProof.class);
-    if (!proof.isValid(config.token(), id, nonce)) {
-      throw new StaggerException(
-          ErrorCode.UNAUTHENTICATED,
-          "%s has another API token, or is not %s".formatted(coordinator, id));
-    }
-    processTokens.put(
-        coordinator, ServerProof.deriveProcessToken(config.token(), proof.serverNonce()));
-  }
-
-  private static boolean usesTls(URI coordinator) {
-    return coordinator.getScheme().equals("https");
-  }
-
   static <T> T parseResponse(byte[] body, Class<T> type) {
     try {
       return Json.parse(body, type);
@@ -110,18 +75,13 @@ final class HttpTransport {
 
   private HttpURLConnection openConnection(URI coordinator, ApiRequest request) throws IOException {
     var connection =
-        (HttpURLConnection)
+        (HttpsURLConnection)
             URI.create(coordinator + request.path()).toURL().openConnection(Proxy.NO_PROXY);
-    if (connection instanceof HttpsURLConnection secureConnection) {
-      secureConnection.setSSLSocketFactory(getSocketFactory());
-      // The cluster's own authority signs for its nodes alone, so the chain identifies the server.
-      secureConnection.setHostnameVerifier((_, _) -> true);
-    }
+    connection.setSSLSocketFactory(getSocketFactory());
+    // The cluster's own authority signs for its nodes alone, so the chain identifies the server.
+    connection.setHostnameVerifier((_, _) -> true);
     connection.setRequestMethod(request.method());
-    String token = usesTls(coordinator) ? config.token() : processTokens.get(coordinator);
-    if (token != null) {
-      connection.setRequestProperty("Authorization", "Bearer " + token);
-    }
+    connection.setRequestProperty("Authorization", "Bearer " + config.token());
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
     connection.setReadTimeout((int) request.responseTimeout().toMillis());
@@ -138,9 +98,7 @@ final class HttpTransport {
       throws IOException {
     int status = connection.getResponseCode();
     if (status == HttpURLConnection.HTTP_UNAUTHORIZED) {
-      throw usesTls(coordinator)
-          ? new StaggerException(ErrorCode.UNAUTHENTICATED, coordinator + " rejects the API token")
-          : new StaggerException(ErrorCode.UNAVAILABLE, coordinator + " has restarted");
+      throw new StaggerException(ErrorCode.UNAUTHENTICATED, coordinator + " rejects the API token");
     }
     byte[] body;
     try (InputStream input =

@@ -32,14 +32,21 @@ final class LeaderConnection {
   }
 
   private final ClientConfig config;
-  private final HttpTransport transport;
+  private final ApiTransport transport;
   private final Duration leaderTimeout;
   private volatile @Nullable URI knownLeader;
 
-  LeaderConnection(ClientConfig config, Duration leaderTimeout) {
+  LeaderConnection(ClientConfig config, ApiTransport transport, Duration leaderTimeout) {
     this.config = config;
     this.leaderTimeout = leaderTimeout;
-    transport = new HttpTransport(config);
+    this.transport = transport;
+  }
+
+  /**
+   * Returns a connection that shares this one's transport, and makes one attempt for each request.
+   */
+  LeaderConnection withoutRetries() {
+    return new LeaderConnection(config, transport, Duration.ZERO);
   }
 
   <T> T sendRequest(ApiRequest request, Class<T> responseType) {
@@ -155,7 +162,6 @@ final class LeaderConnection {
 
   private Probe probeCoordinator(String id, URI url) {
     try {
-      transport.authenticateServer(id, url, PROBE.responseTimeout());
       CoordinatorStatus own =
           HttpTransport.parseResponse(transport.sendRequest(url, PROBE), CoordinatorStatus.class);
       // The configured URL may be a tunnel to the one that the coordinator reports.

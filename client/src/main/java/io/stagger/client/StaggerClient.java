@@ -5,6 +5,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.client.model.ClusterStatus;
 import io.stagger.client.model.CoordinatorStatus;
 import io.stagger.client.model.DatasetStatus;
+import io.stagger.client.model.EmbeddedApi;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.ListingSubmission;
@@ -52,9 +53,24 @@ public final class StaggerClient {
    * @param outageTimeout how long a wait or an export continues without contact to a leader
    */
   public StaggerClient(ClientConfig config, Duration leaderTimeout, Duration outageTimeout) {
+    this(config, new HttpTransport(config), leaderTimeout, outageTimeout);
+  }
+
+  private StaggerClient(
+      ClientConfig config, ApiTransport transport, Duration leaderTimeout, Duration outageTimeout) {
     this.config = config;
-    leader = new LeaderConnection(config, leaderTimeout);
+    leader = new LeaderConnection(config, transport, leaderTimeout);
     watcher = new JobWatcher(leader, outageTimeout);
+  }
+
+  /** Returns the client of a cluster whose sole coordinator runs in this process. */
+  public static StaggerClient createEmbedded(ClientConfig config, EmbeddedApi api) {
+    return new StaggerClient(
+        config,
+        (_, request) ->
+            api.handleRequest(request.method(), URI.create(request.path()), request.body()),
+        DEFAULT_LEADER_TIMEOUT,
+        DEFAULT_OUTAGE_TIMEOUT);
   }
 
   /** Returns once the job is accepted, or has ended without being accepted. */
@@ -160,7 +176,7 @@ public final class StaggerClient {
    * Waits for a cluster that is starting, until it has a leader and {@code workerCount} workers.
    */
   public ClusterStatus waitForWorkers(int workerCount, Duration timeout) {
-    var connection = new LeaderConnection(config, Duration.ZERO);
+    LeaderConnection connection = leader.withoutRetries();
     var backoff = new Backoff();
     String state;
     do {

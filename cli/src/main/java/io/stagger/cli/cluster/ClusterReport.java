@@ -58,6 +58,14 @@ record ClusterReport(List<NodeReport> nodes, boolean acceptingJobs, @Nullable St
         throw e;
       }
     }
+    return createReport(localNodes, coordinators, status);
+  }
+
+  /** {@code status} is newer than {@code coordinators}, and null if no leader answers. */
+  static ClusterReport createReport(
+      Map<String, Node> localNodes,
+      List<CoordinatorStatus> coordinators,
+      @Nullable ClusterStatus status) {
     Map<String, NodeReport> reports = new LinkedHashMap<>();
     for (CoordinatorStatus coordinator : coordinators) {
       boolean leader = status != null && status.leader().equals(coordinator.id());
@@ -66,7 +74,8 @@ record ClusterReport(List<NodeReport> nodes, boolean acceptingJobs, @Nullable St
           new NodeReport(
               coordinator.id(),
               "coordinator",
-              coordinator.state().name(),
+              // The leader has answered after its probe, which may have timed out.
+              (leader ? CoordinatorStatus.State.UP : coordinator.state()).name(),
               null,
               null,
               leader,
@@ -111,12 +120,13 @@ record ClusterReport(List<NodeReport> nodes, boolean acceptingJobs, @Nullable St
         storage);
   }
 
+  /** A coordinator that answers is up even without a known process, as under another supervisor. */
   private static NodeReport addProcess(NodeReport report, Node node) {
     Long pid = node.findProcess().map(ProcessHandle::pid).orElse(null);
     return new NodeReport(
         report.id(),
         report.role(),
-        pid == null ? "DOWN" : report.state(),
+        pid == null && node.role() == Node.Role.WORKER ? "DOWN" : report.state(),
         pid,
         node.getDataDirectory().toString(),
         report.leader(),

@@ -51,9 +51,8 @@ public final class CoordinatorCommand extends ClusterCommand {
     System.setProperty(LogConfiguration.LEVEL_PROPERTY, "info");
     ClusterDirectory cluster = ClusterDirectory.open(getClusterPath());
     Node node = cluster.getNode(nodeId, Node.Role.COORDINATOR, 0);
-    NodeMain.startCoordinator(
-            cluster, node, cluster.readSettings(node).withOverrides(options.toMap()))
-        .awaitTermination();
+    NodeMain.runCoordinator(
+        cluster, node, cluster.readSettings(node).withOverrides(options.toMap()));
     return ExitCodes.SUCCESS;
   }
 }

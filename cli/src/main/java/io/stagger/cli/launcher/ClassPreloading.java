@@ -18,6 +18,7 @@ import java.security.Signature;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
@@ -47,6 +48,7 @@ public final class ClassPreloading {
       preloadNode();
     } else {
       preloadTls();
+      startTask(HttpsURLConnection::getDefaultSSLSocketFactory);
     }
   }
 
@@ -55,13 +57,13 @@ public final class ClassPreloading {
     startTask(Epoll::isAvailable);
     preloadTls();
     startTask(() -> ByteBufAllocator.DEFAULT.directBuffer().release());
-    startTask(ClassPreloading::verifySignature);
     startTask(
         () -> JobSpec.parseFrom(JobSpec.newBuilder().putTuning("", "").build().toByteArray()));
   }
 
   private static void preloadTls() {
     startTask(() -> SSLContext.getInstance("TLSv1.3"));
+    startTask(ClassPreloading::verifySignature);
   }
 
   private static boolean verifySignature() throws GeneralSecurityException {

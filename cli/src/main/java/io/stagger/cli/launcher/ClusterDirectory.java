@@ -125,6 +125,14 @@ public record ClusterDirectory(Path path) {
     return config;
   }
 
+  /** Replaces the {@code http} URLs that earlier releases wrote, for scripts that read the file. */
+  public void upgradeClientConfig() throws IOException {
+    Path file = path.resolve(ClientConfig.FILE_NAME);
+    if (Files.exists(file) && Files.readString(file).contains("http://")) {
+      ClientConfig.read(path).write(path);
+    }
+  }
+
   private void createNodesDirectory() throws IOException {
     Files.createDirectory(
         path.resolve("nodes"),

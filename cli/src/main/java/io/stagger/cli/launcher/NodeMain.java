@@ -1,5 +1,6 @@
 package io.stagger.cli.launcher;
 
+import io.stagger.coordinator.server.CoordinatorAddress;
 import io.stagger.coordinator.server.CoordinatorConfig;
 import io.stagger.coordinator.server.CoordinatorServer;
 import io.stagger.worker.server.WorkerConfig;
@@ -42,7 +43,7 @@ public final class NodeMain {
               Integer.parseInt(arguments[1]));
       Settings settings = cluster.readSettings(node);
       switch (node.role()) {
-        case COORDINATOR -> startCoordinator(cluster, node, settings).awaitTermination();
+        case COORDINATOR -> runCoordinator(cluster, node, settings);
         case WORKER ->
             runWorker(
                 cluster,
@@ -56,20 +57,25 @@ public final class NodeMain {
     }
   }
 
-  public static CoordinatorServer startCoordinator(
-      ClusterDirectory cluster, Node node, Settings settings) throws IOException {
-    // A machine's own name may resolve to a loopback address, so TLS ports listen on all addresses.
-    boolean usesTls =
-        settings.getCoordinators().stream()
-            .allMatch(address -> address.toUrl().getScheme().equals("https"));
-    return CoordinatorServer.start(
-        new CoordinatorConfig(
-            node.id(),
-            settings.getCoordinators(),
-            getDataDirectory(node, settings),
-            cluster.getCredentialsDirectory(),
-            Boolean.parseBoolean(settings.values().get("force-vote")),
-            settings.values().getOrDefault("bind-host", usesTls ? "0.0.0.0" : null)));
+  /** Runs a coordinator until the process ends. */
+  public static void runCoordinator(ClusterDirectory cluster, Node node, Settings settings)
+      throws IOException, InterruptedException {
+    CoordinatorServer.start(createCoordinatorConfig(cluster, node, settings), true)
+        .awaitTermination();
+  }
+
+  static CoordinatorConfig createCoordinatorConfig(
+      ClusterDirectory cluster, Node node, Settings settings) {
+    // A machine's own name may resolve to a loopback address, so other clusters bind all addresses.
+    boolean isLoopbackCluster =
+        settings.getCoordinators().stream().anyMatch(CoordinatorAddress::hasLoopbackHost);
+    return new CoordinatorConfig(
+        node.id(),
+        settings.getCoordinators(),
+        getDataDirectory(node, settings),
+        cluster.getCredentialsDirectory(),
+        Boolean.parseBoolean(settings.values().get("force-vote")),
+        settings.values().getOrDefault("bind-host", isLoopbackCluster ? null : "0.0.0.0"));
   }
 
   /** Runs a worker until the process ends. */

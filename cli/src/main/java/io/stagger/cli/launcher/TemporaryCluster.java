@@ -37,7 +37,7 @@ public final class TemporaryCluster implements AutoCloseable {
     files.runBeforeDeletion(this::stopNodes);
   }
 
-  /** Starts a cluster that uses all available cores, for one client's jobs. */
+  /** Starts a cluster that uses all available cores, for the jobs of this process alone. */
   public static TemporaryCluster startForMachine(Map<String, String> overrides)
       throws IOException, InterruptedException {
     // Two workers give two failure domains. About four threads each were measured to be fastest.
@@ -48,16 +48,21 @@ public final class TemporaryCluster implements AutoCloseable {
     int threadCount = Math.ceilDiv(coreCount, Math.max(1, workerCount));
     var settings =
         new Settings(Map.of("workers", "" + workerCount, "worker-threads", "" + threadCount));
-    return start(1, settings.withOverrides(overrides).values());
+    return start(1, settings.withOverrides(overrides).values(), false);
   }
 
   /** Returns once the cluster accepts jobs. A sole coordinator runs inside this process. */
   public static TemporaryCluster start(int coordinatorCount, Map<String, String> settings)
       throws IOException, InterruptedException {
+    return start(coordinatorCount, settings, true);
+  }
+
+  private static TemporaryCluster start(
+      int coordinatorCount, Map<String, String> settings, boolean opensApiPort)
+      throws IOException, InterruptedException {
     TemporaryCluster cluster = new TemporaryCluster(coordinatorCount);
     try {
-      cluster.startNodes(coordinatorCount == 1, settings);
-
+      cluster.startNodes(coordinatorCount == 1, opensApiPort, settings);
       return cluster;
     } catch (IOException | InterruptedException | RuntimeException e) {
       cluster.close();
@@ -78,7 +83,8 @@ public final class TemporaryCluster implements AutoCloseable {
     files.close();
   }
 
-  private void startNodes(boolean embedCoordinator, Map<String, String> settings)
+  private void startNodes(
+      boolean embedCoordinator, boolean opensApiPort, Map<String, String> settings)
       throws IOException, InterruptedException {
 
     directory.updateMachineSettings(settings);
@@ -93,11 +99,18 @@ public final class TemporaryCluster implements AutoCloseable {
     launcher.sendStartSignal(launched);
 
     if (embedCoordinator) {
-      embeddedCoordinator =
-          NodeMain.startCoordinator(directory, nodes.getFirst(), directory.readSettings());
+      CoordinatorServer coordinator =
+          CoordinatorServer.start(
+              NodeMain.createCoordinatorConfig(
+                  directory, nodes.getFirst(), directory.readSettings()),
+              opensApiPort);
+      embeddedCoordinator = coordinator;
+      client =
+          StaggerClient.createEmbedded(
+              directory.writeClientConfig(addresses, credentials), coordinator.getEmbeddedApi());
+    } else {
+      client = new StaggerClient(directory.writeClientConfig(addresses, credentials));
     }
-
-    client = new StaggerClient(directory.writeClientConfig(addresses, credentials));
     launcher.waitUntilReady(client, START_TIMEOUT);
   }
 

@@ -2,13 +2,11 @@ package io.stagger.coordinator.http;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
-import io.stagger.client.model.ServerProof;
-import io.stagger.coordinator.core.ClusterService;
+import io.stagger.transport.security.ClientCredentials;
 import io.stagger.transport.security.ClusterCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -19,10 +17,11 @@ import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The HTTP port of a coordinator: authentication, error responses and redirects to the leader. */
+/** The HTTPS port of a coordinator: authentication, error responses and redirects to the leader. */
 public final class ApiServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
 
+  private static final String BEARER_PREFIX = "Bearer ";
   private static final int WRITE_CHUNK_BYTES = 64 << 10;
 
   static {
@@ -33,35 +32,24 @@ public final class ApiServer implements AutoCloseable {
     System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "4096");
   }
 
-  private final Router router = new Router();
+  private final Router router;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final Authenticator authenticator;
+  private final ClientCredentials clientCredentials;
   private final LocalCoordinator coordinator;
-  private final HttpServer server;
+  private final HttpsServer server;
 
-  /** Starts serving on {@code bindAddress}, with TLS if the coordinator's URL is {@code https}. */
+  /** Starts serving on {@code bindAddress}. */
   public ApiServer(
       InetSocketAddress bindAddress,
       ClusterCredentials credentials,
       LocalCoordinator coordinator,
-      ClusterService service)
+      Router router)
       throws IOException {
-    authenticator = new Authenticator(credentials.getClientCredentials(), coordinator.nodeId());
+    clientCredentials = credentials.getClientCredentials();
     this.coordinator = coordinator;
-    new JobRoutes(service).addTo(router);
-    new TransferRoutes(service).addTo(router);
-    new ClusterRoutes(service, coordinator).addTo(router);
-    if (coordinator.getUrl().getScheme().equals("https")) {
-      HttpsServer secureServer = HttpsServer.create();
-      secureServer.setHttpsConfigurator(new HttpsConfigurator(credentials.createSslContext()));
-      server = secureServer;
-    } else if (!bindAddress.isUnresolved() && bindAddress.getAddress().isLoopbackAddress()) {
-      server = HttpServer.create();
-    } else {
-      throw StaggerException.invalidInput(
-          "%s has no TLS, so it must listen on loopback, not on %s"
-              .formatted(coordinator.getUrl(), bindAddress.getHostString()));
-    }
+    this.router = router;
+    server = HttpsServer.create();
+    server.setHttpsConfigurator(new HttpsConfigurator(credentials.createSslContext()));
     try {
       server.bind(bindAddress, 1024);
     } catch (IOException e) {
@@ -100,11 +88,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private Response createResponse(HttpExchange exchange) throws IOException {
-    URI target = exchange.getRequestURI();
-    if (ServerProof.PATH.equals(target.getRawPath()) && target.getRawQuery() != null) {
-      return Response.ofJson(authenticator.createProof(target.getRawQuery()));
-    }
-    boolean authenticated = authenticator.isAuthenticated(exchange);
+    boolean authenticated = isAuthenticated(exchange);
     Optional<Response> dashboardFile = DashboardFiles.findFile(exchange, authenticated);
     if (dashboardFile.isPresent()) {
       return dashboardFile.get();
@@ -116,7 +100,12 @@ public final class ApiServer implements AutoCloseable {
               "the bearer token is missing or belongs to another cluster"));
     }
     try {
-      return router.dispatchRequest(exchange);
+      String length = exchange.getRequestHeaders().getFirst("Content-Length");
+      return router.dispatchRequest(
+          exchange.getRequestMethod(),
+          exchange.getRequestURI(),
+          length == null ? 0 : Long.parseLong(length),
+          exchange.getRequestBody());
     } catch (Request.BodyTooLargeException e) {
       return Response.ofError(StaggerException.invalidInput(String.valueOf(e.getMessage())))
           .withStatus(413);
@@ -129,6 +118,13 @@ public final class ApiServer implements AutoCloseable {
               new StaggerException(ErrorCode.OUTCOME_UNKNOWN, "internal error: " + e))
           .withStatus(500);
     }
+  }
+
+  private boolean isAuthenticated(HttpExchange exchange) {
+    String header = exchange.getRequestHeaders().getFirst("Authorization");
+    return header != null
+        && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+        && clientCredentials.matchesApiToken(header.substring(BEARER_PREFIX.length()));
   }
 
   private Response createErrorResponse(HttpExchange exchange, StaggerException failure) {

@@ -1,10 +1,11 @@
 package io.stagger.coordinator.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.sun.net.httpserver.HttpExchange;
 import io.stagger.api.StaggerException;
 import io.stagger.client.model.Json;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -13,9 +14,10 @@ import java.util.Optional;
 /**
  * An authenticated HTTP request.
  *
+ * @param declaredLength the length that the client announced for {@code content}, or 0
  * @param pathParameters the decoded path segments that the route's wildcards matched
  */
-record Request(HttpExchange exchange, List<String> pathParameters) {
+record Request(URI target, long declaredLength, InputStream content, List<String> pathParameters) {
   private static final int MAX_JSON_BYTES = 8 << 20;
 
   /** The body exceeds the limit of its route. */
@@ -32,7 +34,7 @@ record Request(HttpExchange exchange, List<String> pathParameters) {
   }
 
   Optional<String> findQueryParameter(String name) {
-    String query = Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "");
+    String query = Objects.requireNonNullElse(target.getQuery(), "");
     return Arrays.stream(query.split("&", -1))
         .filter(pair -> pair.startsWith(name + "="))
         .map(pair -> pair.substring(name.length() + 1))
@@ -54,11 +56,10 @@ record Request(HttpExchange exchange, List<String> pathParameters) {
   }
 
   byte[] readBody(int maxBytes) throws IOException {
-    String declaredLength = exchange.getRequestHeaders().getFirst("Content-Length");
-    if (declaredLength != null && Long.parseLong(declaredLength) > maxBytes) {
+    if (declaredLength > maxBytes) {
       throw new BodyTooLargeException(maxBytes);
     }
-    byte[] body = exchange.getRequestBody().readNBytes(maxBytes + 1);
+    byte[] body = content.readNBytes(maxBytes + 1);
     if (body.length > maxBytes) {
       throw new BodyTooLargeException(maxBytes);
     }

@@ -21,12 +21,14 @@ public record CoordinatorAddress(
     }
   }
 
-  /** Returns the base URL of the HTTP API: {@code http} on loopback, otherwise {@code https}. */
+  /** Returns the base URL of the HTTP API. */
   public URI toUrl() {
-    // No name is resolved, so that every machine derives the same scheme.
+    return URI.create("https://" + NetUtil.toSocketAddressString(host, httpPort));
+  }
+
+  /** Resolves no name, so that every machine gets the same answer. */
+  public boolean hasLoopbackHost() {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
-    boolean loopback = literal == null ? host.equals("localhost") : literal.isLoopbackAddress();
-    return URI.create(
-        (loopback ? "http://" : "https://") + NetUtil.toSocketAddressString(host, httpPort));
+    return literal == null ? host.equals("localhost") : literal.isLoopbackAddress();
   }
 }

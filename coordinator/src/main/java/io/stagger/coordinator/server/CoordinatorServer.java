@@ -3,6 +3,7 @@ package io.stagger.coordinator.server;
 import io.netty.util.NetUtil;
 import io.stagger.client.model.ClusterStatus;
 import io.stagger.client.model.CoordinatorStatus;
+import io.stagger.client.model.EmbeddedApi;
 import io.stagger.client.model.ExportSubmission;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
@@ -11,6 +12,7 @@ import io.stagger.coordinator.core.Coordinator;
 import io.stagger.coordinator.core.CoordinatorSettings;
 import io.stagger.coordinator.http.ApiServer;
 import io.stagger.coordinator.http.LocalCoordinator;
+import io.stagger.coordinator.http.Router;
 import io.stagger.coordinator.raft.RaftSettings;
 import io.stagger.coordinator.raft.RatisLog;
 import io.stagger.files.FileOperations;
@@ -43,8 +45,10 @@ public final class CoordinatorServer implements AutoCloseable {
 
   private final Deque<AutoCloseable> resources;
   private final RatisLog log;
+  private final Router router;
 
-  private CoordinatorServer(CoordinatorConfig config, Deque<AutoCloseable> resources)
+  private CoordinatorServer(
+      CoordinatorConfig config, boolean opensApiPort, Deque<AutoCloseable> resources)
       throws IOException {
     this.resources = resources;
     CoordinatorAddress address = config.getLocalAddress();
@@ -87,13 +91,16 @@ public final class CoordinatorServer implements AutoCloseable {
     var coordinator =
         new LocalCoordinator(
             config.nodeId(), mapByNodeId(config, CoordinatorAddress::toUrl), log::getStatus);
-    resources.push(
-        new ApiServer(
-            new InetSocketAddress(config.getBindHost(), address.httpPort()),
-            credentials,
-            coordinator,
-            core.getService()));
-    LOG.info("Coordinator {} serves {}", config.nodeId(), address.toUrl());
+    router = new Router(core.getService(), coordinator);
+    if (opensApiPort) {
+      resources.push(
+          new ApiServer(
+              new InetSocketAddress(config.getBindHost(), address.httpPort()),
+              credentials,
+              coordinator,
+              router));
+      LOG.info("Coordinator {} serves {}", config.nodeId(), address.toUrl());
+    }
   }
 
   /**
@@ -115,17 +122,26 @@ public final class CoordinatorServer implements AutoCloseable {
         .start(ManagementFactory::getPlatformMBeanServer);
   }
 
-  /** Returns once the ports are open. Catching up and elections continue in the background. */
-  public static CoordinatorServer start(CoordinatorConfig config) throws IOException {
+  /**
+   * Returns once the ports are open. Catching up and elections continue in the background.
+   *
+   * @param opensApiPort false if the only client uses {@link #getEmbeddedApi}
+   */
+  public static CoordinatorServer start(CoordinatorConfig config, boolean opensApiPort)
+      throws IOException {
     preloadClasses();
     FileOperations.createPrivateDirectories(config.dataDirectory());
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
-      return new CoordinatorServer(config, resources);
+      return new CoordinatorServer(config, opensApiPort, resources);
     } catch (IOException | RuntimeException e) {
       closeResources(resources);
       throw e;
     }
+  }
+
+  public EmbeddedApi getEmbeddedApi() {
+    return router;
   }
 
   /** Blocks until {@link #close}, or throws once the log fails, as it does on a full disk. */

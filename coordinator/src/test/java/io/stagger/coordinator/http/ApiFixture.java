@@ -24,12 +24,12 @@ final class ApiFixture implements AutoCloseable {
   final ClientConfig config;
   final ApiServer leader;
   private final ApiServer follower;
-  private final ClusterCredentials credentials;
+  final ClusterCredentials credentials;
 
-  ApiFixture(Path directory, String scheme) throws IOException {
+  ApiFixture(Path directory) throws IOException {
     credentials = ClusterCredentials.generate(Files.createDirectories(directory), List.of());
-    leaderUrl = URI.create(scheme + "://127.0.0.1:" + FreePorts.findPort());
-    followerUrl = URI.create(scheme + "://127.0.0.1:" + FreePorts.findPort());
+    leaderUrl = URI.create("https://127.0.0.1:" + FreePorts.findPort());
+    followerUrl = URI.create("https://127.0.0.1:" + FreePorts.findPort());
     config =
         new ClientConfig(
             Map.of("coordinator-0", followerUrl, "coordinator-1", leaderUrl),
@@ -43,12 +43,13 @@ final class ApiFixture implements AutoCloseable {
 
   private ApiServer startServer(String nodeId, FakeClusterService backend) throws IOException {
     var status = new RaftStatus(true, nodeId.equals("coordinator-1"), "coordinator-1", 3, 17);
+    var coordinator = new LocalCoordinator(nodeId, config.coordinators(), () -> status);
     return new ApiServer(
         new InetSocketAddress(
             InetAddress.getLoopbackAddress(), config.coordinators().get(nodeId).getPort()),
         credentials,
-        new LocalCoordinator(nodeId, config.coordinators(), () -> status),
-        backend);
+        coordinator,
+        new Router(backend, coordinator));
   }
 
   @Override

@@ -64,12 +64,13 @@ class ApiServerTest {
                           .setBlockBytes(6)))
           .build();
 
-  @AutoClose final HttpClient http = HttpClient.newHttpClient();
+  @AutoClose HttpClient http;
   @AutoClose ApiFixture api;
 
   @BeforeEach
   void startServers(@TempDir Path directory) throws Exception {
-    api = new ApiFixture(directory, "http");
+    api = new ApiFixture(directory);
+    http = HttpClient.newBuilder().sslContext(api.credentials.createSslContext()).build();
   }
 
   @ParameterizedTest
@@ -112,7 +113,10 @@ class ApiServerTest {
 
   @Test
   void refusesAnOversizedBodyWithoutReadingIt() throws Exception {
-    try (var socket = new Socket(InetAddress.getLoopbackAddress(), api.leaderUrl.getPort())) {
+    try (Socket socket =
+        http.sslContext()
+            .getSocketFactory()
+            .createSocket(InetAddress.getLoopbackAddress(), api.leaderUrl.getPort())) {
       socket.setSoTimeout(30_000);
       String head =
           "POST /v1/jobs HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: 9000000000\r\n\r\n"

@@ -62,6 +62,7 @@ class DashboardTest {
                 "--disable-dev-shm-usage",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
                 "--window-size=1300,1500");
+    options.setAcceptInsecureCerts(true);
     if (System.getProperty("user.name").equals("root")) {
       // Chromium does not start as root with its sandbox.
       options.addArguments("--no-sandbox");
@@ -84,7 +85,7 @@ class DashboardTest {
 
   @BeforeEach
   void startServers(@TempDir Path directory) throws IOException {
-    api = new ApiFixture(directory, "http");
+    api = new ApiFixture(directory);
   }
 
   @Test

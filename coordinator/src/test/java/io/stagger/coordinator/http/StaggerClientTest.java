@@ -3,7 +3,8 @@ package io.stagger.coordinator.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.graph.VertexIds;
 import io.stagger.api.result.ResultCodec;
@@ -21,6 +22,7 @@ import io.stagger.coordinator.proto.JobView;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.JobSummary;
+import io.stagger.transport.security.ClusterCredentials;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
@@ -43,6 +45,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client against the real HTTP server. */
 class StaggerClientTest {
@@ -56,7 +60,7 @@ class StaggerClientTest {
 
   @BeforeEach
   void startServers(@TempDir Path credentialsDirectory) throws IOException {
-    api = new ApiFixture(credentialsDirectory, "https");
+    api = new ApiFixture(credentialsDirectory);
     client = new StaggerClient(api.config);
     request.setInput(
         JobInput.of(Files.writeString(directory.resolve("edges"), "1 2\n").toString()));
@@ -99,7 +103,7 @@ class StaggerClientTest {
   void silentCoordinatorGetsNoSubmission() throws IOException {
     try (var silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
       var urls =
-          Map.of("a", URI.create("http://127.0.0.1:" + silent.getLocalPort()), "b", api.leaderUrl);
+          Map.of("a", URI.create("https://127.0.0.1:" + silent.getLocalPort()), "b", api.leaderUrl);
       client =
           new StaggerClient(
               new ClientConfig(urls, api.config.token(), api.config.certificateAuthority()),
@@ -123,60 +127,41 @@ class StaggerClientTest {
   }
 
   @Test
-  void rejectsAnotherClustersTokenAndCertificate() throws IOException {
-    try (var other = new ApiFixture(directory.resolve("other"), "https")) {
+  void rejectsAnotherClustersToken() throws IOException {
+    try (var other = new ApiFixture(directory.resolve("other"))) {
       var wrongToken =
           new ClientConfig(
               api.config.coordinators(), other.config.token(), api.config.certificateAuthority());
       assertFailsWith(new StaggerClient(wrongToken)::listJobs, ErrorCode.UNAUTHENTICATED);
-      var wrongAuthority =
-          new ClientConfig(
-              api.config.coordinators(), api.config.token(), other.config.certificateAuthority());
-      assertFailsWith(
-              new StaggerClient(wrongAuthority, Duration.ZERO)::listJobs, ErrorCode.UNAVAILABLE)
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"https", "http"})
+  void serverWithAnotherCertificateReceivesNoRequest(String configuredScheme) throws IOException {
+    ClusterCredentials credentials = ClusterCredentials.generate(directory, List.of());
+    List<URI> requests = new CopyOnWriteArrayList<>();
+    HttpsServer server =
+        HttpsServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            exchange -> {
+              requests.add(exchange.getRequestURI());
+              exchange.close();
+            });
+    server.setHttpsConfigurator(new HttpsConfigurator(credentials.createSslContext()));
+    server.start();
+    try {
+      URI url = URI.create(configuredScheme + "://127.0.0.1:" + server.getAddress().getPort());
+      var config =
+          new ClientConfig(Map.of("a", url), api.config.token(), api.config.certificateAuthority());
+      assertFailsWith(new StaggerClient(config, Duration.ZERO)::listJobs, ErrorCode.UNAVAILABLE)
           .hasMessageContaining("PKIX");
+    } finally {
+      server.stop(0);
     }
-  }
-
-  @Test
-  void otherServerOnALoopbackPortNeverGetsTheToken() throws IOException {
-    try (var plain = new ApiFixture(directory.resolve("plain"), "http")) {
-      client = new StaggerClient(plain.config, SHORT_TIMEOUT);
-      assertThat(submitJob().accepted()).isTrue();
-      plain.leader.close();
-      List<String> requests = new CopyOnWriteArrayList<>();
-      HttpServer other =
-          HttpServer.create(
-              new InetSocketAddress(InetAddress.getLoopbackAddress(), plain.leaderUrl.getPort()),
-              0,
-              "/",
-              exchange -> {
-                requests.add(
-                    exchange.getRequestURI() + " " + exchange.getRequestHeaders().entrySet());
-                exchange.sendResponseHeaders(401, -1);
-                exchange.close();
-              });
-      other.start();
-      try {
-        assertFailsWith(client::listJobs, ErrorCode.UNAVAILABLE);
-      } finally {
-        other.stop(0);
-      }
-      assertThat(requests).isNotEmpty().noneMatch(text -> text.contains(plain.config.token()));
-    }
-  }
-
-  @Test
-  void rejectsAProofOfAnotherTokenOrCoordinator() throws IOException {
-    try (var plain = new ApiFixture(directory.resolve("plain"), "http")) {
-      for (ClientConfig config :
-          List.of(
-              new ClientConfig(plain.config.coordinators(), api.config.token(), ""),
-              new ClientConfig(
-                  Map.of("coordinator-0", plain.leaderUrl), plain.config.token(), ""))) {
-        assertFailsWith(new StaggerClient(config)::listJobs, ErrorCode.UNAUTHENTICATED);
-      }
-    }
+    assertThat(requests).isEmpty();
   }
 
   @Test

@@ -10,17 +10,19 @@ import io.stagger.client.JobRequest;
 import io.stagger.client.StaggerClient;
 import io.stagger.client.model.InputKind;
 import io.stagger.coordinator.FreePorts;
+import io.stagger.transport.security.ClientCredentials;
 import io.stagger.transport.security.ClusterCredentials;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorServerTest {
   private final CoordinatorAddress address =
@@ -36,14 +38,23 @@ class CoordinatorServerTest {
   void createCluster() throws IOException {
     String token =
         ClusterCredentials.generate(directory, List.of()).getClientCredentials().getApiToken();
-    new ClientConfig(Map.of(address.id(), address.toUrl()), token, "").write(directory);
+    new ClientConfig(
+            Map.of(address.id(), address.toUrl()),
+            token,
+            Files.readString(directory.resolve(ClientCredentials.CA_CERTIFICATE_FILE)))
+        .write(directory);
     CoordinatorServer.format(createConfig());
   }
 
-  @Test
-  void clusterWithoutWorkersRefusesJobs() throws IOException {
-    try (var _ = CoordinatorServer.start(createConfig())) {
-      var client = new StaggerClient(ClientConfig.read(directory));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void clusterWithoutWorkersRefusesJobs(boolean opensApiPort) throws IOException {
+    try (var server = CoordinatorServer.start(createConfig(), opensApiPort)) {
+      ClientConfig config = ClientConfig.read(directory);
+      StaggerClient client =
+          opensApiPort
+              ? new StaggerClient(config)
+              : StaggerClient.createEmbedded(config, server.getEmbeddedApi());
       client.waitForWorkers(0, Duration.ofSeconds(60));
       JobRequest request =
           JobRequest.forAlgorithm("pagerank", InputKind.GRAPH).setInput(JobInput.of("edges"));
@@ -56,12 +67,12 @@ class CoordinatorServerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "127.0.0.1, http://127.0.0.1:1",
-    "::1, http://[::1]:1",
+    "127.0.0.1, https://127.0.0.1:1",
+    "::1, https://[::1]:1",
     "192.0.2.7, https://192.0.2.7:1",
     "host-a, https://host-a:1"
   })
-  void usesTlsExceptOnLoopback(String host, String expectedUrl) {
+  void usesTlsOnEveryHost(String host, String expectedUrl) {
     assertThat(new CoordinatorAddress("a", host, 1, 2, 3).toUrl()).hasToString(expectedUrl);
   }
 
