@@ -6,6 +6,7 @@ import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.StageCommit;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.CommitRequest;
+import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.LeaderReply;
@@ -96,7 +97,8 @@ final class CommitQueue {
     ResourceEstimate estimate = request.getManifest().getEstimate();
     String shortage = admission.findShortage(estimate, stage.listLiveWorkers());
     if (shortage != null) {
-      scheduler.failJob(stage.job(), FailureKind.FAILURE_KIND_REFUSED, shortage);
+      Failure.Builder refusal = Failure.newBuilder().setKind(FailureKind.FAILURE_KIND_REFUSED);
+      scheduler.failAttempt(stage, refusal.setMessage(shortage).build(), false);
       return false;
     }
     return scheduler.proceedUnlessBlocked(

@@ -62,6 +62,7 @@ final class JobScheduler {
   private final Admission admission;
   private final RepairScheduler repair;
   private final LateWorkerPolicy lateWorkers;
+  private final DeferredFailures deferredFailures;
   private final int maxRunningJobs;
   private final Map<String, JobTimers> timersByJob = new HashMap<>();
 
@@ -79,13 +80,16 @@ final class JobScheduler {
     this.repair = repair;
     this.maxRunningJobs = maxRunningJobs;
     lateWorkers = new LateWorkerPolicy(sessions, admission);
+    deferredFailures = new DeferredFailures(term.getState().getWorkers(), sessions);
     jobs = term.getState().getJobs();
     blocks = term.getState().getBlocks();
   }
 
   void advanceJobs() {
     List<JobRecord> activeJobs = jobs.listActiveJobs();
-    timersByJob.keySet().retainAll(activeJobs.stream().map(JobRecord::getId).toList());
+    List<String> activeIds = activeJobs.stream().map(JobRecord::getId).toList();
+    timersByJob.keySet().retainAll(activeIds);
+    deferredFailures.retainJobs(activeIds);
     if (activeJobs.isEmpty()) {
       return;
     }
@@ -132,8 +136,11 @@ final class JobScheduler {
         } else if (stage.isRunning()) {
           long startNanos =
               timers.startNanosByAttempt.computeIfAbsent(stage.getAttemptId(), _ -> nowNanos);
-          if (lateWorkers.shouldRestart(stage, Duration.ofNanos(nowNanos - startNanos))) {
-            abortAttempt(stage, "a member is silent");
+          String reason =
+              lateWorkers.findRestartReason(
+                  stage, Duration.ofNanos(nowNanos - startNanos), responsive);
+          if (reason != null) {
+            abortAttempt(stage, reason);
           }
         }
       }
@@ -142,7 +149,13 @@ final class JobScheduler {
 
   private void startAttempt(JobStage stage, List<WorkerInfo> responsive) {
     JobRecord job = stage.job();
-    if (!stage.listRequiredInputs().stream().allMatch(input -> isReadable(job, input))
+    Failure expired = deferredFailures.findExpiredFailure(job.getId());
+    if (expired != null) {
+      failJob(job, expired);
+      return;
+    }
+    if (!proceedUnlessBlocked(job, deferredFailures.updateWaitReason(job.getId()))
+        || !stage.listRequiredInputs().stream().allMatch(input -> isReadable(job, input))
         || (stage.getSource().hasEstimate()
             && !proceedUnlessBlocked(
                 job, admission.reserveMemory(job, stage.getSource().getEstimate(), responsive)))
@@ -200,7 +213,8 @@ final class JobScheduler {
     }
     long elapsedNanos = term.getLoop().nanoTime() - confirmation.startNanos();
     if (unconfirmed.isEmpty()) {
-      if (monitor.getActivity(job.getId()).hasFinalStatistics()
+      if (JobTable.isAuxiliary(job)
+          || monitor.getActivity(job.getId()).hasFinalStatistics()
           || elapsedNanos > STATISTICS_TIMEOUT_NANOS) {
         // The entry has no effect if a holder is lost first; confirmation then starts again.
         timers.confirmation = null;
@@ -242,7 +256,7 @@ final class JobScheduler {
       if (!report.getClosed()) {
         admitModel(stage, report.getModelBytes());
       } else if (report.hasFailure()) {
-        failJob(stage.job(), report.getFailure());
+        failAttempt(stage, report.getFailure(), report.getNeedsAbsentHosts());
       } else {
         getTimers(stage.job()).earliestStartNanos = term.getLoop().nanoTime() + RESTART_DELAY_NANOS;
         abortAttempt(stage, report.getRestartReason());
@@ -275,7 +289,16 @@ final class JobScheduler {
         LogEntry.newBuilder().setAbortAttempt(stage.getAttemptId()));
   }
 
-  void failJob(JobRecord job, FailureKind kind, String message) {
+  /** Fails the job, unless the workers that the attempt lacks may return and avoid the failure. */
+  void failAttempt(JobStage stage, Failure failure, boolean needsAllHosts) {
+    if (deferredFailures.tryDeferFailure(stage, failure, needsAllHosts)) {
+      abortAttempt(stage, failure.getMessage());
+    } else {
+      failJob(stage.job(), failure);
+    }
+  }
+
+  private void failJob(JobRecord job, FailureKind kind, String message) {
     failJob(job, Failure.newBuilder().setKind(kind).setMessage(message).build());
   }
 

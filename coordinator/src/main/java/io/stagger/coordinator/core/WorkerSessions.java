@@ -52,6 +52,7 @@ final class WorkerSessions {
   private final Map<Long, Session> sessions = new HashMap<>();
   private final Set<Long> registeringIncarnations = new HashSet<>();
   private final Set<WorkerInfo> exitedWorkers = new LinkedHashSet<>();
+  private final Map<String, Long> downTicksByNodeId = new HashMap<>();
   private long tickCount;
   private long lastRegistrationTick;
   private long overloadEndTick;
@@ -120,6 +121,12 @@ final class WorkerSessions {
         worker, silence.toMillis() / Leader.TICK_INTERVAL.toMillis() * getTimeoutFactor());
   }
 
+  /** Returns the time since {@code worker} was declared down, or else since this term began. */
+  Duration getDowntime(WorkerInfo worker) {
+    return Leader.TICK_INTERVAL.multipliedBy(
+        tickCount - downTicksByNodeId.getOrDefault(worker.getNodeId(), 0L));
+  }
+
   List<WorkerInfo> listResponsive() {
     return workers.listSchedulable().stream().filter(this::isResponsive).toList();
   }
@@ -155,7 +162,8 @@ final class WorkerSessions {
             .map(WorkerRecord::getInfo)
             .filter(worker -> isSilent(worker, Math.min(failureTicks, UNRESPONSIVE_TICKS / 2)))
             .toList();
-    if (late.size() >= MIN_OVERLOADED_WORKERS) {
+    // The workers of a single failure domain are late together when their machine is paused.
+    if (late.size() >= MIN_OVERLOADED_WORKERS && WorkerTable.countFailureDomains(late) > 1) {
       overloadEndTick = tickCount + failureTicks;
     }
     List<WorkerInfo> failed =
@@ -177,7 +185,10 @@ final class WorkerSessions {
 
   private void markDown(List<WorkerInfo> failed, String reason) {
     IncarnationList.Builder incarnations = IncarnationList.newBuilder();
-    failed.forEach(worker -> incarnations.addIncarnations(worker.getIncarnation()));
+    for (WorkerInfo worker : failed) {
+      incarnations.addIncarnations(worker.getIncarnation());
+      downTicksByNodeId.put(worker.getNodeId(), tickCount);
+    }
     term.proposeDecision(
         "declaring %s down: %s"
             .formatted(failed.stream().map(WorkerInfo::getNodeId).toList(), reason),

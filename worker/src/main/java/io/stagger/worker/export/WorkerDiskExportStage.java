@@ -9,8 +9,10 @@ import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.ExportSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.export.proto.ExportMessage;
 import io.stagger.worker.input.MemberTree;
+import io.stagger.worker.stage.AbsentHostsException;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.io.IOException;
@@ -32,9 +34,15 @@ import org.jspecify.annotations.Nullable;
  * <p>The members on one file system share a staging directory, which the member that created it
  * publishes. None does so until all have written their parts and the root has committed a
  * checkpoint. That checkpoint lets a later attempt replace what this one has published.
+ *
+ * <p>A host without a member would keep its part of an earlier output beside the new one. So
+ * nothing is published over an earlier output until every host has a member, unless the hosts share
+ * one directory.
  */
 final class WorkerDiskExportStage implements Stage {
   private static final String MINIMAL_JOB_JSON = "{\"" + StagedOutput.JOB_FILE_FIELD + "\": null}";
+
+  private record CreatedOutput(StagedOutput staged, boolean replacesOutput) {}
 
   private final StageContext context;
   private final StageAssignment assignment;
@@ -48,6 +56,10 @@ final class WorkerDiskExportStage implements Stage {
 
   /** The own writer threads and the children that have not finished writing. */
   private int writingCount;
+
+  /** The directories of this member and of the children that have finished writing. */
+  private final ExportMessage.Builder written =
+      ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_WRITTEN);
 
   /** This member and the children that have not published. */
   private int publishingCount;
@@ -76,8 +88,10 @@ final class WorkerDiskExportStage implements Stage {
     context.runBlocking(
         this::createOutput,
         created -> {
-          output = created;
-          ResultWriter writer = ExportStage.createWriter(context, created.getStagingLocation());
+          output = created.staged();
+          addDirectories(created.staged().isCreator() ? 1 : 0, created.replacesOutput());
+          ResultWriter writer =
+              ExportStage.createWriter(context, created.staged().getStagingLocation());
           for (int thread = 0; thread < context.getThreadCount(); thread++) {
             runNextTask(writer);
           }
@@ -87,26 +101,41 @@ final class WorkerDiskExportStage implements Stage {
   @Override
   public void onMessage(int sender, byte[] header, ByteBuffer payload)
       throws InvalidProtocolBufferException {
-    ExportMessage.Kind kind = ExportMessage.parseFrom(header).getKind();
-    switch (kind) {
-      case KIND_WRITTEN -> onWritten();
+    ExportMessage message = ExportMessage.parseFrom(header);
+    switch (message.getKind()) {
+      case KIND_WRITTEN -> {
+        addDirectories(message.getDirectoryCount(), message.getReplacesOutput());
+        onWritten();
+      }
       case KIND_PUBLISH -> publishOutput();
       case KIND_PUBLISHED -> onPublished();
-      default -> throw new InvalidProtocolBufferException("unexpected kind " + kind);
+      default -> throw new InvalidProtocolBufferException("unexpected kind " + message.getKind());
     }
   }
 
-  private StagedOutput createOutput() throws IOException {
-    boolean overwrite =
-        assignment.hasCheckpoint() || Boolean.parseBoolean(spec.getOptionsMap().get("overwrite"));
+  private void addDirectories(int directoryCount, boolean replacesOutput) {
+    written.setDirectoryCount(written.getDirectoryCount() + directoryCount);
+    written.setReplacesOutput(written.getReplacesOutput() || replacesOutput);
+  }
+
+  private CreatedOutput createOutput() throws IOException {
+    boolean overwrite = Boolean.parseBoolean(spec.getOptionsMap().get("overwrite"));
     String tokenPrefix = assignment.getJobId() + "-";
     StagedOutput created =
         StagedOutput.create(
-            files, spec.getLocation(), overwrite, tokenPrefix + assignment.getAttemptId());
+            files,
+            spec.getLocation(),
+            overwrite || assignment.hasCheckpoint(),
+            tokenPrefix + assignment.getAttemptId());
     if (created.isCreator()) {
       deleteEarlierAttempts(Path.of(created.getStagingLocation()).resolveSibling(""), tokenPrefix);
     }
-    return created;
+    // After a checkpoint, the existing output may be one that this export has published.
+    return new CreatedOutput(
+        created,
+        assignment.hasCheckpoint()
+            ? assignment.getCheckpoint().getNeedsAllHosts()
+            : Files.exists(Path.of(spec.getLocation(), StagedOutput.JOB_FILE)));
   }
 
   private void deleteEarlierAttempts(Path parent, String tokenPrefix) throws IOException {
@@ -148,19 +177,33 @@ final class WorkerDiskExportStage implements Stage {
       return;
     }
     if (member == MemberTree.ROOT) {
-      context.commit(
-          CommitKind.COMMIT_KIND_CHECKPOINT,
-          Manifest.getDefaultInstance(),
-          isCommitted -> {
-            if (isCommitted) {
-              publishOutput();
-            } else {
-              context.restartStage("the commit that precedes publication was rejected");
-            }
-          });
+      commitPublication();
     } else {
-      sendMessage(tree.getParent(member), ExportMessage.Kind.KIND_WRITTEN);
+      context.send(tree.getParent(member), written.build());
     }
+  }
+
+  private void commitPublication() {
+    long hostCount =
+        assignment.getMembersList().stream().map(WorkerInfo::getHost).distinct().count();
+    boolean isShared = written.getDirectoryCount() == 1 && hostCount > 1;
+    boolean needsAllHosts = written.getReplacesOutput() && !isShared;
+    if (needsAllHosts && assignment.getAbsentHostsCount() > 0) {
+      throw new AbsentHostsException(
+          "replacing %s needs every machine, unlike a new output path"
+              .formatted(spec.getLocation()),
+          assignment);
+    }
+    context.commit(
+        CommitKind.COMMIT_KIND_CHECKPOINT,
+        Manifest.newBuilder().setNeedsAllHosts(needsAllHosts).build(),
+        isCommitted -> {
+          if (isCommitted) {
+            publishOutput();
+          } else {
+            context.restartStage("the commit that precedes publication was rejected");
+          }
+        });
   }
 
   private void publishOutput() {

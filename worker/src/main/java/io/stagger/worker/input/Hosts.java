@@ -35,8 +35,12 @@ final class Hosts {
     return encodeRange(hostIndexes[member], hostIndexes[member] + 1);
   }
 
+  int getHostCount() {
+    return listers.cardinality();
+  }
+
   ByteString getAllHostsSet() {
-    return encodeRange(0, listers.cardinality());
+    return encodeRange(0, getHostCount());
   }
 
   int[] listMembers(ByteString hostSet) {

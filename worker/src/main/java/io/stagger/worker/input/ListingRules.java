@@ -10,11 +10,13 @@ import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.input.proto.ListingCheckpoint;
+import io.stagger.worker.stage.AbsentHostsException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Merges the listings of hosts, and rejects a listing that may be only a part of the input. */
 record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hosts) {
@@ -73,12 +75,33 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
       return checkpoint;
     }
     for (int index = 0; index < specs.size(); index++) {
-      checkComplete(specs.get(index).getLocation(), listing.getInputs(index));
+      checkComplete(specs.get(index), listing.getInputs(index));
     }
     return checkpoint;
   }
 
-  private void checkComplete(String location, ListedInput input) {
+  /** Returns whether a host may have files of the input that no other host has. */
+  boolean hasLocalShards(Listing listing) {
+    return IntStream.range(0, specs.size())
+        .anyMatch(index -> hasLocalShards(specs.get(index), listing.getInputs(index)));
+  }
+
+  /** A directory counts as shared only if at least two hosts list it, all with the same files. */
+  private boolean hasLocalShards(InputSpec spec, ListedInput input) {
+    ByteString allHosts = hosts.getAllHostsSet();
+    return HostLister.isLocalPath(spec)
+        && !isSingleFile(spec, input)
+        && (hosts.getHostCount() == 1
+            || input.getFilesCount() == 0
+            || input.getFilesList().stream().anyMatch(file -> !file.getHosts().equals(allHosts)));
+  }
+
+  private static boolean isSingleFile(InputSpec spec, ListedInput input) {
+    return input.getFilesCount() == 1 && spec.getLocation().endsWith(input.getFiles(0).getName());
+  }
+
+  private void checkComplete(InputSpec spec, ListedInput input) {
+    String location = spec.getLocation();
     if (!input.getVisible()) {
       throw new StaggerException(
           ErrorCode.PATH_NOT_VISIBLE,
@@ -89,21 +112,15 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
           "%s is unreadable or outside the allowed roots on host %s, so shards may be missing"
               .formatted(location, input.getForbiddingHost()));
     }
-    boolean isSingleFile =
-        input.getFilesCount() == 1 && location.endsWith(input.getFiles(0).getName());
-    if (!input.getMissingHost().isEmpty() && !isSingleFile) {
+    if (!input.getMissingHost().isEmpty() && !isSingleFile(spec, input)) {
       throw StaggerException.invalidInput(
           ("%s does not exist on host %s, so shards may be missing; mount it there, create it empty if"
                   + " that host has no shard, or pass --upload always")
               .formatted(location, input.getMissingHost()));
     }
-    ByteString allHosts = hosts.getAllHostsSet();
-    if (assignment.getAbsentHostsCount() > 0
-        && input.getFilesList().stream().anyMatch(file -> !file.getHosts().equals(allHosts))) {
-      throw new StaggerException(
-          ErrorCode.REFUSED,
-          "%s is on the machines' own disks, and shards may be missing%s"
-              .formatted(location, describeAbsentHosts()));
+    if (assignment.getAbsentHostsCount() > 0 && hasLocalShards(spec, input)) {
+      throw new AbsentHostsException(
+          location + " is on the machines' own disks, and shards may be missing", assignment);
     }
     if (input.getFilesCount() == 0) {
       throw StaggerException.invalidInput(
@@ -114,23 +131,18 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
 
   private void checkUnchanged(ListingCheckpoint previous, ListingCheckpoint current) {
     if (!previous.equals(current)) {
-      throw new StaggerException(
-          assignment.getAbsentHostsCount() > 0 ? ErrorCode.REFUSED : ErrorCode.INVALID_INPUT,
-          "the files of %s changed during the import, from %d files of %d bytes to %d of %d%s"
+      String message =
+          "the files of %s changed during the import, from %d files of %d bytes to %d of %d"
               .formatted(
                   specs.stream().map(InputSpec::getLocation).toList(),
                   previous.getFileCount(),
                   previous.getTotalBytes(),
                   current.getFileCount(),
-                  current.getTotalBytes(),
-                  describeAbsentHosts()));
+                  current.getTotalBytes());
+      throw assignment.getAbsentHostsCount() > 0
+          ? new AbsentHostsException(message, assignment)
+          : StaggerException.invalidInput(message);
     }
-  }
-
-  private String describeAbsentHosts() {
-    return assignment.getAbsentHostsCount() == 0
-        ? ""
-        : ": no worker answers in " + assignment.getAbsentHostsList();
   }
 
   private static ListingCheckpoint createCheckpoint(Listing listing)

@@ -152,6 +152,7 @@ public final class StageInput {
           return Manifest.newBuilder()
               .setMetadata(rules.validateListing(planned.listing()).toByteString())
               .setEstimate(planned.plan().getEstimate())
+              .setNeedsAllHosts(rules.hasLocalShards(planned.listing()))
               .build();
         },
         manifest -> context.commit(CommitKind.COMMIT_KIND_CHECKPOINT, manifest, onOutcome));

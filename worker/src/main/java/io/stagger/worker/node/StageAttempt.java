@@ -23,6 +23,7 @@ import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.Cancellable;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.transport.runtime.TaskPool;
+import io.stagger.worker.stage.AbsentHostsException;
 import io.stagger.worker.stage.PartitionGroups;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
@@ -337,6 +338,7 @@ final class StageAttempt implements StageContext {
     if (!loop.isClosed()) {
       LOG.warn("job {} failed", assignment.getJobId(), cause);
       report.setFailure(describeFailure(cause));
+      report.setNeedsAbsentHosts(cause instanceof AbsentHostsException);
       close();
       host.onAttemptAborted();
     }
@@ -359,7 +361,10 @@ final class StageAttempt implements StageContext {
   private static Failure describeFailure(Throwable cause) {
     FailureKind kind = FailureKind.FAILURE_KIND_JOB_ERROR;
     String message = cause.toString();
-    if (cause instanceof StaggerException known) {
+    if (cause instanceof AbsentHostsException) {
+      message = String.valueOf(cause.getMessage());
+      kind = FailureKind.FAILURE_KIND_REFUSED;
+    } else if (cause instanceof StaggerException known) {
       message = String.valueOf(known.getMessage());
       kind =
           switch (known.getCode()) {

@@ -17,11 +17,14 @@ import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.worker.node.StageHarness;
+import io.stagger.worker.stage.StageContext;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -81,6 +84,66 @@ class ExportStageTest {
                 .values()
                 .toIntArray())
         .isEqualTo(IntStream.range(50, 100).toArray());
+  }
+
+  @Test
+  void anAbsentHostPreventsReplacingAnOutputOnSeparateDisks() throws IOException {
+    startDiskExport("first", member -> "disk-" + member, "host-down");
+    harness.awaitFinalCommit();
+
+    startDiskExport("second", member -> "disk-" + member, "host-down");
+    assertThat(harness.awaitFailure().getMessage()).contains("no worker answers in [host-down]");
+    assertJobOnEveryDisk("first");
+
+    startDiskExport("second", member -> "disk-" + member);
+    harness.awaitFinalCommit();
+    assertThat(harness.listCommits().getFirst().manifest().getNeedsAllHosts()).isTrue();
+    assertJobOnEveryDisk("second");
+  }
+
+  @Test
+  void anAbsentHostDoesNotPreventReplacingASharedOutput() {
+    for (String jobId : List.of("first", "second")) {
+      startDiskExport(jobId, _ -> "shared", "host-down");
+      harness.awaitFinalCommit();
+    }
+
+    assertThat(directory.resolve("shared/out/job.json")).content().contains("second");
+  }
+
+  private void assertJobOnEveryDisk(String jobId) {
+    for (int member = 0; member < MEMBER_COUNT; member++) {
+      assertThat(directory.resolve("disk-" + member + "/out/job.json")).content().contains(jobId);
+    }
+  }
+
+  /** Models separate disks by giving each member its own output location. */
+  private void startDiskExport(
+      String jobId, IntFunction<String> diskByMember, String... absentHosts) {
+    ExportSpec.Builder spec =
+        ExportSpec.newBuilder()
+            .putOptions("overwrite", "true")
+            .putOptions("job-json", "{\"id\": \"" + jobId + "\", \"globalRounds\": 1}");
+    harness.startAttempt(
+        createAssignment(harness, spec).addAllAbsentHosts(List.of(absentHosts)),
+        context ->
+            new WorkerDiskExportStage(
+                replaceLocation(
+                    context,
+                    directory.resolve(diskByMember.apply(context.getMemberIndex()), "out"))));
+  }
+
+  private static StageContext replaceLocation(StageContext context, Path location) {
+    StageAssignment.Builder assignment = context.getAssignment().toBuilder();
+    assignment.getSpecBuilder().getExportBuilder().setLocation(location.toString());
+    return (StageContext)
+        Proxy.newProxyInstance(
+            StageContext.class.getClassLoader(),
+            new Class<?>[] {StageContext.class},
+            (_, method, arguments) ->
+                method.getName().equals("getAssignment")
+                    ? assignment.build()
+                    : method.invoke(context, arguments));
   }
 
   private void assertRanks(Path target) throws IOException {

@@ -62,6 +62,20 @@ class ListingRulesTest {
   }
 
   @Test
+  void theDirectoryOfTheOnlyAnsweringHostIsNotTakenAsShared() throws Exception {
+    ListingRules all = createRules("host-1");
+    var rules =
+        new ListingRules(
+            all.assignment(),
+            all.specs(),
+            new Hosts(all.assignment().getMembersList().subList(0, 2)));
+
+    assertThatThrownBy(() -> rules.validateListing(createListing(rules, 0, "/data/a", 1)))
+        .hasMessageContaining("no worker answers in [host-1]");
+    assertThat(rules.validateListing(createListing(rules, 0, "/data", 1)).getFileCount()).isOne();
+  }
+
+  @Test
   void rejectsShardsThatOneHostMayNotRead() {
     ListingRules rules = createRules();
     Listing forbidden =
