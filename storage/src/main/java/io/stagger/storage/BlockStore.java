@@ -2,6 +2,8 @@ package io.stagger.storage;
 
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.transport.runtime.Cancellable;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -11,6 +13,7 @@ public interface BlockStore extends BlockClient {
    * Verifies the stored blocks, discards the corrupt ones, and starts serving and scrubbing.
    *
    * @param onBlockLost called for a block that a later read or scrub finds corrupt or missing
+   * @param onFailure called if the store cannot start, or cannot continue safely
    */
   void start(Runnable onReady, Consumer<BlockId> onBlockLost, Consumer<Throwable> onFailure);
 
@@ -23,7 +26,18 @@ public interface BlockStore extends BlockClient {
   /** Returns the synced blocks, in a deterministic order. */
   List<BlockId> listBlocks();
 
+  /** Returns whether this store holds a synced copy. */
   boolean hasBlock(BlockId id);
+
+  /** Returns whether this store holds a synced copy, or a pushed one that it is still syncing. */
+  boolean isReadable(BlockId id);
+
+  /**
+   * Sends a block to {@code target} ahead of ordinary writes. The target can read it before its
+   * disk has it, and a later {@link #write} to that target transfers no content. A failure is
+   * ignored, because only that write makes the block durable.
+   */
+  Cancellable pushBlock(BlockId id, MemorySegment content, WorkerInfo target);
 
   /** Copies a block from one of {@code holders} to this store and syncs it. */
   void copyBlock(

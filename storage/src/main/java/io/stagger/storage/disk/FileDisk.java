@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 /** The {@code blocks} directory of a data directory, which it locks against other processes. */
 public final class FileDisk implements Disk, AutoCloseable {
   private static final int WRITE_BUFFER_BYTES = (1 << 20) + ALIGNMENT;
+  private static final Set<OpenOption> BUFFERED_OPTIONS = Set.of(CREATE, WRITE);
 
   /** Space that blocks leave to logs and to a coordinator on the same file system. */
   private static final long MAX_RESERVED_BYTES = 256 << 20;
@@ -62,11 +63,23 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public void writeFile(String name, long position, List<MemorySegment> parts) throws IOException {
+    writeParts(name, writeOptions, position, parts);
+  }
+
+  @Override
+  public void writeFileBuffered(String name, long position, List<MemorySegment> parts)
+      throws IOException {
+    writeParts(name, BUFFERED_OPTIONS, position, parts);
+  }
+
+  private void writeParts(
+      String name, Set<OpenOption> options, long position, List<MemorySegment> parts)
+      throws IOException {
     MemorySegment buffer = writeBuffers.poll();
     if (buffer == null) {
       buffer = Arena.ofAuto().allocate(WRITE_BUFFER_BYTES, ALIGNMENT);
     }
-    try (FileChannel channel = FileChannel.open(directory.resolve(name), writeOptions)) {
+    try (FileChannel channel = FileChannel.open(directory.resolve(name), options)) {
       channel.position(position);
       long bufferedBytes = 0;
       for (MemorySegment part : parts) {
@@ -155,7 +168,7 @@ public final class FileDisk implements Disk, AutoCloseable {
       writeFully(channel, Arena.ofAuto().allocate(ALIGNMENT, ALIGNMENT));
       return direct;
     } catch (IOException | UnsupportedOperationException e) {
-      return Set.of(CREATE, WRITE);
+      return BUFFERED_OPTIONS;
     } finally {
       Files.deleteIfExists(probeFile);
     }

@@ -19,22 +19,33 @@ public record BlockFile(Disk disk, String name, BlockRef block) {
    * file; the others write a multiple of {@link Disk#ALIGNMENT} bytes. It blocks.
    */
   public void writeContent(long offset, List<MemorySegment> parts) throws IOException {
+    disk.writeFile(name, offset, prepareWrite(offset, parts));
+    if (isLastWrite(offset, parts)) {
+      disk.syncFile(name);
+    }
+  }
+
+  /** Like {@link #writeContent}, but it leaves the content in the page cache and never syncs. */
+  public void writeContentBuffered(long offset, List<MemorySegment> parts) throws IOException {
+    disk.writeFileBuffered(name, offset, prepareWrite(offset, parts));
+  }
+
+  /** Checks the free space before the first write, and appends the trailer to the last. */
+  private List<MemorySegment> prepareWrite(long offset, List<MemorySegment> parts)
+      throws IOException {
     if (offset == 0 && disk.getFreeBytes() < BlockFormat.getFileSize(block.getLength())) {
       throw new IOException(
           "The disk is full: the block has %d bytes and %d are free"
               .formatted(block.getLength(), disk.getFreeBytes()));
     }
-    long endOffset = offset;
-    for (MemorySegment part : parts) {
-      endOffset += part.byteSize();
+    var allParts = new ArrayList<>(parts);
+    if (isLastWrite(offset, parts)) {
+      allParts.add(BlockFormat.encodeSuffix(block));
     }
-    if (endOffset < block.getLength()) {
-      disk.writeFile(name, offset, parts);
-      return;
-    }
-    var finalParts = new ArrayList<>(parts);
-    finalParts.add(BlockFormat.encodeSuffix(block));
-    disk.writeFile(name, offset, finalParts);
-    disk.syncFile(name);
+    return allParts;
+  }
+
+  private boolean isLastWrite(long offset, List<MemorySegment> parts) {
+    return offset + parts.stream().mapToLong(MemorySegment::byteSize).sum() == block.getLength();
   }
 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,12 @@ public final class LocalBlocks {
   private final RandomGenerator random;
   private final DirectorySyncBatcher directorySync;
   private final Map<BlockId, BlockFile> files = new LinkedHashMap<>();
+
+  /** Complete and verified files that only this worker may read, because they are not synced. */
+  private final Map<BlockId, BlockFile> unsyncedFiles = new HashMap<>();
+
   private Consumer<BlockId> onBlockLost = _ -> {};
+  private Consumer<Throwable> onDiskFailure = _ -> {};
   private long diskId;
   private long freeBytes;
   private long freeBytesNanos;
@@ -50,6 +56,7 @@ public final class LocalBlocks {
   public void start(
       Runnable onReady, Consumer<BlockId> onBlockLost, Consumer<Throwable> onFailure) {
     this.onBlockLost = onBlockLost;
+    onDiskFailure = onFailure;
     long newDiskId = random.nextLong(1, Long.MAX_VALUE);
     ioPool.submit(
         () -> Inventory.scanDisk(disk, newDiskId),
@@ -86,6 +93,11 @@ public final class LocalBlocks {
     return file == null ? null : file.block();
   }
 
+  /** Returns whether {@link #readBlock} finds the block, synced or not. */
+  public boolean isReadable(BlockId id) {
+    return files.containsKey(id) || unsyncedFiles.containsKey(id);
+  }
+
   /** Names a file for {@code block}. The caller writes it, then commits or discards it. */
   public BlockFile createFile(BlockRef block) {
     String nonce = Long.toHexString(random.nextLong());
@@ -106,8 +118,29 @@ public final class LocalBlocks {
         });
   }
 
+  /**
+   * Makes a file of buffered writes readable now, then syncs and commits it.
+   *
+   * <p>A failure to sync it stops the worker: the kernel may then drop its pages, which would
+   * change the content of a mapping that has already been verified.
+   */
+  public void commitBufferedFile(BlockFile file, Runnable onSynced, Consumer<Throwable> onFailure) {
+    unsyncedFiles.put(file.block().getId(), file);
+    ioPool.submit(
+        () -> {
+          disk.syncFile(file.name());
+          return file;
+        },
+        synced -> commitFile(synced, onSynced, onFailure),
+        cause ->
+            onDiskFailure.accept(
+                new IOException(
+                    "Cannot sync the block file " + file.name() + ": " + cause, cause)));
+  }
+
   /** Deletes a file that is not in the index and that no task is writing. */
   public void discardFile(BlockFile file) {
+    unsyncedFiles.remove(file.block().getId(), file);
     ioPool.submit(
         () -> {
           disk.deleteFile(file.name());
@@ -127,7 +160,7 @@ public final class LocalBlocks {
   /** Maps a block and verifies it against its checksum. */
   public void readBlock(
       BlockId id, Consumer<MemorySegment> onContent, Consumer<Throwable> onFailure) {
-    BlockFile file = files.get(id);
+    BlockFile file = files.getOrDefault(id, unsyncedFiles.get(id));
     ioPool.submit(
         () -> {
           if (file == null) {
@@ -171,6 +204,7 @@ public final class LocalBlocks {
   }
 
   private void addToIndex(BlockFile file) {
+    unsyncedFiles.remove(file.block().getId(), file);
     if (files.putIfAbsent(file.block().getId(), file) != null) {
       discardFile(file);
     }

@@ -32,7 +32,7 @@ abstract class RemoteTransfer<R> extends Transfer<R> {
   }
 
   @Override
-  final boolean isRemote() {
+  boolean hasCrossedNetwork() {
     return true;
   }
 

@@ -2,14 +2,18 @@ package io.stagger.storage.replication;
 
 import io.stagger.storage.BlockClient;
 import io.stagger.storage.local.LocalBlocks;
+import io.stagger.storage.proto.StorageMessage;
 import io.stagger.storage.proto.StorageMessage.Kind;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.transport.runtime.TaskPool;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /** Stores the blocks that peers offer, and acknowledges each one once it is synced. */
 final class ReplicaReceiver {
@@ -38,21 +42,33 @@ final class ReplicaReceiver {
     ticker = new Ticker(eventLoop, this::checkTransfers);
   }
 
-  void handleOffer(TransferChannel channel, BlockRef block, ByteBuffer firstChunk) {
+  void handleOffer(TransferChannel channel, StorageMessage offer, ByteBuffer firstChunk) {
     if (transfers.containsKey(channel)) {
       return;
     }
+    BlockRef block = offer.getBlock();
+    boolean isPush = offer.getKind() == Kind.PUSH;
+    // A push and a write of one block share a transfer. A repeated write must not depend on the
+    // sender of the first.
+    Optional<IncomingBlock> sharedTransfer =
+        transfers.values().stream()
+            .filter(other -> other.isPush != isPush && other.block.equals(block))
+            .findFirst();
     BlockRef storedBlock = blocks.findBlock(block.getId());
     if (storedBlock != null && storedBlock.equals(block)) {
       channel.sendSignal(Kind.STORED);
     } else if (storedBlock != null) {
       channel.sendAbort(CONFLICT_REASON);
+    } else if (sharedTransfer.isPresent() && isPush) {
+      channel.sendAbort("The worker is already receiving the block");
+    } else if (sharedTransfer.isPresent()) {
+      sharedTransfer.get().waitingChannels.add(channel);
     } else if (block.getLength() < 0 || block.getLength() > BlockClient.MAX_BLOCK_BYTES) {
       channel.sendAbort("Invalid block length " + block.getLength());
     } else if (transfers.size() >= MAX_TRANSFER_COUNT) {
       channel.sendAbort("The worker is already receiving " + transfers.size() + " blocks");
     } else {
-      var transfer = new IncomingBlock(channel, block);
+      var transfer = new IncomingBlock(channel, block, isPush);
       transfers.put(channel, transfer);
       ticker.ensureRunning();
       if (!transfer.download.addChunk(0, firstChunk)) {
@@ -94,26 +110,41 @@ final class ReplicaReceiver {
 
   private final class IncomingBlock {
     final TransferChannel channel;
+    final BlockRef block;
+    final boolean isPush;
     final Download<BlockRef> download;
+
+    /** The transfers that get the outcome, including this one. */
+    final Set<TransferChannel> waitingChannels = new LinkedHashSet<>();
+
     int idleTicks;
 
-    IncomingBlock(TransferChannel channel, BlockRef block) {
+    IncomingBlock(TransferChannel channel, BlockRef block, boolean isPush) {
       this.channel = channel;
+      this.block = block;
+      this.isPush = isPush;
+      waitingChannels.add(channel);
       download =
           new Download<>(
               ioPool,
               channel,
               block,
-              new FileSink(blocks, block),
+              isPush
+                  ? new PageCacheSink(
+                      blocks, blocks.createFile(block), () -> channel.sendSignal(Kind.RECEIVED))
+                  : new FileSink(blocks, block),
               ReplicaReceiver.this::getWindowChunks,
-              () -> Math.max(1, SHARED_IN_FLIGHT_CHUNKS / Math.max(1, transfers.size())),
+              () ->
+                  isPush
+                      ? Download.MAX_WINDOW_CHUNKS
+                      : Math.max(1, SHARED_IN_FLIGHT_CHUNKS / Math.max(1, transfers.size())),
               _ -> {
                 transfers.remove(channel, this);
-                channel.sendSignal(Kind.STORED);
+                waitingChannels.forEach(waiting -> waiting.sendSignal(Kind.STORED));
               },
               cause -> {
                 transfers.remove(channel, this);
-                channel.sendAbort(cause.toString());
+                waitingChannels.forEach(waiting -> waiting.sendAbort(cause.toString()));
               });
     }
   }

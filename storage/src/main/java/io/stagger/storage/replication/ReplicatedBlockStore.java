@@ -77,6 +77,16 @@ public final class ReplicatedBlockStore implements BlockStore {
   }
 
   @Override
+  public boolean isReadable(BlockId id) {
+    return blocks.isReadable(id);
+  }
+
+  @Override
+  public Cancellable pushBlock(BlockId id, MemorySegment content, WorkerInfo target) {
+    return client.pushBlock(id, content, target);
+  }
+
+  @Override
   public void deleteBlock(BlockId id) {
     blocks.deleteBlock(id);
   }
@@ -120,7 +130,7 @@ public final class ReplicatedBlockStore implements BlockStore {
             remoteRead.cancel();
           }
         };
-    if (hasBlock(id)) {
+    if (isReadable(id)) {
       blocks.readBlock(id, read::deliverContent, _ -> read.startRemoteRead());
     } else {
       read.startRemoteRead();
@@ -163,13 +173,13 @@ public final class ReplicatedBlockStore implements BlockStore {
       return;
     }
     switch (message.getKind()) {
-      case OFFER -> replicaReceiver.handleOffer(channel, message.getBlock(), payload);
+      case OFFER, PUSH -> replicaReceiver.handleOffer(channel, message, payload);
       case CHUNK -> replicaReceiver.handleChunk(channel, message.getOffset(), payload);
       case ABORT -> replicaReceiver.abortTransfer(channel);
       case FETCH ->
           chunkServer.handleFetch(channel, message.getBlock().getId(), message.getOffset());
       case PING -> channel.sendSignal(StorageMessage.Kind.PONG);
-      case STORED, PONG, KIND_UNSPECIFIED, UNRECOGNIZED -> {}
+      case STORED, RECEIVED, PONG, KIND_UNSPECIFIED, UNRECOGNIZED -> {}
     }
   }
 }

@@ -40,7 +40,8 @@ abstract class Transfer<R> {
   /** Repeats the messages that may have been lost. */
   void retransmit() {}
 
-  boolean isRemote() {
+  /** Returns whether the content of a successful transfer was sent over the network. */
+  boolean hasCrossedNetwork() {
     return false;
   }
 

@@ -38,7 +38,8 @@ final class TransferHistory {
     }
     long durationNanos = nowNanos - transfer.startNanos;
     samples.add(
-        new Sample(transfer.startNanos, durationNanos, transfer.length, transfer.isRemote()));
+        new Sample(
+            transfer.startNanos, durationNanos, transfer.length, transfer.hasCrossedNetwork()));
   }
 
   /**

@@ -10,7 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Computes a block's checksum and then stores the block in two failure domains. */
+/** Computes a block's checksum and then stores the block in {@code copyCount} failure domains. */
 final class WriteOperation extends HedgedOperation<BlockRef> {
   /** Creates the write of one copy. */
   interface TransferFactory {
@@ -25,7 +25,7 @@ final class WriteOperation extends HedgedOperation<BlockRef> {
   private final TransferFactory transferFactory;
   private final BlockId id;
   private final MemorySegment content;
-  private final Consumer<BlockRef> onDurable;
+  private final Consumer<BlockRef> onWritten;
   private BlockRef block = BlockRef.getDefaultInstance();
 
   WriteOperation(
@@ -35,14 +35,15 @@ final class WriteOperation extends HedgedOperation<BlockRef> {
       BlockId id,
       MemorySegment content,
       List<WorkerInfo> candidates,
-      Consumer<BlockRef> onDurable,
+      int copyCount,
+      Consumer<BlockRef> onWritten,
       Consumer<Throwable> onFailure) {
-    super(queue, candidates, BlockClient.DURABLE_COPY_COUNT, onFailure);
+    super(queue, candidates, copyCount, onFailure);
     this.ioPool = ioPool;
     this.transferFactory = transferFactory;
     this.id = id;
     this.content = content;
-    this.onDurable = onDurable;
+    this.onWritten = onWritten;
   }
 
   @Override
@@ -70,9 +71,9 @@ final class WriteOperation extends HedgedOperation<BlockRef> {
 
   @Override
   void reportResult(BlockRef result, List<WorkerInfo> workers) {
-    BlockRef.Builder durableBlock = result.toBuilder();
-    workers.forEach(worker -> durableBlock.addHolders(worker.getIncarnation()));
-    onDurable.accept(durableBlock.build());
+    BlockRef.Builder writtenBlock = result.toBuilder();
+    workers.forEach(worker -> writtenBlock.addHolders(worker.getIncarnation()));
+    onWritten.accept(writtenBlock.build());
   }
 
   @Override

@@ -26,6 +26,7 @@ public final class SimulatedDisk implements Disk {
   private TreeMap<String, Inode> syncedEntries = new TreeMap<>();
   private long capacityBytes = 1L << 40;
   private boolean syncIgnored;
+  private boolean fileSyncFailing;
 
   /** Limits the total size of the files. Existing files stay, even above the limit. */
   public void setCapacityBytes(long capacityBytes) {
@@ -35,6 +36,10 @@ public final class SimulatedDisk implements Disk {
   /** Plants the bug of an acknowledgement before fsync: both sync methods then do nothing. */
   public void setSyncIgnored(boolean syncIgnored) {
     this.syncIgnored = syncIgnored;
+  }
+
+  public void setFileSyncFailing(boolean fileSyncFailing) {
+    this.fileSyncFailing = fileSyncFailing;
   }
 
   /** Undoes each unsynced creation and deletion at random, and truncates unsynced content. */
@@ -116,6 +121,12 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public void writeFileBuffered(String name, long position, List<MemorySegment> parts)
+      throws IOException {
+    writeFile(name, position, parts);
+  }
+
+  @Override
   public void readFile(String name, long position, MemorySegment target) throws IOException {
     byte[] content = getInode(name).content;
     if (position + target.byteSize() > content.length) {
@@ -136,6 +147,9 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void syncFile(String name) throws IOException {
+    if (fileSyncFailing) {
+      throw new IOException("Input/output error");
+    }
     Inode inode = getInode(name);
     if (!syncIgnored) {
       inode.syncedContent = inode.content;

@@ -50,7 +50,10 @@ final class StorageCluster {
 
   /** Writes a new block from the first of {@code candidates}. */
   CompletableFuture<BlockRef> startWrite(int length, int... candidates) {
-    BlockId id = createBlockId(length);
+    return startWrite(createBlockId(length), candidates);
+  }
+
+  CompletableFuture<BlockRef> startWrite(BlockId id, int... candidates) {
     var result = new CompletableFuture<BlockRef>();
     getNode(candidates[0])
         .store

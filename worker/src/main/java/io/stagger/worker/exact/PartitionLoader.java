@@ -1,12 +1,14 @@
 package io.stagger.worker.exact;
 
 import io.stagger.api.points.PointPartition;
+import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.worker.pointimport.PointLayout;
 import io.stagger.worker.stage.StageContext;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Provides the points of partitions, from the job cache or else from their blocks. */
 final class PartitionLoader {
@@ -21,6 +23,22 @@ final class PartitionLoader {
 
   boolean isLocal(int partition) {
     return context.getBlocks().isLocal(points.getBlock(partition).getId());
+  }
+
+  /** Lists the partitions whose blocks name this member as a holder. */
+  IntStream streamAssignedPartitions() {
+    long incarnation =
+        context.getAssignment().getMembers(context.getMemberIndex()).getIncarnation();
+    return IntStream.range(0, points.getPartitionCount())
+        .filter(partition -> points.getBlock(partition).getHoldersList().contains(incarnation));
+  }
+
+  /** Sends {@code partition} to {@code member}, if it is loaded. */
+  void pushPartition(int partition, int member) {
+    BlockId id = points.getBlock(partition).getId();
+    if (context.getJobCache().get(id) instanceof MemorySegment content) {
+      context.getBlocks().pushBlock(id, content, member);
+    }
   }
 
   /** Returns the points of a loaded {@code partition}. */

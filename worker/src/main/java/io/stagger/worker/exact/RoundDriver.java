@@ -24,6 +24,7 @@ final class RoundDriver<M> implements AllReduce.Listener {
   private final SliceThief<M> thief;
   private final SliceVictim<M> victim;
   private final SliceClaimant<M> claimant;
+  private final ReplicaPusher pusher;
   private final SnapshotExchange<M> snapshots;
   private final CheckpointCommitter<M> checkpoints;
   private final ResultCommitter<M> result;
@@ -44,6 +45,7 @@ final class RoundDriver<M> implements AllReduce.Listener {
     thief = new SliceThief<>(services, table, scheduler);
     victim = new SliceVictim<>(services, table, scheduler);
     claimant = new SliceClaimant<>(services, table, scheduler);
+    pusher = new ReplicaPusher(services, loader, scheduler);
     snapshots = new SnapshotExchange<>(services, firstState, this::onNextState);
     checkpoints = new CheckpointCommitter<>(services);
     result = new ResultCommitter<>(services);
@@ -72,6 +74,7 @@ final class RoundDriver<M> implements AllReduce.Listener {
       case CLAIM -> victim.onClaim(sender, message.getClaim());
       case OFFER -> thief.onOffer(sender, round, message.getOffer());
       case GRANT -> thief.onGrant(sender, message.getGrant(), payload);
+      case REPLICA_REQUEST -> pusher.onRequest(sender, round, message.getReplicaRequest());
       case PROBE_REPLY, FRAGMENT, BODY_NOT_SET -> {}
     }
     advanceWork();
@@ -189,12 +192,13 @@ final class RoundDriver<M> implements AllReduce.Listener {
     if (services.monitor().advanceTick()) {
       allReduce.updateRoutes();
     }
+    boolean hasNewReplica = pusher.pollMissingReplicas(state.getPhase());
     int ticksPerScan =
         Math.max(
             MIN_TICKS_PER_REPLICA_SCAN,
             services.layout().partitionCount() / SCANNED_PARTITIONS_PER_TICK);
     if (services.options().reassigns()
-        && tickCount++ % ticksPerScan == 0
+        && (tickCount++ % ticksPerScan == 0 || hasNewReplica)
         && table.discoverReplicas()) {
       thief.repeatAnnouncement();
     }

@@ -114,6 +114,11 @@ final class AttemptBlocks implements StageBlocks {
   }
 
   @Override
+  public void pushBlock(BlockId id, MemorySegment content, int member) {
+    loop.startOperation().setStep(store.pushBlock(id, content, members.get(member)));
+  }
+
+  @Override
   public Cancellable read(BlockRef block, Consumer<MemorySegment> onContent) {
     AttemptLoop.Operation operation = loop.startOperation();
     tryRead(operation, block, listLiveWorkers(Arrays.stream(listHolderMembers(block))), onContent);
@@ -126,7 +131,7 @@ final class AttemptBlocks implements StageBlocks {
       List<WorkerInfo> holders,
       Consumer<MemorySegment> onContent) {
     BlockId id = block.getId();
-    if (holders.isEmpty() && !store.hasBlock(id)) {
+    if (holders.isEmpty() && !store.isReadable(id)) {
       locateAndRead(operation, block, onContent);
       return;
     }
@@ -136,7 +141,7 @@ final class AttemptBlocks implements StageBlocks {
             holders,
             content -> {
               waitReason = "";
-              activity.recordBlockTransfer(store.hasBlock(id) ? 0 : content.byteSize());
+              activity.recordBlockTransfer(store.isReadable(id) ? 0 : content.byteSize());
               operation.complete(onContent, content);
             },
             cause ->
@@ -168,7 +173,7 @@ final class AttemptBlocks implements StageBlocks {
 
   @Override
   public boolean isLocal(BlockId id) {
-    return store.hasBlock(id);
+    return store.isReadable(id);
   }
 
   @Override
