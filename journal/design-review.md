@@ -22,8 +22,6 @@ Refusing to overwrite an output that holds any foreign file was rejected: `--ove
 
 These caveats remain:
 
-- An HTTP client that does not check the proof can send the token to whatever listens on a stopped coordinator's loopback port. The `curl`
-  example now takes its URL from a verified leader. TLS on loopback would end the problem, but break existing scripts.
 - A machine that is down during `--output-on-workers --overwrite` keeps its earlier output.
 - A repeated `stagger run` cannot attach to its job while a machine with input shards is down.
 

@@ -33,3 +33,11 @@ Browsers send a host's cookies to all of its ports, so a session cookie on a sha
 The first trace buffer dropped spans once a worker had used its share, which is 400 at 1,000 workers. The rest of the job would have looked like waiting. `SpanHistory` merges spans instead.
 
 The first rule named every worker that blocked others in more than 2% of the time. On a real barrier run with one slowed worker of eight, it named five. The threshold now adds twice the median worker's share.
+
+## TLS on loopback
+
+Another user's process can bind the port of a stopped coordinator. Commit fb9bd88 kept plain HTTP there, with an HMAC proof of the token. That left three
+holes: `curl` sent the token itself, a reloaded dashboard ran the other process's script with the token in its storage, and responses were not authenticated.
+Commit e3fb308 uses TLS everywhere, so scripts need `--cacert`. Serving both protocols on one port was not built, because old scripts would keep the leak.
+
+`--local` would pay for both ends of a handshake in a cold JVM, so its client calls the embedded coordinator's routes directly.

@@ -16,3 +16,8 @@ Its cost was not measured alone; the listing step of an import took 0.1 s at 400
 | Never reuse a job on a cluster of several hosts | A repeated run could no longer attach to its running job. |
 | Store the digest with the job, and list only when a reuse is possible | It saves the first run's listing, but changes the stored job record and `job.json`. |
 | Reuse the job while a shard's host is down | Nobody can tell whether that shard has changed. The run is refused, as a new job would be. |
+
+## A paused host
+
+A refused listing ended a repeated run with exit code 3, although its job was still running. If the step has an unfinished job, the client now repeats
+the listing for the 5 minutes of an outage, and attaches once the host answers. Attaching without the listing would be faster, but could return the result of a changed shard.

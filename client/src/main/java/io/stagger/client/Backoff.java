@@ -22,10 +22,14 @@ final class Backoff {
     if (elapsed.compareTo(timeout) >= 0) {
       return false;
     }
+    // The delay adds at most 3% to an outage.
+    sleepMillis(Math.clamp(elapsed.toMillis() / 32, MIN_DELAY_MILLIS, MAX_DELAY_MILLIS));
+    return true;
+  }
+
+  static void sleepMillis(long millis) {
     try {
-      // The delay adds at most 3% to an outage.
-      Thread.sleep(Math.clamp(elapsed.toMillis() / 32, MIN_DELAY_MILLIS, MAX_DELAY_MILLIS));
-      return true;
+      Thread.sleep(millis);
     } catch (InterruptedException e) {
       throw convertInterrupt();
     }

@@ -4,6 +4,8 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.client.model.JobStatus;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -13,12 +15,22 @@ final class JobWatcher {
   /** The interval between progress reports. The leader answers at once when the job ends. */
   private static final int PROGRESS_INTERVAL_MILLIS = 200;
 
+  private static final int MIN_REPORTED_WAIT_SECONDS = 1;
+
+  /** A refused attempt may have committed a job, so it is repeated less often than a request. */
+  private static final int REFUSAL_RETRY_MILLIS = 500;
+
   private final LeaderConnection leader;
   private final Duration outageTimeout;
+  private volatile Consumer<String> waitListener = _ -> {};
 
   JobWatcher(LeaderConnection leader, Duration outageTimeout) {
     this.leader = leader;
     this.outageTimeout = outageTimeout;
+  }
+
+  void setWaitListener(Consumer<String> listener) {
+    waitListener = listener;
   }
 
   /** Returns the first status in which {@code job} has ended or meets {@code condition}. */
@@ -27,9 +39,25 @@ final class JobWatcher {
     return pollJob(job, job, condition, onProgress);
   }
 
-  /** Like {@link #waitUntil} for {@code export}, but an error names {@code job} and its key. */
-  JobStatus waitForExport(JobStatus job, JobStatus export, Predicate<JobStatus> condition) {
-    return pollJob(job, export, condition, _ -> {});
+  /**
+   * Like {@link #waitUntil} for an export or a listing, whose wait reasons go to the listener. An
+   * error names {@code reportedJob} and its key.
+   */
+  JobStatus waitForUnlistedJob(
+      JobStatus reportedJob, JobStatus job, Predicate<JobStatus> condition) {
+    Set<String> reasons = new HashSet<>();
+    return pollJob(
+        reportedJob,
+        job,
+        condition,
+        status -> {
+          String reason = status.waitReason();
+          if (reason != null
+              && status.seconds().total() >= MIN_REPORTED_WAIT_SECONDS
+              && reasons.add(reason)) {
+            waitListener.accept(reason);
+          }
+        });
   }
 
   private JobStatus pollJob(
@@ -73,6 +101,23 @@ final class JobWatcher {
         }
       }
     }
+  }
+
+  /** Like {@link #retryThroughOutage}, and also repeats an operation that is refused. */
+  <T> T retryThroughRefusal(JobStatus job, Supplier<T> operation) {
+    return retryThroughOutage(
+        job,
+        () -> {
+          try {
+            return operation.get();
+          } catch (StaggerException e) {
+            if (e.getCode() != ErrorCode.REFUSED) {
+              throw e;
+            }
+            Backoff.sleepMillis(REFUSAL_RETRY_MILLIS);
+            throw new StaggerException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()), e);
+          }
+        });
   }
 
   static StaggerException describeUnknownOutcome(

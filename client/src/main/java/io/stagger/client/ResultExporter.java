@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** One export of one job. Each attempt writes to a staging location of its own. */
 final class ResultExporter {
@@ -103,19 +104,13 @@ final class ResultExporter {
     ApiRequest request =
         ApiRequest.of("POST", "/v1/jobs/%s/exports", job.id())
             .withJson(new ExportSubmission(UUID.randomUUID().toString(), location, options));
-    JobStatus export = watcher.retryThroughOutage(job, () -> submitExport(request));
-    return watcher.waitForExport(job, export, abandonCondition);
-  }
-
-  private JobStatus submitExport(ApiRequest request) {
-    try {
-      return leader.sendRequest(request, JobStatus.class);
-    } catch (StaggerException e) {
-      // The job is accepted and no download can replace this export, so a refusal is an outage.
-      throw e.getCode() == ErrorCode.REFUSED && output.isOnWorkers()
-          ? new StaggerException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()), e)
-          : e;
-    }
+    Supplier<JobStatus> submission = () -> leader.sendRequest(request, JobStatus.class);
+    // No download can replace an export to the workers' disks, so its refusal is an outage.
+    JobStatus export =
+        output.isOnWorkers()
+            ? watcher.retryThroughRefusal(job, submission)
+            : watcher.retryThroughOutage(job, submission);
+    return watcher.waitForUnlistedJob(job, export, abandonCondition);
   }
 
   private boolean isBlocked(JobStatus export) {

@@ -73,6 +73,11 @@ public final class StaggerClient {
         DEFAULT_OUTAGE_TIMEOUT);
   }
 
+  /** Sets the receiver of each reason why an export or an input listing makes no progress. */
+  public void setWaitListener(Consumer<String> listener) {
+    watcher.setWaitListener(listener);
+  }
+
   /** Returns once the job is accepted, or has ended without being accepted. */
   public JobStatus submitJob(JobRequest request, Consumer<JobStatus> onProgress) {
     return rememberJob(new JobSubmitter(leader, watcher, request).submitJob(onProgress));
@@ -115,8 +120,8 @@ public final class StaggerClient {
     ApiRequest request =
         ApiRequest.of("POST", "/v1/listings")
             .withJson(new ListingSubmission(JobSubmitter.resolveLocation(location)));
-    JobStatus listing =
-        watcher.waitUntil(leader.sendRequest(request, JobStatus.class), _ -> false, _ -> {});
+    JobStatus submitted = leader.sendRequest(request, JobStatus.class);
+    JobStatus listing = watcher.waitForUnlistedJob(submitted, submitted, _ -> false);
     ErrorDetail error = listing.error();
     if (error == null) {
       return OptionalLong.of((long) listing.findMetric("inputDigest").orElseThrow());
@@ -125,6 +130,15 @@ public final class StaggerClient {
       return OptionalLong.empty();
     }
     throw error.toException();
+  }
+
+  /**
+   * Like {@link #computeInputDigest(String)}, for a caller that may attach to {@code
+   * unfinishedJob}. A refusal, as while a host with shards is paused, then counts as an outage, and
+   * is retried.
+   */
+  public OptionalLong computeInputDigest(String location, JobStatus unfinishedJob) {
+    return watcher.retryThroughRefusal(unfinishedJob, () -> computeInputDigest(location));
   }
 
   /** Throws if a result could not be exported to {@code output}. Call it before a long job. */

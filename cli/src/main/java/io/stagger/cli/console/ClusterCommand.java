@@ -29,6 +29,9 @@ public abstract class ClusterCommand extends BaseCommand {
   }
 
   protected final StaggerClient createClient() {
-    return new StaggerClient(ClientConfig.read(getClusterPath()));
+    var client = new StaggerClient(ClientConfig.read(getClusterPath()));
+    client.setWaitListener(
+        reason -> System.err.printf("%nWaiting: %s%n", TextFormat.escapeControls(reason)));
+    return client;
   }
 }

@@ -41,7 +41,12 @@ record RunStep(
   JobStatus runJob(JobRunner runner, List<JobStatus> history, @Nullable Instant deadline)
       throws IOException, NoSuchAlgorithmException {
     JobRequest request = command.createRequest();
-    String baseKey = getKeyPrefix() + computeFingerprint(runner, request) + "/";
+    Optional<JobStatus> unfinishedJob =
+        history.stream()
+            .filter(
+                job -> !job.state().hasEnded() && job.idempotencyKey().startsWith(getKeyPrefix()))
+            .findFirst();
+    String baseKey = getKeyPrefix() + computeFingerprint(runner, request, unfinishedJob) + "/";
     Set<String> failedKeys =
         history.stream()
             .filter(job -> job.state().hasEnded() && job.state() != JobState.COMPLETE)
@@ -92,7 +97,8 @@ record RunStep(
   }
 
   /** Covers the options and the input files that this machine and the workers see. */
-  private String computeFingerprint(JobRunner runner, JobRequest request)
+  private String computeFingerprint(
+      JobRunner runner, JobRequest request, Optional<JobStatus> unfinishedJob)
       throws NoSuchAlgorithmException {
     StaggerClient client = runner.getClient();
 
@@ -116,7 +122,11 @@ record RunStep(
       request.listInputs().stream()
           .map(JobInput::location)
           .filter(location -> !(location + "/").startsWith(outputPrefix))
-          .forEach(location -> parts.add(client.computeInputDigest(location)));
+          .forEach(location ->
+              parts.add(
+                  unfinishedJob.isPresent()
+                      ? client.computeInputDigest(location, unfinishedJob.get())
+                      : client.computeInputDigest(location)));
     }
     byte[] digest =
         MessageDigest.getInstance("SHA-256")

@@ -83,6 +83,20 @@ class StaggerClientTest {
   }
 
   @Test
+  void listingOutlastsARefusalOnlyBesideAnUnfinishedJob() {
+    JobStatus job = submitJob();
+    api.service.inputVisibility = _ -> false;
+    api.service.planFailures(List.of(ErrorCode.REFUSED, ErrorCode.REFUSED));
+    assertFailsWith(() -> client.computeInputDigest("/in"), ErrorCode.REFUSED);
+    assertThat(client.computeInputDigest("/in", job)).isEmpty();
+
+    client = new StaggerClient(api.config, SHORT_TIMEOUT, Duration.ZERO);
+    api.service.planFailures(List.of(ErrorCode.REFUSED));
+    assertFailsWith(() -> client.computeInputDigest("/in", job), ErrorCode.OUTCOME_UNKNOWN)
+        .hasMessageContaining(job.id());
+  }
+
+  @Test
   void refusalAfterAnUnknownOutcomeStaysUnknown() {
     client = new StaggerClient(api.config, SHORT_TIMEOUT);
     api.service.planFailures(List.of(ErrorCode.OUTCOME_UNKNOWN));
