@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -123,12 +122,8 @@ public final class FileAccess {
                   location.substring(0, globStart), new NameFilter(location.substring(globStart)));
       List<InputFile> sorted =
           files.stream().sorted(Comparator.comparing(InputFile::name)).toList();
-      Optional<InputFile> tableFile =
-          sorted.stream()
-              .filter(file -> file.name().endsWith(".parquet") && !file.name().equals(location))
-              .findFirst();
-      if (tableFile.isPresent()) {
-        TransactionLogs.checkAncestors(store, tableFile.get());
+      if (!sorted.isEmpty() && !sorted.getFirst().name().equals(location)) {
+        TransactionLogs.checkFiles(store, sorted);
       }
       return sorted;
     } catch (IOException | IllegalArgumentException e) {

@@ -8,8 +8,11 @@ interface FileStore {
   /** Returns whether {@code location} is an allowed file or directory. */
   boolean isVisible(String location) throws IOException;
 
-  /** Returns whether {@code location} is an allowed directory. */
-  boolean isDirectory(String location) throws IOException;
+  /**
+   * Returns whether the directory {@code location} is known to exist. This alone ignores the
+   * allowed roots, because the log of a table may lie above the root that holds its files.
+   */
+  boolean hasDirectory(String location) throws IOException;
 
   /** Returns the directories above the file {@code location}, nearest first, with no final '/'. */
   List<String> listAncestors(String location) throws IOException;

@@ -38,8 +38,8 @@ final class LocalFileStore implements FileStore {
   }
 
   @Override
-  public boolean isDirectory(String location) throws IOException {
-    return Files.isDirectory(Path.of(location)) && isVisible(location);
+  public boolean hasDirectory(String location) {
+    return Files.isDirectory(Path.of(location));
   }
 
   @Override

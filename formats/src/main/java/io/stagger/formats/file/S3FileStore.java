@@ -3,6 +3,7 @@ package io.stagger.formats.file;
 import io.stagger.api.StaggerException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,9 +34,14 @@ final class S3FileStore implements FileStore {
   }
 
   @Override
-  public boolean isDirectory(String location) throws IOException {
+  public boolean hasDirectory(String location) throws IOException {
     S3Location parsed = S3Location.parse(location);
-    return !parsed.key().isEmpty() && isAllowed(parsed) && getObjects().hasObjectsBelow(parsed);
+    try {
+      return !parsed.key().isEmpty() && getObjects().hasObjectsBelow(parsed);
+    } catch (AccessDeniedException e) {
+      // A bucket policy can limit listing to the input's own prefix.
+      return false;
+    }
   }
 
   @Override

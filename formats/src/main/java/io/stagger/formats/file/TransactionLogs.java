@@ -2,9 +2,12 @@ package io.stagger.formats.file;
 
 import io.stagger.api.StaggerException;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Refuses the files of a table whose log, and not its directory, says which files are current. The
@@ -16,6 +19,13 @@ final class TransactionLogs {
 
   private static final NameFilter ICEBERG_METADATA = new NameFilter("*.metadata.json{,.gz}");
 
+  /** Spark Structured Streaming also writes text, with a UUID in each name. */
+  private static final Pattern DATA_FILE_NAME =
+      Pattern.compile(".*(\\.parquet|/part-\\d+-\\p{XDigit}{8}-[^/]*)");
+
+  private static final Pattern PARTITIONS_AND_FILE_NAME =
+      Pattern.compile("(/[^/=]*=[^/]*)*/[^/]*$");
+
   private TransactionLogs() {}
 
   /** Throws if the last name of {@code path} is that of a log directory. */
@@ -25,36 +35,50 @@ final class TransactionLogs {
     }
   }
 
-  /** Throws if a directory above {@code file} has a log, as when the input is one partition. */
-  static void checkAncestors(FileStore store, InputFile file) throws IOException {
-    for (String directory : store.listAncestors(file.name())) {
-      try {
-        checkDirectory(store, directory);
-      } catch (AccessDeniedException e) {
-        // A bucket policy can limit listing to the input's own prefix.
-        return;
+  /**
+   * Throws if {@code files} belong to a table, as when the input is one partition. It examines the
+   * first file of each directory, where all partitions of a directory count as one.
+   */
+  static void checkFiles(FileStore store, List<InputFile> files) throws IOException {
+    Set<String> sampledDirectories = new HashSet<>();
+    Set<String> checkedAncestors = new HashSet<>();
+    for (InputFile file : files) {
+      if (DATA_FILE_NAME.matcher(file.name()).matches()
+          && sampledDirectories.add(
+              PARTITIONS_AND_FILE_NAME.matcher(file.name()).replaceFirst(""))) {
+        for (String directory : store.listAncestors(file.name())) {
+          if (checkedAncestors.add(directory)) {
+            checkDirectory(store, directory);
+          }
+        }
+        Optional<String> format = TableFooter.findTableFormat(file);
+        if (format.isPresent()) {
+          throw createError("%s wrote %s".formatted(format.get(), file.name()));
+        }
       }
     }
   }
 
   private static void checkDirectory(FileStore store, String directory) throws IOException {
     for (String name : LOG_NAMES) {
-      if (store.isDirectory(directory + "/" + name)) {
+      if (store.hasDirectory(directory + "/" + name)) {
         throw createError(directory + "/" + name);
       }
     }
     if (directory.endsWith("/data")) {
       String metadata = directory.replaceFirst("data$", "metadata");
-      if (store.isDirectory(metadata) && !store.listFiles(metadata, ICEBERG_METADATA).isEmpty()) {
+      if (store.hasDirectory(metadata)
+          && store.isVisible(metadata)
+          && !store.listFiles(metadata, ICEBERG_METADATA).isEmpty()) {
         throw createError(metadata);
       }
     }
   }
 
-  private static StaggerException createError(String log) {
+  private static StaggerException createError(String evidence) {
     return StaggerException.invalidInput(
-        ("the input belongs to a table with the transaction log %s, so its files may hold deleted or"
+        ("the input belongs to a table with a transaction log (%s), so its files may hold deleted or"
                 + " uncommitted rows; write the table as plain Parquet")
-            .formatted(log));
+            .formatted(evidence));
   }
 }

@@ -3,14 +3,22 @@ package io.stagger.formats.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileAccessTest {
@@ -103,6 +111,56 @@ class FileAccessTest {
       assertThatThrownBy(() -> listNames(location)).hasMessageContaining("transaction log");
     }
     assertThat(listNames("table/data/day=1/a.parquet")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.parquet", "part-00000-12b82414-9456.c000.csv"})
+  void findsALogOutsideTheAllowedRootsAndInALaterDirectoryOfAGlob(String name) throws IOException {
+    for (String table : List.of("lake/a", "lake/b")) {
+      Files.createFile(Files.createDirectories(root.resolve(table + "/day=1")).resolve(name));
+    }
+    assertThat(listNames("lake/*/day=1")).hasSize(2);
+    Files.createDirectory(root.resolve("lake/b/_spark_metadata"));
+
+    assertThatThrownBy(() -> listNames("lake/*/day=1")).hasMessageContaining("b/_spark_metadata");
+    files = new FileAccess(List.of(root + "/lake/b/day=1"));
+    assertThatThrownBy(() -> listNames("lake/b/day=1")).hasMessageContaining("b/_spark_metadata");
+  }
+
+  @Test
+  void refusesAnIcebergDataPathWithoutALog() throws IOException {
+    Path data = Files.createDirectory(root.resolve("custom"));
+    Path file =
+        Files.copy(
+            Path.of("src/test/resources/pyiceberg-edges.parquet"), data.resolve("edges.parquet"));
+    assertThat(listNames("custom")).hasSize(1);
+    String name = "00000-0-12b82414-9456-4bbe-9329-8150be01c739.parquet";
+    Files.move(file, data.resolve(name));
+
+    assertThatThrownBy(() -> listNames("custom")).hasMessageContaining("Iceberg wrote");
+    assertThat(listNames("custom/" + name)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Iceberg, table, src, a.parquet",
+    "Hudi, record, _hoodie_commit_time, 12b82414-0_0-27-31_20260102030405678.parquet"
+  })
+  void recognizesATableByTheSchemaInItsFooter(
+      String expectedFormat, String rootName, String columnName, String fileName)
+      throws IOException {
+    var footer = new ByteArrayOutputStream();
+    List<SchemaElement> schema =
+        List.of(new SchemaElement(rootName), new SchemaElement(columnName).setField_id(1));
+    Util.writeFileMetaData(new FileMetaData(1, schema, 0, List.of()), footer);
+    ByteBuffer content = ByteBuffer.allocate(footer.size() + 8).order(ByteOrder.LITTLE_ENDIAN);
+    content
+        .put(footer.toByteArray())
+        .putInt(footer.size())
+        .put("PAR1".getBytes(StandardCharsets.US_ASCII));
+    Files.write(Files.createDirectory(root.resolve("custom")).resolve(fileName), content.array());
+
+    assertThatThrownBy(() -> listNames("custom")).hasMessageContaining(expectedFormat + " wrote");
   }
 
   @Test
