@@ -39,7 +39,7 @@ delta and byte-stream-split encodings, three list layouts and decimals; and mult
 | Rejected with an input error | 21 | Unsupported dtypes, Brotli, archives, ORC, Feather, truncation, ambiguous headers |
 | Misread, now an error | 2 | The named pandas index; the header `0,1,2,3,4` above integer rows |
 | Misread, now right | 1 | The columns `targetHost,sourceHost` reversed every edge. |
-| Misread, documented | 1 | The pandas header `0,1` above integer edges. Many real edge lists start with that edge. |
+| Misread, documented | 1 | The pandas header `0,1` above integer edges. Many real edge lists start with that edge; see numbered-header.md. |
 
 NumPy, pyarrow and Polars read Stagger's `.npy` and Parquet labels.
 

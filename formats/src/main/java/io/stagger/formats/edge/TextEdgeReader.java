@@ -8,7 +8,9 @@ import io.stagger.formats.text.Fields;
 import io.stagger.formats.text.LineBuffer;
 import io.stagger.formats.text.RowCursor;
 import io.stagger.formats.text.TextLayout;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Reads delimited text. {@link IntegerPairParser} takes the lines of the most common form. */
 final class TextEdgeReader implements EdgeReader {
@@ -25,11 +27,21 @@ final class TextEdgeReader implements EdgeReader {
     this.shape = shape;
     this.idType = idType;
     layout = TextLayout.detect(split, options, shape.getIdCount(), shape.getColumnCount());
-    columns =
-        EdgeColumns.resolveIndexes(
-            split, shape, options, layout.columnNames(), layout.columnCount());
     boolean readsAllColumns = options.columns().isEmpty();
-    int columnCount = readsAllColumns ? columns.length : layout.columnCount();
+    // In two columns, the index of a pandas Series holds the ids.
+    int indexColumnCount =
+        readsAllColumns
+                && layout.hasIndexColumn()
+                && layout.columnCount() > Math.min(2, shape.getColumnCount())
+            ? 1
+            : 0;
+    List<String> names =
+        layout.columnNames().subList(indexColumnCount, layout.columnNames().size());
+    columns =
+        IntStream.of(EdgeColumns.resolveIndexes(split, shape, options, names, layout.columnCount()))
+            .map(column -> indexColumnCount + column)
+            .toArray();
+    int columnCount = readsAllColumns ? indexColumnCount + columns.length : layout.columnCount();
     // No number contains a blank, so a file of numbers may mix tabs and spaces.
     Delimiter delimiter =
         layout.delimiter() == Delimiter.TAB && idType == IdType.INTEGER && readsAllColumns

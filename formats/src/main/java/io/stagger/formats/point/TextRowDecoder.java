@@ -17,8 +17,12 @@ final class TextRowDecoder implements RowDecoder {
   TextRowDecoder(OpenSplit split, ReadOptions options) {
     TextLayout layout = TextLayout.detect(split, options, 0, 2);
     if (options.columns().isEmpty() || layout.columnCount() == 0) {
-      RowDecoder.checkNoKeyColumn(split, layout.columnNames(), _ -> false);
-      columns = IntStream.range(0, layout.columnCount()).toArray();
+      int firstColumn = layout.hasIndexColumn() ? 1 : 0;
+      RowDecoder.checkNoKeyColumn(
+          split,
+          layout.columnNames().subList(firstColumn, layout.columnNames().size()),
+          _ -> false);
+      columns = IntStream.range(firstColumn, layout.columnCount()).toArray();
     } else {
       columns = layout.selectColumns(split, options);
     }

@@ -16,14 +16,20 @@ import java.util.Locale;
 public final class Fields {
   private static final int MAX_QUOTED_LENGTH = 60;
 
-  private final byte delimiter;
+  private final Delimiter delimiter;
+  private final byte separator;
   private byte[] bytes = new byte[0];
   private int[] starts = new int[4];
   private int[] ends = new int[4];
   private int count;
 
   public Fields(Delimiter delimiter) {
-    this.delimiter = delimiter.getCharacter();
+    this.delimiter = delimiter;
+    separator = delimiter.getCharacter();
+  }
+
+  Delimiter getDelimiter() {
+    return delimiter;
   }
 
   /**
@@ -59,19 +65,19 @@ public final class Fields {
         count = hasContent ? count : 0;
         return next + 1;
       }
-      if (delimiter == ' ' ? next == position : line[next] != delimiter) {
+      if (separator == ' ' ? next == position : line[next] != separator) {
         return -1;
       }
-      position = delimiter == ' ' ? next : skipBlanks(next + 1);
+      position = separator == ' ' ? next : skipBlanks(next + 1);
     }
   }
 
   private int readPlainField(int start) {
     byte[] line = bytes;
-    int alternative = delimiter == ' ' ? '\t' : delimiter;
+    int alternative = separator == ' ' ? '\t' : separator;
     int position = start;
     for (int character = line[position];
-        character != delimiter && character != alternative && !LineBuffer.isTerminator(character);
+        character != separator && character != alternative && !LineBuffer.isTerminator(character);
         character = line[position]) {
       position++;
     }
@@ -105,7 +111,7 @@ public final class Fields {
   }
 
   private boolean isBlank(int character) {
-    return character == ' ' || (character == '\t' && delimiter != '\t');
+    return character == ' ' || (character == '\t' && separator != '\t');
   }
 
   public int getCount() {

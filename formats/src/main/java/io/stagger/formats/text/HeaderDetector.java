@@ -22,15 +22,29 @@ final class HeaderDetector {
   private HeaderDetector() {}
 
   /** {@code idCount} is the number of leading columns that may hold strings. */
-  static boolean hasHeader(OpenSplit file, List<Fields> rows, ReadOptions options, int idCount) {
+  static boolean hasHeader(
+      OpenSplit file, TextSample sample, List<Fields> rows, ReadOptions options, int idCount) {
     if (options.hasHeader() != null) {
       return options.hasHeader();
+    }
+    if (sample.hasNoHeaderComment()) {
+      return false;
     }
     Fields first = rows.getFirst();
     List<Fields> others = rows.subList(1, rows.size());
     int columnCount = first.getTrimmedCount();
-    if (isNumberedHeader(first, others)) {
-      throw createAmbiguityError(file, first);
+    if (!others.isEmpty() && NumberedRow.isNumbered(first, 0)) {
+      return switch (NumberedRow.classifyRow(first, others, idCount, sample.hasLeadingComment())) {
+        case DATA -> false;
+        case HEADER -> true;
+        case AMBIGUOUS ->
+            throw createAmbiguityError(
+                file, first, "the column numbers that pandas writes as a header");
+      };
+    }
+    // pandas leaves its index unnamed. With two ids, ",0" is an edge that lacks its source.
+    if (first.getLength(0) == 0 && columnCount > idCount && NumberedRow.isNumbered(first, 1)) {
+      return true;
     }
     if (IntStream.range(0, columnCount).anyMatch(first::isNumeric)
         || (!others.isEmpty()
@@ -52,22 +66,9 @@ final class HeaderDetector {
     }
     boolean hasNumericIds = matchesAll(columnCount, column -> isMostlyNumeric(others, column));
     if (hasNumericIds ? options.idType() == IdType.STRING : hasOnlyUniqueWords(first, others)) {
-      throw createAmbiguityError(file, first);
+      throw createAmbiguityError(file, first, "a header");
     }
     return hasNumericIds;
-  }
-
-  /**
-   * pandas names the columns of a matrix 0, 1, 2 and so on. Among integer rows, up to three such
-   * values are likely data.
-   */
-  private static boolean isNumberedHeader(Fields first, List<Fields> others) {
-    return first.getTrimmedCount() > 1
-        && matchesAll(first.getTrimmedCount(), column -> first.parseId(column) == column)
-        && !others.isEmpty()
-        && (first.getTrimmedCount() > 3
-            || others.stream()
-                .allMatch(row -> row.isNumeric(0) && row.getText(0).matches(".*[.eE].*")));
   }
 
   /** A word that a later row repeats is an id. Without one, a row of words may be a header. */
@@ -99,9 +100,11 @@ final class HeaderDetector {
     return true;
   }
 
-  private static RuntimeException createAmbiguityError(OpenSplit file, Fields first) {
+  private static RuntimeException createAmbiguityError(
+      OpenSplit file, Fields first, String header) {
     return file.createError(
-        "the first row, which starts with %s, may be a header or data; pass --header true or false"
-            .formatted(first.quoteField(0)));
+        ("the first row, which starts with %s, may be %s or data; pass --header true or false for --input,"
+                + " or in any file put '# ' before a header or the line '%s' before data")
+            .formatted(first.quoteField(0), header, TextSample.NO_HEADER_COMMENT));
   }
 }

@@ -34,7 +34,7 @@ public record TextLayout(
     List<TextSample.Row> rows = sample.splitRows(delimiter);
     List<Fields> fields = rows.stream().map(TextSample.Row::fields).toList();
     int columnCount = rows.isEmpty() ? 0 : fields.getFirst().getTrimmedCount();
-    if (rows.isEmpty() || !HeaderDetector.hasHeader(file, fields, options, idCount)) {
+    if (rows.isEmpty() || !HeaderDetector.hasHeader(file, sample, fields, options, idCount)) {
       return new TextLayout(delimiter, sample.getTextStart(), List.of(), columnCount, fields);
     }
     return new TextLayout(
@@ -43,6 +43,11 @@ public record TextLayout(
         IntStream.range(0, columnCount).mapToObj(fields.getFirst()::getText).toList(),
         columnCount,
         fields.subList(1, fields.size()));
+  }
+
+  /** Returns whether the first column is the unnamed row index that pandas and R write. */
+  public boolean hasIndexColumn() {
+    return columnNames.size() > 1 && columnNames.getFirst().matches("(Unnamed: 0)?");
   }
 
   /** Returns the indexes of the columns that {@code --columns} names. */

@@ -3,6 +3,7 @@ package io.stagger.formats.text;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.file.OpenSplit;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +11,9 @@ import java.util.stream.IntStream;
 
 /** The first lines of a text file that are neither blank nor comments. */
 final class TextSample {
+  /** Settles an ambiguous first row in a file that {@code --header} does not apply to. */
+  static final String NO_HEADER_COMMENT = "# no header";
+
   private static final int MAX_LINE_COUNT = 24;
   private static final int MAX_BYTES = 32 * 1024;
   private static final int UTF8_BOM = 0xEFBBBF;
@@ -22,6 +26,7 @@ final class TextSample {
 
   private final List<Line> lines = new ArrayList<>();
   private final int textStart;
+  private boolean hasNoHeaderComment;
 
   TextSample(OpenSplit file) {
     ByteBuffer head = ByteBuffer.allocate(Integer.BYTES);
@@ -38,6 +43,9 @@ final class TextSample {
       if (hasContent(bytes)) {
         lines.add(new Line(buffer.getFilePosition(), bytes));
         byteCount += bytes.length;
+      } else if (lines.isEmpty()) {
+        hasNoHeaderComment |=
+            new String(bytes, StandardCharsets.UTF_8).strip().equals(NO_HEADER_COMMENT);
       }
       for (byte character : bytes) {
         if (character == 0) {
@@ -62,6 +70,15 @@ final class TextSample {
   /** Returns the file position after the byte order mark. */
   int getTextStart() {
     return textStart;
+  }
+
+  boolean hasNoHeaderComment() {
+    return hasNoHeaderComment;
+  }
+
+  /** Returns whether a comment or a blank line precedes the first row. */
+  boolean hasLeadingComment() {
+    return !lines.isEmpty() && lines.getFirst().filePosition() > textStart;
   }
 
   /** Returns the lines that are well-formed with {@code delimiter}. */

@@ -18,9 +18,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TextEdgeReaderTest {
@@ -37,6 +39,9 @@ class TextEdgeReaderTest {
         "\uFEFFpage,link\r\n1, 2\r\n,\r\n30, 4,\r\n",
         "\"source\";\"target\"\n\"1\";\"2\"\n\"30\";\"4\"\n",
         "dst,src\n2,1\n4,30\n",
+        ",0,1\n0,1,2\n1,30,4\n",
+        "\t0\t1\n0\t1\t2\n1\t30\t4\n",
+        "\"\",\"dst\",\"src\"\n\"1\",2,1\n\"2\",4,30\n",
         "from page\tto page\n1\t2\n30\t4\n",
         "0000000000000000000000001|2\n30|4\n"
       })
@@ -125,6 +130,62 @@ class TextEdgeReaderTest {
     assertThat(readEdges(file, RowShape.EDGE, Map.of("header", "true"), 5))
         .containsExactly("a.io|b.io");
     assertThat(readEdges(file, RowShape.EDGE, Map.of("header", "false"), 5)).hasSize(2);
+    assertThat(readText("# no header\nalice\nbob\n", RowShape.VERTEX))
+        .containsExactly("alice", "bob");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0,1\n",
+        "0,1\n0,1\n1,0\n1,0\n",
+        "0\t1\n0\t1\n1\t0\n",
+        "0,1\n0,57\n0,12\n",
+        "0,1\n2,3\n1,2\n",
+        "0,1\n57,1\n12,2\n",
+        "0,1\n7,57\n8,12\n",
+        "# edges\n0,1\n57,12\n33,90\n",
+        "0 1\n57 12\n33 90\n",
+        "0\t1\n57\t12\n33\t90\n"
+      })
+  void readsZeroOneAsAnEdgeWhereTheFileSupportsIt(String text) {
+    assertThat(readText(text, RowShape.EDGE)).startsWith("0|1");
+  }
+
+  static Stream<String> listFilesWithAnIsolatedZeroOne() {
+    return Stream.of(
+        "0,1\n0,1\n0,2\n",
+        "0,1\n57,12\n33,0\n",
+        "0,1\n1000,1001\n1000,1002\n",
+        "0\t1\n" + "57\t12\n33\t0\n".repeat(8));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFilesWithAnIsolatedZeroOne")
+  void asksWhetherAnIsolatedZeroOneIsAHeader(String text) {
+    assertThatThrownBy(() -> readText(text, RowShape.EDGE))
+        .hasMessageContainingAll("pandas", "--header");
+    assertThat(readEdges(createFile(text), RowShape.EDGE, Map.of("header", "true"), 5))
+        .hasSize((int) text.lines().count() - 1);
+    assertThat(readEdges(createFile(text), RowShape.EDGE, Map.of("header", "false"), 5))
+        .startsWith("0|1");
+  }
+
+  @Test
+  void neverReadsColumnNumbersAsDataOfAnotherType() {
+    assertThat(readText("0,1\na,b\nb,c\n", RowShape.EDGE)).containsExactly("a|b", "b|c");
+    assertThat(readText("0\na\nb\n", RowShape.VERTEX)).containsExactly("a", "b");
+    assertThatThrownBy(() -> readText("0,1,2\n0,1,0.5\n1,2,1.0\n", RowShape.WEIGHTED_EDGE))
+        .hasMessageContaining("pandas");
+  }
+
+  @Test
+  void skipsAnIndexColumnUnlessItHoldsTheIds() {
+    assertThat(readText(",0\n0,7\n", RowShape.VERTEX)).containsExactly("7");
+    assertThat(readText(",0\n7,0.5\n", RowShape.VERTEX_VALUE)).containsExactly("7|0.5");
+    assertThat(readText(",0,1,2\n0,7,8,0.5\n", RowShape.WEIGHTED_EDGE)).containsExactly("7|8|0.5");
+    assertThatThrownBy(() -> readText(",src,dst\n0,7,8\n", RowShape.WEIGHTED_EDGE))
+        .hasMessageContaining("expected 4 comma-separated columns");
   }
 
   @Test

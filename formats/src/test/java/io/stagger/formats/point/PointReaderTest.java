@@ -63,6 +63,13 @@ class PointReaderTest {
   }
 
   @Test
+  void skipsTheUnnamedIndexOfADataFrame() {
+    assertThat(readPoints(createFile(",0,1\n0,9,8\n1,7,6\n"), Map.of(), 100))
+        .hasSize(2)
+        .containsExactlyElementsOf(readPoints(createFile("9,8\n7,6\n"), Map.of(), 100));
+  }
+
+  @Test
   void asksWhetherNumberedColumnsAboveIntegerRowsAreAHeader() {
     InputFile file = createFile("0,1,2,3\n9,8,7,6\n");
 
