@@ -47,8 +47,10 @@ record RunStep(
                 job -> !job.state().hasEnded() && job.idempotencyKey().startsWith(getKeyPrefix()))
             .findFirst();
     String baseKey = getKeyPrefix() + computeFingerprint(runner, request, unfinishedJob) + "/";
+    // A job may have ended while the listing waited for a host.
+    List<JobStatus> jobs = unfinishedJob.isPresent() ? runner.getClient().listJobs() : history;
     Set<String> failedKeys =
-        history.stream()
+        jobs.stream()
             .filter(job -> job.state().hasEnded() && job.state() != JobState.COMPLETE)
             .map(JobStatus::idempotencyKey)
             .collect(Collectors.toSet());
@@ -68,7 +70,7 @@ record RunStep(
     }
     StaggerClient.checkOutput(output);
     request.setIdempotencyKey(baseKey + attempt);
-    history.stream()
+    jobs.stream()
         .filter(job -> job.idempotencyKey().equals(request.getIdempotencyKey()))
         .forEach(this::printReuseNotice);
     if (deadline != null) {
