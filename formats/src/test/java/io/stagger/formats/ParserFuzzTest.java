@@ -62,9 +62,11 @@ class ParserFuzzTest {
       id[random.nextInt(id.length)] =
           (char) (random.nextBoolean() ? random.nextInt('-', '=') : random.nextInt('-', 256));
       String text = String.valueOf(id);
+      String digits = text.matches("\\d{1,3}\\.000") ? text : text.replaceFirst("[.eE]0+\\z", "");
+      int maxBitLength = digits.equals(text) ? 63 : 53;
       Optional<List<String>> expected =
-          text.matches("[0-9]+") && new BigInteger(text).bitLength() < 64
-              ? Optional.of(List.of("1|" + Long.parseLong(text)))
+          digits.matches("[0-9]+") && new BigInteger(digits).bitLength() <= maxBitLength
+              ? Optional.of(List.of("1|" + Long.parseLong(digits)))
               : Optional.empty();
       InputFile file = createFile("edges", ("1," + text + "\n").getBytes(ISO_8859_1));
 

@@ -24,7 +24,8 @@ final class ParquetEdgeReader implements EdgeReader {
     this.shape = shape;
     this.idType = idType;
     table = new ParquetTable(split);
-    List<String> names = table.listColumnNames();
+    List<String> names =
+        options.columns().isEmpty() ? table.listDataColumnNames() : table.listColumnNames();
     if (options.columns().isEmpty() && names.size() != shape.getColumnCount()) {
       throw split.createError(
           "expected %d columns, but found %s%s"

@@ -80,7 +80,8 @@ final class TextEdgeReader implements EdgeReader {
     for (int idIndex = 0; idIndex < shape.getIdCount(); idIndex++) {
       int column = columns[idIndex];
       if (idType == IdType.INTEGER) {
-        long id = fields.parseId(column);
+        long plainId = fields.parseId(column);
+        long id = plainId >= 0 ? plainId : fields.parseFloatId(column);
         if (id < 0) {
           throw rows.createFieldError(column, EdgeColumns.VALID_INTEGER_ID);
         }

@@ -88,6 +88,14 @@ public final class ParquetTable {
     return schema.getFields().stream().map(Type::getName).toList();
   }
 
+  /** Returns the column names without the unnamed row index that pandas appends. */
+  public List<String> listDataColumnNames() {
+    return listColumnNames().reversed().stream()
+        .dropWhile(name -> name.matches("__index_level_\\d+__"))
+        .toList()
+        .reversed();
+  }
+
   /** Returns whether pandas stored the row labels of a data frame in the column {@code name}. */
   public boolean isPandasIndex(String name) {
     String metadata = file.getFileMetaData().getKeyValueMetaData().get("pandas");

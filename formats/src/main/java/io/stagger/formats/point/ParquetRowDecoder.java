@@ -19,8 +19,8 @@ final class ParquetRowDecoder implements RowDecoder {
   private ParquetRowDecoder(OpenSplit split, ReadOptions options) {
     this.split = split;
     table = new ParquetTable(split);
-    List<String> names = table.listColumnNames();
     boolean readsAllColumns = options.columns().isEmpty();
+    List<String> names = readsAllColumns ? table.listDataColumnNames() : table.listColumnNames();
     if (readsAllColumns) {
       RowDecoder.checkNoKeyColumn(split, names, table::isPandasIndex);
     }

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.stagger.formats.Delimiter;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * The fields of one line, as ranges of its bytes. Reusable.
@@ -15,6 +17,8 @@ import java.util.Locale;
  */
 public final class Fields {
   private static final int MAX_QUOTED_LENGTH = 60;
+  private static final Pattern FLOAT_ID =
+      Pattern.compile("(?!\\d{1,3}\\.000$)\\d{1,16}(\\.\\d{1,20})?([eE]\\+?\\d{1,2})?");
 
   private final Delimiter delimiter;
   private final byte separator;
@@ -159,6 +163,24 @@ public final class Fields {
       value = digit < 0 || digit > 9 || value > Long.MAX_VALUE / 10 ? -1 : value * 10 + digit;
     }
     return Math.max(-1, value);
+  }
+
+  /**
+   * Returns an id that was written as a float64, as {@code numpy.savetxt} does; or -1 if digits may
+   * be lost, as in {@code 1.23457E+11}, or if the point may separate thousands, as in {@code
+   * 45.000}.
+   */
+  public long parseFloatId(int field) {
+    String text = getText(field);
+    if (!FLOAT_ID.matcher(text).matches()) {
+      return -1;
+    }
+    var value = new BigDecimal(text);
+    boolean isExact =
+        value.scale() >= 0
+            && value.doubleValue() < 0x1p53
+            && value.compareTo(BigDecimal.valueOf(value.longValue())) == 0;
+    return isExact ? value.longValue() : -1;
   }
 
   /** Returns the field's value, or NaN if it is no decimal number. */

@@ -37,9 +37,7 @@ final class HeaderDetector {
       return switch (NumberedRow.classifyRow(first, others, idCount, sample.hasLeadingComment())) {
         case DATA -> false;
         case HEADER -> true;
-        case AMBIGUOUS ->
-            throw createAmbiguityError(
-                file, first, "the column numbers that pandas writes as a header");
+        case AMBIGUOUS -> throw createAmbiguityError(file, first, "the numbered header of pandas");
       };
     }
     // pandas leaves its index unnamed. With two ids, ",0" is an edge that lacks its source.

@@ -102,6 +102,16 @@ class ParquetCompatibilityTest {
   }
 
   @Test
+  void skipsTheUnnamedIndexOfADataFrame() throws SQLException {
+    InputFile file = writeQuery("SELECT 1 AS a, 2 AS b, 7 AS __index_level_0__", "");
+
+    assertThat(readEdges(file, RowShape.EDGE, Map.of(), 100)).containsExactly("1|2");
+    assertThat(readPoints(file, Map.of(), 100)).containsExactly("[1.0, 2.0]");
+    assertThatThrownBy(() -> readEdges(file, RowShape.WEIGHTED_EDGE, Map.of(), 100))
+        .hasMessageContaining("expected 3 columns");
+  }
+
+  @Test
   void doesNotReadRowLabelsAsCoordinates() throws SQLException {
     String metadata = ", KV_METADATA {pandas: '{\"index_columns\": [\"doc\"]}'}";
     for (String name : List.of("doc", "docId", "Unnamed: 0")) {
