@@ -61,7 +61,8 @@ final class AcceptedSeeds {
     float minimum = batchDistances[candidate];
     for (int seed = firstUnbatchedSeed; seed < seedCount; seed++) {
       float estimate =
-          context.kernel.computeSquaredDistance(point, seeds, seed, dimensionCount, context.scale);
+          context.kernel.computeSquaredDistance(
+              point, 0, seeds, seed, dimensionCount, context.scale);
       // The estimate and the portable distance each have an error of one margin.
       if (intervals.computeScore(intervals.computeScore(estimate)) < minimum) {
         minimum = Math.min(minimum, computePortableDistance(seed));

@@ -44,7 +44,8 @@ interface BlockScorer {
 
   /**
    * Scores {@link #BLOCK_ROW_COUNT} rows of {@code batch} from {@code position} on, even beyond its
-   * row count, and stores the scores in its columns from {@code columnOffset} on.
+   * row count, and stores the scores in the column whose score for row 0 has the index {@code
+   * columnOffset}.
    */
   void computeScores(
       long[][] encodedRows, long[] block, ScoreBatch batch, int position, int columnOffset);

@@ -18,7 +18,7 @@ final class CentroidIndex {
   /** The power of two that keeps squared distances within the range of float32. */
   final float scale;
 
-  /** Scaled and padded. It lies among the centroids, so the margin follows the data's spread. */
+  /** Scaled. It lies among the centroids, so the margin follows the data's spread. */
   final float[] origin;
 
   private final Map<Class<?>, long[][]> blocksByScorer = new ConcurrentHashMap<>();
@@ -37,10 +37,10 @@ final class CentroidIndex {
     return blocksByScorer.computeIfAbsent(scorer.getClass(), _ -> encodeBlocks(scorer));
   }
 
-  /** Returns the scaled squared distance in float32. */
-  float computeSquaredDistance(int centroid, float[] point) {
+  /** Returns the scaled squared distance in float32 to the point at {@code offset}. */
+  float computeSquaredDistance(int centroid, float[] points, int offset) {
     return kernel.computeSquaredDistance(
-        point, centroids.getValues(), centroid, centroids.getDimensionCount(), scale);
+        points, offset, centroids.getValues(), centroid, centroids.getDimensionCount(), scale);
   }
 
   /** Returns how far these centroids are from {@code source}. All mappers share the result. */
@@ -52,7 +52,7 @@ final class CentroidIndex {
   /** Returns the median of a sample in each dimension, which an outlier cannot move. */
   private static float[] computeOrigin(Centroids centroids, float scale) {
     int dimensionCount = centroids.getDimensionCount();
-    float[] origin = new float[DistanceKernel.padLength(dimensionCount)];
+    float[] origin = new float[dimensionCount];
     float[] sample = new float[Math.min(ORIGIN_SAMPLE_COUNT, centroids.getCount())];
     for (int dimension = 0; dimension < dimensionCount && sample.length > 0; dimension++) {
       for (int index = 0; index < sample.length; index++) {
@@ -75,9 +75,7 @@ final class CentroidIndex {
     for (int column = 0; column < centroids.getCount(); column++) {
       int centroid = groups.getCentroid(column);
       if (!centroids.isDuplicate(centroid)) {
-        System.arraycopy(
-            centroids.getValues(), centroid * dimensionCount, point.values, 0, dimensionCount);
-        point.centerValues(this);
+        point.centerValues(centroids.getValues(), centroid * dimensionCount, this);
         scorer.encodeColumn(point, scratchRow, blocks[column / width], column % width);
       }
     }

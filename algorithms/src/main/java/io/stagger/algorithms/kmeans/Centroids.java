@@ -1,26 +1,17 @@
 package io.stagger.algorithms.kmeans;
 
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import io.stagger.api.points.PointPartition;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** An immutable row-major matrix of centroids. Equality is identity. */
 final class Centroids {
-  static final int DIGEST_LENGTH = 8;
-
-  /** Identifies this instance without keeping it reachable. */
-  final Object identity = new Object();
-
   private final float[] values;
   private final int dimensionCount;
   private final int[] canonicalCentroids;
   private final Map<Centroids, double[]> squaredDriftsBySource = new WeakHashMap<>();
-  private int @Nullable [] digest;
 
   Centroids(float[] values, int dimensionCount) {
     this.values = values;
@@ -61,10 +52,54 @@ final class Centroids {
     int offset = centroid * dimensionCount;
     double sum = 0;
     for (int dimension = 0; dimension < dimensionCount; dimension++) {
-      double difference = (double) point[dimension] - values[offset + dimension];
-      sum += difference * difference;
+      sum += squareDifference(point[dimension], values[offset + dimension]);
     }
     return sum;
+  }
+
+  /**
+   * Applies the reference rule to each row of {@code points} and the centroid that {@code labels}
+   * names for it. Four rows advance together, since each addition waits for the previous one.
+   */
+  double[] computeSquaredDistances(PointPartition points, int[] labels) {
+    double[] distances = new double[labels.length];
+    float[] rows = new float[4 * dimensionCount];
+    int row = 0;
+    for (; row + 4 <= labels.length; row += 4) {
+      points.copyRows(row, 4, rows, 0);
+      computeFourDistances(rows, labels, row, distances);
+    }
+    for (; row < labels.length; row++) {
+      points.copyRow(row, rows, 0);
+      distances[row] = computeSquaredDistance(labels[row], rows);
+    }
+    return distances;
+  }
+
+  private void computeFourDistances(float[] rows, int[] labels, int firstRow, double[] distances) {
+    int offset0 = labels[firstRow] * dimensionCount;
+    int offset1 = labels[firstRow + 1] * dimensionCount;
+    int offset2 = labels[firstRow + 2] * dimensionCount;
+    int offset3 = labels[firstRow + 3] * dimensionCount;
+    double sum0 = 0;
+    double sum1 = 0;
+    double sum2 = 0;
+    double sum3 = 0;
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      sum0 += squareDifference(rows[dimension], values[offset0 + dimension]);
+      sum1 += squareDifference(rows[dimensionCount + dimension], values[offset1 + dimension]);
+      sum2 += squareDifference(rows[2 * dimensionCount + dimension], values[offset2 + dimension]);
+      sum3 += squareDifference(rows[3 * dimensionCount + dimension], values[offset3 + dimension]);
+    }
+    distances[firstRow] = sum0;
+    distances[firstRow + 1] = sum1;
+    distances[firstRow + 2] = sum2;
+    distances[firstRow + 3] = sum3;
+  }
+
+  private static double squareDifference(float left, float right) {
+    double difference = (double) left - right;
+    return difference * difference;
   }
 
   /** Returns each centroid's squared distance from its counterpart in {@code source}. */
@@ -80,23 +115,6 @@ final class Centroids {
       drifts[centroid] = computeSquaredDistance(centroid, row);
     }
     return drifts;
-  }
-
-  /** Returns a digest by which another worker recognizes the same centroids. */
-  synchronized int[] getDigest() {
-    if (digest == null) {
-      ByteBuffer bytes = ByteBuffer.allocate(values.length * Float.BYTES);
-      bytes.asFloatBuffer().put(values);
-      try {
-        digest = new int[DIGEST_LENGTH];
-        ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes.array()))
-            .asIntBuffer()
-            .get(digest);
-      } catch (NoSuchAlgorithmException e) {
-        throw new AssertionError("every JVM provides SHA-256", e);
-      }
-    }
-    return digest;
   }
 
   private int compareRows(int left, int right) {

@@ -24,22 +24,28 @@ interface DistanceKernel {
   /** Returns the fastest scorer, whose scores may be far below the distances. */
   BlockScorer createPackedScorer(int dimensionCount);
 
-  /** Writes {@code values * scale - origin} to {@code centered}. Returns the squared norm. */
-  float centerPoint(float[] values, float scale, float[] origin, float[] centered);
+  /**
+   * Writes {@code point * scale - origin} to {@code centered}, for the point at {@code offset} in
+   * {@code points}. Returns the squared norm.
+   */
+  float centerPoint(float[] points, int offset, float scale, float[] origin, float[] centered);
 
   /**
    * Returns the squared distance of {@code point * scale} from one row of {@code centroids *
-   * scale}.
+   * scale}, for the point at {@code offset} in {@code points}.
    */
   float computeSquaredDistance(
-      float[] point, float[] centroids, int centroid, int dimensionCount, float scale);
+      float[] points, int offset, float[] centroids, int centroid, int dimensionCount, float scale);
 
-  /** Sets the minimum of each row of {@code batch}. */
+  /** Sets each score of panel 0 of {@code batch} to its minimum over the other panels. */
+  void mergePanels(ScoreBatch batch);
+
+  /** Sets the minimum of each row of {@code batch} from panel 0. */
   void computeMinima(ScoreBatch batch);
 
   /**
-   * Removes the minimum score of the batch's row {@code position}, updates that row's minimum and
-   * returns the batch column of the removed score.
+   * Removes the minimum score of the batch's row {@code position} from panel 0, updates that row's
+   * minimum and returns the panel column of the removed score.
    */
   int removeMinimum(ScoreBatch batch, int position);
 
@@ -58,7 +64,8 @@ interface DistanceKernel {
 
   /**
    * Stores {@link TileBounds#computeLevel}, or the level below, in the byte at bit {@code shift} of
-   * each row of {@code levels} that has a score.
+   * each row of {@code levels} that has a score. Resets {@code scoreBits} to {@link
+   * #NO_SCORE_BITS}.
    */
   void storeLevels(
       int[] levels, int shift, float[] bases, float[] steps, float drift, int[] scoreBits);

@@ -15,16 +15,13 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
   /** The key of the sum of squared distances. Other keys are clusters, or rows while seeding. */
   static final long INERTIA_KEY = -1;
 
-  private static final int NO_LABEL = -1;
-
   private final PointPartition partition;
   private final JobContext context;
   private final PartitionLabels labels;
   private final int[] combinedLabels;
   private final long[] combinedInertia;
   private long[] inertia;
-  private @Nullable Centroids mappedCentroids;
-  private @Nullable Centroids combinedCentroids;
+  private @Nullable Long combinedFingerprint;
 
   /** Set while the last mapped model is one of seeding. */
   private @Nullable SeedSampler seedSampler;
@@ -34,7 +31,7 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
     this.context = context;
     labels = new PartitionLabels(partition, context);
     combinedLabels = new int[partition.rowCount()];
-    Arrays.fill(combinedLabels, NO_LABEL);
+    Arrays.fill(combinedLabels, ClusterSumUpdater.NO_LABEL);
     combinedInertia = new long[context.inertiaFormat.getRowLength()];
     inertia = new long[combinedInertia.length];
   }
@@ -55,15 +52,16 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
 
   private void mapLloyd(KMeansModel.Lloyd model) {
     seedSampler = null;
-    mappedCentroids = model.index().centroids;
     if (model.prunes()) {
-      labels.updateWithPruning(model.index());
+      labels.updateWithPruning(model);
     } else {
       labels.updateWithoutPruning(model.index());
     }
     inertia =
         context.sumDistances(
-            model.isLastRound() ? labels.computeSquaredDistances(mappedCentroids) : new double[0]);
+            model.isLastRound()
+                ? labels.computeSquaredDistances(model.index().centroids)
+                : new double[0]);
   }
 
   @Override
@@ -72,36 +70,16 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
       changes.addAll(seedSampler.getSums(), 1);
       return;
     }
-    combinedCentroids = mappedCentroids;
+    combinedFingerprint = labels.getFingerprint();
     if (!Arrays.equals(inertia, combinedInertia)) {
       changes.addRow(INERTIA_KEY, combinedInertia, -1);
       changes.addRow(INERTIA_KEY, inertia, 1);
       System.arraycopy(inertia, 0, combinedInertia, 0, inertia.length);
     }
     int[] mappedLabels = labels.getLabels();
-    float[] point = new float[partition.dimensionCount()];
-    double[] terms = new double[point.length];
-    long[] sums = new long[context.clusterFormat.getRowLength() + 1];
-    for (int row = 0; row < mappedLabels.length; row++) {
-      if (mappedLabels[row] != combinedLabels[row]) {
-        partition.copyRow(row, point, 0);
-        convertToSums(point, terms, sums);
-        changes.addRow(mappedLabels[row], sums, 1);
-        if (combinedLabels[row] != NO_LABEL) {
-          changes.addRow(combinedLabels[row], sums, -1);
-        }
-        combinedLabels[row] = mappedLabels[row];
-      }
-    }
-  }
-
-  private void convertToSums(float[] point, double[] terms, long[] sums) {
-    for (int dimension = 0; dimension < point.length; dimension++) {
-      terms[dimension] = point[dimension];
-    }
-    Arrays.fill(sums, 0);
-    context.clusterFormat.addTermsUnchecked(sums, terms);
-    sums[sums.length - 1] = 1;
+    new ClusterSumUpdater(partition, context.clusterFormat, changes)
+        .moveRows(combinedLabels, mappedLabels);
+    System.arraycopy(mappedLabels, 0, combinedLabels, 0, mappedLabels.length);
   }
 
   @Override
@@ -112,7 +90,7 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
   @Override
   public ByteBuffer encodeCache() {
     WordBuffer buffer = encodeCombinedSums(labels.getEncodedLength());
-    labels.writeTo(buffer, combinedCentroids);
+    labels.writeTo(buffer, combinedFingerprint);
     return buffer.toBytes();
   }
 
@@ -134,16 +112,16 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
     WordBuffer buffer = new WordBuffer(encoded);
     buffer.getPackedInts(combinedLabels, getLabelBitCount());
     Arrays.setAll(combinedInertia, _ -> buffer.getLong());
-    combinedCentroids = null;
+    combinedFingerprint = null;
     if (buffer.hasRemaining()) {
       labels.readFrom(buffer);
-      combinedCentroids = labels.findCachedCentroids();
+      combinedFingerprint = labels.getFingerprint();
     } else {
       labels.suggestLabels(combinedLabels);
     }
   }
 
-  /** Includes a sign bit for {@link #NO_LABEL}. */
+  /** Includes a sign bit for {@link ClusterSumUpdater#NO_LABEL}. */
   private int getLabelBitCount() {
     return Integer.SIZE + 1 - Integer.numberOfLeadingZeros(context.settings.clusterCount());
   }

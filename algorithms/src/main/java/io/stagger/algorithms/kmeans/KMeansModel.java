@@ -13,6 +13,7 @@ sealed interface KMeansModel {
   /**
    * A round of Lloyd's algorithm.
    *
+   * @param fingerprint identifies the centroids and groups in the {@link CentroidHistory}
    * @param updateCount the number of centroid updates so far
    * @param isLastRound whether the centroids are final, so that the round only labels the points
    * @param prunes whether mappers keep and use bounds
@@ -20,6 +21,7 @@ sealed interface KMeansModel {
    */
   record Lloyd(
       CentroidIndex index,
+      long fingerprint,
       Centroids initialCentroids,
       int updateCount,
       boolean isLastRound,

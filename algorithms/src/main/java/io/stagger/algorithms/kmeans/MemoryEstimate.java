@@ -10,7 +10,7 @@ final class MemoryEstimate {
 
   /**
    * Float32 copies of the centroids outside models and the history: 3 of the initial ones, 6 in a
-   * checkpoint and its blocks, and 1 for grouping or a digest.
+   * checkpoint and its blocks, and 1 for grouping.
    */
   private static final int OTHER_COPY_COUNT = 10;
 

@@ -64,9 +64,9 @@ final class ModelFactory {
       int updateCount,
       boolean isLastRound,
       double centroidShift) {
-    context.history.add(centroids);
     return new Lloyd(
         createIndex(centroids, groups),
+        context.history.addVersion(centroids, groups),
         initial,
         updateCount,
         isLastRound,

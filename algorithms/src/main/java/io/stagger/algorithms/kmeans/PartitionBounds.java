@@ -103,7 +103,7 @@ final class PartitionBounds {
   }
 
   int getEncodedLength() {
-    return 1
+    return 3
         + upperBounds.length
         + drifts.length
         + Arrays.stream(tiles).mapToInt(TileBounds::getEncodedLength).sum();
@@ -111,6 +111,7 @@ final class PartitionBounds {
 
   void writeTo(WordBuffer buffer) {
     buffer.putInt(searchCount);
+    buffer.putLong(previousPairCount);
     buffer.putFloats(upperBounds);
     buffer.putFloats(drifts);
     for (TileBounds tile : tiles) {
@@ -120,6 +121,7 @@ final class PartitionBounds {
 
   void readFrom(WordBuffer buffer) {
     searchCount = buffer.getInt();
+    previousPairCount = buffer.getLong();
     buffer.getFloats(upperBounds);
     buffer.getFloats(drifts);
     for (TileBounds tile : tiles) {

@@ -1,5 +1,6 @@
 package io.stagger.algorithms.kmeans;
 
+import io.stagger.algorithms.kmeans.CentroidHistory.Version;
 import io.stagger.api.points.PointPartition;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -15,15 +16,17 @@ final class PartitionLabels {
   private final PointPartition partition;
   private final JobContext context;
   private final int[] labels;
-  private @Nullable Cache cache;
+
+  /** Null while pruning is off. */
+  private @Nullable PartitionBounds bounds;
+
+  /** Identifies the centroids that the bounds refer to, or those of the last unpruned search. */
+  private @Nullable Long fingerprint;
+
   private int unprofitableSearchCount;
 
   /** Pruning is off until the mean drift of the groups falls below this. */
   private double maxProfitableDrift = Double.POSITIVE_INFINITY;
-
-  /** {@code bounds}, which is null while pruning is off, refers to the identified centroids. */
-  private record Cache(
-      Object centroidsIdentity, CentroidGroups groups, @Nullable PartitionBounds bounds) {}
 
   PartitionLabels(PointPartition partition, JobContext context) {
     this.partition = partition;
@@ -36,33 +39,25 @@ final class PartitionLabels {
     return labels;
   }
 
-  /** Returns the centroids that the bounds refer to, if the history still has them. */
-  @Nullable Centroids findCachedCentroids() {
-    return cache == null
-        ? null
-        : context.history.findByIdentity(cache.centroidsIdentity()).orElse(null);
+  @Nullable Long getFingerprint() {
+    return fingerprint;
   }
 
   /** Starts the next search from {@code hints}, unless usable bounds refer to the own labels. */
   void suggestLabels(int[] hints) {
-    if (findCachedCentroids() == null) {
+    if (findVersion(fingerprint) == null) {
       Arrays.setAll(labels, row -> Math.max(0, hints[row]));
     }
   }
 
   /** Returns each row's squared distance to its centroid, by the reference rule. */
   double[] computeSquaredDistances(Centroids centroids) {
-    double[] distances = new double[labels.length];
-    float[] point = new float[partition.dimensionCount()];
-    for (int row = 0; row < labels.length; row++) {
-      partition.copyRow(row, point, 0);
-      distances[row] = centroids.computeSquaredDistance(labels[row], point);
-    }
-    return distances;
+    return centroids.computeSquaredDistances(partition, labels);
   }
 
   void updateWithoutPruning(CentroidIndex index) {
-    cache = null;
+    bounds = null;
+    fingerprint = null;
     if (index.centroids.getCount() == 1) {
       Arrays.fill(labels, 0);
       return;
@@ -76,99 +71,94 @@ final class PartitionLabels {
     });
   }
 
-  void updateWithPruning(CentroidIndex index) {
-    PartitionBounds bounds = prepareBounds(index);
-    if (bounds == null) {
+  void updateWithPruning(KMeansModel.Lloyd model) {
+    CentroidIndex index = model.index();
+    PartitionBounds validBounds = prepareBounds(index);
+    if (validBounds == null) {
       updateWithoutPruning(index);
     } else {
       context.runSearch(search -> {
-        boolean isProfitable = bounds.updateLabels(index, labels, search) < BREAK_EVEN_SHARE;
+        boolean isProfitable = validBounds.updateLabels(index, labels, search) < BREAK_EVEN_SHARE;
         unprofitableSearchCount = isProfitable ? 0 : unprofitableSearchCount + 1;
       });
     }
-    cache = new Cache(index.centroids.identity, index.groups, bounds);
+    bounds = validBounds;
+    fingerprint = model.fingerprint();
   }
 
   /** Returns bounds that are valid for {@code index}, or null if pruning would not pay. */
   private @Nullable PartitionBounds prepareBounds(CentroidIndex index) {
-    Centroids cachedCentroids = findCachedCentroids();
-    if (cache != null && cachedCentroids != null && cache.groups().hasSameOrder(index.groups)) {
-      CentroidDrift drift = index.getDrift(cachedCentroids);
+    Version cached = findVersion(fingerprint);
+    if (cached != null && cached.groups().hasSameOrder(index.groups)) {
+      CentroidDrift drift = index.getDrift(cached.centroids());
       if (unprofitableSearchCount > MAX_UNPROFITABLE_SEARCH_COUNT) {
         unprofitableSearchCount = 0;
         maxProfitableDrift = drift.computeGroupMean() / 2;
         return null;
       }
-      if (cache.bounds() != null) {
-        cache.bounds().loosenBounds(drift, labels);
-        return cache.bounds();
+      if (bounds != null) {
+        bounds.loosenBounds(drift, labels);
+        return bounds;
       }
       if (drift.computeGroupMean() >= maxProfitableDrift) {
         return null;
       }
     }
     unprofitableSearchCount = 0;
-    if (cache != null && cache.bounds() != null) {
-      cache.bounds().clearBounds();
-      return cache.bounds();
+    if (bounds != null) {
+      bounds.clearBounds();
+      return bounds;
     }
     return new PartitionBounds(partition, index.groups.getCount());
   }
 
   int getEncodedLength() {
-    return labels.length
-        + 1
-        + (cache == null || cache.bounds() == null
-            ? 0
-            : Centroids.DIGEST_LENGTH
-                + context.settings.clusterCount()
-                + cache.bounds().getEncodedLength());
+    return labels.length + (bounds == null ? 0 : 2 + bounds.getEncodedLength());
   }
 
   /**
-   * Encodes the labels, and bounds that refer to {@code sharedCentroids}. The last search may have
-   * used provisional centroids, which the receiver does not know.
+   * Encodes the labels, and bounds that refer to the centroids with {@code sharedFingerprint}. The
+   * last search may have used provisional centroids, which the receiver does not know.
    */
-  void writeTo(WordBuffer buffer, @Nullable Centroids sharedCentroids) {
+  void writeTo(WordBuffer buffer, @Nullable Long sharedFingerprint) {
     buffer.putInts(labels);
-    Centroids cachedCentroids = findCachedCentroids();
-    if (cache == null
-        || cache.bounds() == null
-        || cachedCentroids == null
-        || sharedCentroids == null) {
-      buffer.putInt(0);
+    Version cached = findVersion(fingerprint);
+    Version shared = findVersion(sharedFingerprint);
+    if (bounds == null
+        || cached == null
+        || shared == null
+        || !cached.groups().hasSameOrder(shared.groups())) {
       return;
     }
-    PartitionBounds bounds = cache.bounds();
-    CentroidGroups groups = cache.groups();
-    if (!cachedCentroids.equals(sharedCentroids)) {
+    if (cached.fingerprint() != shared.fingerprint()) {
       bounds.loosenBounds(
-          CentroidDrift.measure(cachedCentroids, sharedCentroids, groups, context.scale), labels);
-      cache = new Cache(sharedCentroids.identity, groups, bounds);
+          CentroidDrift.measure(
+              cached.centroids(), shared.centroids(), shared.groups(), context.scale),
+          labels);
+      fingerprint = sharedFingerprint;
     }
-    buffer.putInt(1);
-    buffer.putInts(sharedCentroids.getDigest());
-    buffer.putInts(groups.getOrder());
+    buffer.putLong(shared.fingerprint());
     bounds.writeTo(buffer);
   }
 
-  /** Drops the bounds if this worker has not seen their centroids recently. */
+  /**
+   * Reads the rest of {@code buffer}. Skips the bounds if their centroids are not in the history.
+   */
   void readFrom(WordBuffer buffer) {
     buffer.getInts(labels);
-    cache = null;
-    if (buffer.getInt() == 0) {
+    Version version = buffer.hasRemaining() ? findVersion(buffer.getLong()) : null;
+    if (version == null) {
+      fingerprint = null;
       return;
     }
-    int[] digest = new int[Centroids.DIGEST_LENGTH];
-    buffer.getInts(digest);
-    int[] order = new int[context.settings.clusterCount()];
-    buffer.getInts(order);
-    CentroidGroups groups = new CentroidGroups(order, partition.dimensionCount());
-    PartitionBounds bounds = new PartitionBounds(partition, groups.getCount());
+    if (bounds == null) {
+      bounds = new PartitionBounds(partition, version.groups().getCount());
+    }
     bounds.readFrom(buffer);
-    context
-        .history
-        .findByDigest(digest)
-        .ifPresent(centroids -> cache = new Cache(centroids.identity, groups, bounds));
+    fingerprint = version.fingerprint();
+  }
+
+  private @Nullable Version findVersion(@Nullable Long key) {
+    return key == null ? null : context.history.findVersion(key);
   }
 }

@@ -32,9 +32,14 @@ final class PointTile {
   /** Scores the rows of {@code batch} against the columns from {@code firstColumn} on. */
   void computeScores(long[][] blocks, int firstColumn, ScoreBatch batch) {
     int block = firstColumn / blockWidth;
-    for (int offset = 0; offset < ScoreBatch.COLUMN_COUNT; offset += blockWidth, block++) {
-      for (int position = 0; position < batch.rowCount; position += BlockScorer.BLOCK_ROW_COUNT) {
-        scorer.computeScores(encodedRows, blocks[block], batch, position, offset);
+    int endOffset = (batch.getFirstPanel() + batch.panelCount) * ScoreBatch.PANEL_LENGTH;
+    for (int panelOffset = batch.getFirstPanel() * ScoreBatch.PANEL_LENGTH;
+        panelOffset < endOffset;
+        panelOffset += ScoreBatch.PANEL_LENGTH) {
+      for (int column = 0; column < ScoreBatch.COLUMN_COUNT; column += blockWidth, block++) {
+        for (int position = 0; position < batch.rowCount; position += BlockScorer.BLOCK_ROW_COUNT) {
+          scorer.computeScores(encodedRows, blocks[block], batch, position, panelOffset + column);
+        }
       }
     }
   }

@@ -16,10 +16,11 @@ final class ScalarDistanceKernel implements DistanceKernel {
   }
 
   @Override
-  public float centerPoint(float[] values, float scale, float[] origin, float[] centered) {
+  public float centerPoint(
+      float[] points, int offset, float scale, float[] origin, float[] centered) {
     double norm = 0;
-    for (int dimension = 0; dimension < values.length; dimension++) {
-      centered[dimension] = values[dimension] * scale - origin[dimension];
+    for (int dimension = 0; dimension < origin.length; dimension++) {
+      centered[dimension] = points[offset + dimension] * scale - origin[dimension];
       norm += centered[dimension] * centered[dimension];
     }
     return (float) norm;
@@ -27,14 +28,28 @@ final class ScalarDistanceKernel implements DistanceKernel {
 
   @Override
   public float computeSquaredDistance(
-      float[] point, float[] centroids, int centroid, int dimensionCount, float scale) {
+      float[] points,
+      int offset,
+      float[] centroids,
+      int centroid,
+      int dimensionCount,
+      float scale) {
     double sum = 0;
     for (int dimension = 0; dimension < dimensionCount; dimension++) {
       float difference =
-          point[dimension] * scale - centroids[centroid * dimensionCount + dimension] * scale;
+          points[offset + dimension] * scale
+              - centroids[centroid * dimensionCount + dimension] * scale;
       sum += difference * difference;
     }
     return (float) sum;
+  }
+
+  @Override
+  public void mergePanels(ScoreBatch batch) {
+    for (int index = 0; index < batch.rowCount * COLUMN_COUNT; index++) {
+      batch.scoreBits[index] =
+          batch.scoreBits[batch.findMinimumPanel(index) * ScoreBatch.PANEL_LENGTH + index];
+    }
   }
 
   @Override
@@ -83,6 +98,7 @@ final class ScalarDistanceKernel implements DistanceKernel {
             TileBounds.computeLevel(
                 Float.intBitsToFloat(scoreBits[row]), drift, bases[row], steps[row]);
         levels[row] = (levels[row] & ~(MAX_LEVEL << shift)) | (level << shift);
+        scoreBits[row] = NO_SCORE_BITS;
       }
     }
   }

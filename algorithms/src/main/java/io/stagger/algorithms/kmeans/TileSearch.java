@@ -9,10 +9,7 @@ import org.jspecify.annotations.Nullable;
  * NearestCentroids} compares the others. Holds scratch space for one thread.
  */
 final class TileSearch {
-  private static final int LOADED_ROW_COUNT = 8;
-
-  /** Without bounds, a batch stays in the L1 cache for this many columns, which stay in L2. */
-  private static final int UNPRUNED_RANGE_LENGTH = 128;
+  private static final int LOADED_ROW_COUNT = 16;
 
   final NearestCentroids nearest;
 
@@ -23,6 +20,8 @@ final class TileSearch {
   private final int[] groupScoreBits;
 
   private final CenteredPoint[] points = new CenteredPoint[LOADED_ROW_COUNT];
+  private final float[] loadedValues;
+  private final float[] candidateValues;
   private long[][] blocks = new long[0][];
 
   @SuppressWarnings("NullAway.Init") // Set by beginTile.
@@ -35,6 +34,8 @@ final class TileSearch {
   private CentroidIndex index;
 
   private int firstRow;
+  private final Prefetcher prefetcher = new Prefetcher();
+  private final int[] loadedLabels = new int[LOADED_ROW_COUNT];
 
   TileSearch(ScorerSelector selector, int dimensionCount) {
     int capacity = PointTile.getRowCapacity(dimensionCount);
@@ -42,6 +43,8 @@ final class TileSearch {
     nearest = new NearestCentroids(capacity, dimensionCount);
     batch = new ScoreBatch(capacity);
     groupScoreBits = new int[capacity];
+    loadedValues = new float[LOADED_ROW_COUNT * dimensionCount];
+    candidateValues = new float[dimensionCount];
     Arrays.setAll(points, _ -> new CenteredPoint(dimensionCount));
   }
 
@@ -65,21 +68,36 @@ final class TileSearch {
     for (int first = 0; first < count; first += points.length) {
       int length = Math.min(points.length, count - first);
       for (int slot = 0; slot < length; slot++) {
-        partition.copyRow(firstRow + rows[first + slot], points[slot].values, 0);
+        int label = Math.min(labels[firstRow + rows[first + slot]], index.centroids.getCount() - 1);
+        loadedLabels[slot] = index.centroids.getCanonical(label);
+      }
+      copyRows(rows, first, length);
+      prefetcher.prefetchCentroids(index.centroids, loadedLabels, length);
+      for (int slot = 0; slot < length; slot++) {
+        points[slot].centerValues(loadedValues, slot * partition.dimensionCount(), index);
       }
       for (int slot = 0; slot < length; slot++) {
-        int row = rows[first + slot];
-        int label = Math.min(labels[firstRow + row], index.centroids.getCount() - 1);
-        int centroid = index.centroids.getCanonical(label);
+        int centroid = loadedLabels[slot];
         nearest.setCentroid(
-            row, centroid, index.computeSquaredDistance(centroid, points[slot].values));
-      }
-      for (int slot = 0; slot < length; slot++) {
-        points[slot].centerValues(index);
+            rows[first + slot],
+            centroid,
+            index.computeSquaredDistance(
+                centroid, loadedValues, slot * partition.dimensionCount()));
       }
       for (int slot = 0; slot < length; slot++) {
         tile.setRow(rows[first + slot], points[slot]);
       }
+    }
+  }
+
+  private void copyRows(int[] rows, int fromIndex, int count) {
+    if (rows[fromIndex + count - 1] - rows[fromIndex] == count - 1) {
+      partition.copyRows(firstRow + rows[fromIndex], count, loadedValues, 0);
+      return;
+    }
+    for (int slot = 0; slot < count; slot++) {
+      partition.copyRow(
+          firstRow + rows[fromIndex + slot], loadedValues, slot * partition.dimensionCount());
     }
   }
 
@@ -90,10 +108,10 @@ final class TileSearch {
     }
     loadRows(batch.selectedRows, rowCount, labels);
     int columnCount = index.centroids.getCount();
-    for (int column = 0; column < columnCount; column += UNPRUNED_RANGE_LENGTH) {
+    for (int column = 0; column < columnCount; column += ScoreBatch.COLUMN_CAPACITY) {
       searchColumns(
           column,
-          Math.min(columnCount, column + UNPRUNED_RANGE_LENGTH),
+          Math.min(columnCount, column + ScoreBatch.COLUMN_CAPACITY),
           rowCount,
           null,
           new float[0]);
@@ -110,11 +128,11 @@ final class TileSearch {
   int searchGroups(TileBounds bounds, float[] drifts, float[] thresholds) {
     int groupSize = index.groups.getGroupSize();
     int pairCount = 0;
+    Arrays.fill(groupScoreBits, DistanceKernel.NO_SCORE_BITS);
     for (int group = 0; group < drifts.length; group++) {
       int count =
           bounds.selectRows(index.kernel, group, drifts[group], thresholds, batch.selectedRows);
       if (count > 0) {
-        Arrays.fill(groupScoreBits, DistanceKernel.NO_SCORE_BITS);
         int endColumn = Math.min((group + 1) * groupSize, index.centroids.getCount());
         searchColumns(group * groupSize, endColumn, count, bounds, drifts);
         bounds.storeLevels(index.kernel, group, drifts[group], groupScoreBits);
@@ -130,21 +148,31 @@ final class TileSearch {
     for (int fromIndex = 0; fromIndex < rowCount; fromIndex += ScoreBatch.ROW_CAPACITY) {
       batch.fromIndex = fromIndex;
       batch.rowCount = Math.min(ScoreBatch.ROW_CAPACITY, rowCount - fromIndex);
-      for (int column = firstColumn; column < endColumn; column += ScoreBatch.COLUMN_COUNT) {
+      for (int column = firstColumn; column < endColumn; column += ScoreBatch.COLUMN_CAPACITY) {
+        batch.panelCount =
+            Math.min(
+                ScoreBatch.PANEL_CAPACITY,
+                Math.ceilDiv(endColumn - column, ScoreBatch.COLUMN_COUNT));
         tile.computeScores(blocks, column, batch);
+        if (batch.panelCount > 1) {
+          index.kernel.mergePanels(batch);
+        }
         index.kernel.computeMinima(batch);
         searchBatch(column, bounds, drifts);
-        selector.recordScores(batch.rowCount * ScoreBatch.COLUMN_COUNT);
+        selector.recordScores(batch.rowCount * batch.panelCount * ScoreBatch.COLUMN_COUNT);
       }
     }
   }
 
   private void searchBatch(int firstColumn, @Nullable TileBounds bounds, float[] drifts) {
+    int[] rows = batch.selectedRows;
+    int[] minimumBits = batch.minimumBits;
+    int[] limitBits = nearest.limitBits;
     long candidates = 0;
     for (int position = 0; position < batch.rowCount; position++) {
-      int row = batch.selectedRows[batch.fromIndex + position];
-      int bits = batch.minimumBits[position];
-      if (bits <= nearest.limitBits[row]) {
+      int row = rows[batch.fromIndex + position];
+      int bits = minimumBits[position];
+      if (bits <= limitBits[row]) {
         candidates |= 1L << position;
       } else {
         groupScoreBits[row] = Math.min(groupScoreBits[row], bits);
@@ -161,20 +189,50 @@ final class TileSearch {
     int row = batch.selectedRows[batch.fromIndex + position];
     int minimumBits = groupScoreBits[row];
     do {
-      int column = firstColumn + index.kernel.removeMinimum(batch, position);
-      if (index.groups.getCentroid(column) != nearest.getCentroid(row)) {
-        minimumBits = Math.min(minimumBits, compareCandidate(row, column, bounds, drifts));
-      }
+      int panelColumn = index.kernel.removeMinimum(batch, position);
+      int column = firstColumn + panelColumn;
+      int bits =
+          batch.panelCount == 1
+              ? compareCandidate(row, column, bounds, drifts)
+              : comparePanels(
+                  row, column, position * ScoreBatch.COLUMN_COUNT + panelColumn, bounds, drifts);
+      minimumBits = Math.min(minimumBits, bits);
     } while (batch.minimumBits[position] <= nearest.limitBits[row]);
     groupScoreBits[row] = Math.clamp(minimumBits, 0, batch.minimumBits[position]);
+  }
+
+  /**
+   * Compares {@code row} with {@code firstColumn} and with the same column of each later panel,
+   * starting at the smallest score. Returns the minimum score bits of all but the nearest.
+   */
+  private int comparePanels(
+      int row, int firstColumn, int scoreIndex, @Nullable TileBounds bounds, float[] drifts) {
+    int minimumPanel = batch.findMinimumPanel(scoreIndex);
+    int minimumBits =
+        compareCandidate(
+            row, firstColumn + (minimumPanel - 1) * ScoreBatch.COLUMN_COUNT, bounds, drifts);
+    batch.scoreBits[minimumPanel * ScoreBatch.PANEL_LENGTH + scoreIndex] = ScoreBatch.INFINITY_BITS;
+    for (int panel = 1; panel <= batch.panelCount; panel++) {
+      int bits = batch.scoreBits[panel * ScoreBatch.PANEL_LENGTH + scoreIndex];
+      if (bits <= nearest.limitBits[row]) {
+        bits =
+            compareCandidate(
+                row, firstColumn + (panel - 1) * ScoreBatch.COLUMN_COUNT, bounds, drifts);
+      }
+      minimumBits = Math.min(minimumBits, bits);
+    }
+    return minimumBits;
   }
 
   /** Returns the score bits of the farther centroid if it is in the group of {@code column}. */
   private int compareCandidate(int row, int column, @Nullable TileBounds bounds, float[] drifts) {
     int centroid = index.groups.getCentroid(column);
-    float[] point = points[0].values;
+    if (centroid == nearest.getCentroid(row)) {
+      return ScoreBatch.INFINITY_BITS;
+    }
+    float[] point = candidateValues;
     partition.copyRow(firstRow + row, point, 0);
-    float distance = index.computeSquaredDistance(centroid, point);
+    float distance = index.computeSquaredDistance(centroid, point, 0);
     if (!nearest.isNearer(row, centroid, distance, point, index.centroids)) {
       selector.recordRejectedCandidate();
       return Float.floatToRawIntBits(nearest.computeScore(distance));

@@ -57,40 +57,68 @@ final class VectorDistanceKernel implements DistanceKernel {
   }
 
   @Override
-  public float centerPoint(float[] values, float scale, float[] origin, float[] centered) {
+  public float centerPoint(
+      float[] points, int offset, float scale, float[] origin, float[] centered) {
     FloatVector scales = FloatVector.broadcast(FLOATS, scale);
     FloatVector squares = FloatVector.zero(FLOATS);
-    for (int dimension = 0; dimension < values.length; dimension += LANES) {
+    int vectorEnd = origin.length & -LANES;
+    for (int dimension = 0; dimension < vectorEnd; dimension += LANES) {
       FloatVector difference =
-          FloatVector.fromArray(FLOATS, values, dimension)
+          FloatVector.fromArray(FLOATS, points, offset + dimension)
               .mul(scales)
               .sub(FloatVector.fromArray(FLOATS, origin, dimension));
       difference.intoArray(centered, dimension);
       squares = difference.fma(difference, squares);
     }
-    return squares.reduceLanes(VectorOperators.ADD);
+    float sum = 0;
+    for (int dimension = vectorEnd; dimension < origin.length; dimension++) {
+      centered[dimension] = points[offset + dimension] * scale - origin[dimension];
+      sum += centered[dimension] * centered[dimension];
+    }
+    return sum + squares.reduceLanes(VectorOperators.ADD);
   }
 
   @Override
   public float computeSquaredDistance(
-      float[] point, float[] centroids, int centroid, int dimensionCount, float scale) {
-    int offset = centroid * dimensionCount;
+      float[] points,
+      int offset,
+      float[] centroids,
+      int centroid,
+      int dimensionCount,
+      float scale) {
+    int centroidOffset = centroid * dimensionCount;
     int vectorEnd = dimensionCount & -LANES;
     FloatVector scales = FloatVector.broadcast(FLOATS, scale);
     FloatVector squares = FloatVector.zero(FLOATS);
     for (int dimension = 0; dimension < vectorEnd; dimension += LANES) {
       FloatVector difference =
-          FloatVector.fromArray(FLOATS, point, dimension)
+          FloatVector.fromArray(FLOATS, points, offset + dimension)
               .mul(scales)
-              .sub(FloatVector.fromArray(FLOATS, centroids, offset + dimension).mul(scales));
+              .sub(
+                  FloatVector.fromArray(FLOATS, centroids, centroidOffset + dimension).mul(scales));
       squares = difference.fma(difference, squares);
     }
     float sum = 0;
     for (int dimension = vectorEnd; dimension < dimensionCount; dimension++) {
-      float difference = point[dimension] * scale - centroids[offset + dimension] * scale;
+      float difference =
+          points[offset + dimension] * scale - centroids[centroidOffset + dimension] * scale;
       sum += difference * difference;
     }
     return sum + squares.reduceLanes(VectorOperators.ADD);
+  }
+
+  @Override
+  public void mergePanels(ScoreBatch batch) {
+    int[] scoreBits = batch.scoreBits;
+    for (int index = 0; index < batch.rowCount * COLUMN_COUNT; index += LANES) {
+      IntVector minima = IntVector.broadcast(INTS, ScoreBatch.INFINITY_BITS);
+      for (int panel = 1; panel <= batch.panelCount; panel++) {
+        minima =
+            IntVector.fromArray(INTS, scoreBits, panel * ScoreBatch.PANEL_LENGTH + index)
+                .min(minima);
+      }
+      minima.intoArray(scoreBits, index);
+    }
   }
 
   /** Reduces four rows together, which needs half the instructions of four reductions. */
@@ -219,6 +247,7 @@ final class VectorDistanceKernel implements DistanceKernel {
               .and(MAX_LEVEL << shift)
               .and(unselected.lanewise(VectorOperators.XOR, -1));
       packed.lanewise(VectorOperators.XOR, changedBits).intoArray(levels, row);
+      IntVector.broadcast(INTS, NO_SCORE_BITS).intoArray(scoreBits, row);
     }
   }
 }

@@ -99,11 +99,11 @@ class DistanceKernelTest {
     PointTile tile = new PointTile(scorer, points[0].length);
     ScoreBatch batch = new ScoreBatch(1);
     batch.rowCount = 1;
+    batch.panelCount = 1;
     DoubleSummaryStatistics errors = new DoubleSummaryStatistics();
     for (float[] point : points) {
       CenteredPoint centered = new CenteredPoint(point.length);
-      System.arraycopy(point, 0, centered.values, 0, point.length);
-      centered.centerValues(index);
+      centered.centerValues(point, 0, index);
       tile.setRow(0, centered);
       for (int column = 0; column < points.length; column++) {
         int offset = column % ScoreBatch.COLUMN_COUNT;

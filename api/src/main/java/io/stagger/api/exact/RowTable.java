@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A missing row of sums is all zeros. A key's sums have the same length in every iteration. Rows
  * are the unit of distribution among reducers, so split a large sum into rows of a few kilobytes.
  *
- * <p>Several threads may add at once. Reads are valid only while no thread adds.
+ * <p>Several threads may add at once. A read during an add may see incomplete sums.
  */
 public final class RowTable {
   private static final long[] ZEROS = new long[128];

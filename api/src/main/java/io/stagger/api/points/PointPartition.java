@@ -30,7 +30,17 @@ public record PointPartition(
 
   /** Copies the row with the partition-local index {@code row} to {@code target[offset...]}. */
   public void copyRow(int row, float[] target, int offset) {
+    copyRows(row, 1, target, offset);
+  }
+
+  /** Copies {@code count} rows, from the index {@code row} on, to {@code target[offset...]}. */
+  public void copyRows(int row, int count, float[] target, int offset) {
     MemorySegment.copy(
-        values, FLOAT32, (long) row * dimensionCount * Float.BYTES, target, offset, dimensionCount);
+        values,
+        FLOAT32,
+        (long) row * dimensionCount * Float.BYTES,
+        target,
+        offset,
+        count * dimensionCount);
   }
 }

@@ -1,0 +1,36 @@
+package io.stagger.algorithms.kmeans;
+
+/**
+ * Loads data into the CPU cache by reading one element of each cache line. Java has no prefetch
+ * instruction, but a loop this short keeps dozens of cache misses in flight, where the loop that
+ * uses the data would wait for them in turn. Not thread-safe.
+ */
+final class Prefetcher {
+  private static final int LINE_BYTES = 64;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads.
+  private long checksum;
+
+  void prefetchCentroids(Centroids centroids, int[] indexes, int count) {
+    float[] values = centroids.getValues();
+    int length = centroids.getDimensionCount();
+    int lineLength = LINE_BYTES / Float.BYTES;
+    int sum = 0;
+    for (int line = 0; line < length + lineLength - 1; line += lineLength) {
+      int dimension = Math.min(line, length - 1);
+      for (int position = 0; position < count; position++) {
+        sum += Float.floatToRawIntBits(values[indexes[position] * length + dimension]);
+      }
+    }
+    checksum += sum;
+  }
+
+  /** Prefetches the first {@code length} elements and the last element of {@code values}. */
+  void prefetchSums(long[] values, int length) {
+    long sum = values[values.length - 1];
+    for (int index = 0; index < length; index += LINE_BYTES / Long.BYTES) {
+      sum += values[index];
+    }
+    checksum += sum;
+  }
+}
