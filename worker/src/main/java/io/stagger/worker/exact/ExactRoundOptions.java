@@ -54,7 +54,7 @@ record ExactRoundOptions(
         topology.equals("auto")
             ? assignment.getMembersCount() > MAX_DIRECT_MEMBER_COUNT
             : topology.equals("grid"),
-        Math.max(0, tuning.getInt("lag-percent", 20)),
+        Math.max(0, tuning.getInt("lag-percent", 10)),
         Math.max(1, tuning.getInt("slices-per-thread", 128)),
         Math.max(1, tuning.getInt("min-slice-rows", 2000)));
   }

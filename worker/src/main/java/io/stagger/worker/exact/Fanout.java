@@ -24,7 +24,7 @@ record Fanout(int firstRole, int shardCount, int keyDivisor, IntList candidates,
     for (long key : sums.listKeys()) {
       shardKeys.get(Math.floorMod(Math.floorDiv(key, keyDivisor), shardCount)).add(key);
     }
-    return shardKeys.stream().map(keys -> RowCodec.encodeRows(sums, keys.toLongArray())).toList();
+    return RowCodec.encodeShards(sums, shardKeys.stream().map(LongArrayList::toLongArray).toList());
   }
 
   /**

@@ -1,28 +1,20 @@
 package io.stagger.worker.exact;
 
 import io.stagger.worker.exact.proto.Thief;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 
 /**
  * When a member that could compute some of this member's slices runs out of work in a round.
  *
  * @param idleNanos that time, on this member's clock
- * @param roundTripNanos the duration of the last exchange with {@code member}, or 0
- * @param partitions the partitions whose slices {@code member} could take
  */
-record Forecast(
-    int member, int round, long idleNanos, long roundTripNanos, IntSet partitions, Thief thief) {
-  static Forecast fromMessage(
-      int member, int round, Thief thief, long nowNanos, long roundTripNanos) {
-    IntSet partitions = new IntOpenHashSet(thief.getPartitionsList());
-    return new Forecast(
-        member, round, nowNanos + thief.getRemainingNanos(), roundTripNanos, partitions, thief);
+record Forecast(int member, int round, long idleNanos, Thief thief) {
+  static Forecast fromMessage(int member, int round, Thief thief, long nowNanos) {
+    return new Forecast(member, round, nowNanos + thief.getRemainingNanos(), thief);
   }
 
-  /** Returns the time from {@code nowNanos} until the member could start a granted slice. */
-  long getStartDelayNanos(long nowNanos) {
-    return Math.max(roundTripNanos, idleNanos - nowNanos);
+  /** Returns the time from {@code nowNanos} until the member is idle. */
+  long getBusyNanos(long nowNanos) {
+    return Math.max(0, idleNanos - nowNanos);
   }
 
   int getCacheAge(Slice<?> slice) {
@@ -37,7 +29,6 @@ record Forecast(
   }
 
   Forecast addWork(long nowNanos, long workNanos) {
-    long nextIdleNanos = nowNanos + getStartDelayNanos(nowNanos) + workNanos;
-    return new Forecast(member, round, nextIdleNanos, roundTripNanos, partitions, thief);
+    return new Forecast(member, round, Math.max(nowNanos, idleNanos) + workNanos, thief);
   }
 }

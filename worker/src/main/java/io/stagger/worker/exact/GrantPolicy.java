@@ -1,18 +1,11 @@
 package io.stagger.worker.exact;
 
 import io.stagger.transport.proto.StageAssignment;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
- * Decides which slices another member should get from this one, from measured durations alone. See
+ * Decides which slices another member should get from this one, from measured durations alone.
+ * Grants are small and late, so that each corrects the errors of the estimates before it. See
  * journal/exact-round-reassignment.md for the measurements behind the rules.
  */
 final class GrantPolicy<M> {
@@ -20,46 +13,23 @@ final class GrantPolicy<M> {
    * The slices to grant, which may be none.
    *
    * @param movesCaches whether their whole caches go with them, rather than the minimal ones
-   * @param workNanos the time that they add to the thief's round
+   * @param addedNanos the time that they add to the thief's round
+   * @param savedNanos the time that they remove from this member's round
    */
-  record Plan<M>(List<Slice<M>> slices, boolean movesCaches, long workNanos) {
+  record Plan<M>(List<Slice<M>> slices, boolean movesCaches, long addedNanos, long savedNanos) {
     static <M> Plan<M> createEmpty() {
-      return new Plan<>(List.of(), false, 0);
+      return new Plan<>(List.of(), false, 0, 0);
     }
   }
 
-  /**
-   * How this member's round ends if it grants nothing more.
-   *
-   * @param lagNanos the mean time for which the members of {@code forecasts} are idle until then
-   * @param roundNanos the mean duration of their rounds
-   */
-  record Projection(
-      List<Forecast> forecasts,
-      long nowNanos,
-      long remainingNanos,
-      long lagNanos,
-      long roundNanos) {}
-
-  private static final long MIN_LAG_THRESHOLD_NANOS = Duration.ofMillis(20).toNanos();
-
-  /** Grants stop at this fraction of the lag at which they start, which prevents oscillation. */
-  private static final int HYSTERESIS_DIVISOR = 3;
-
-  /** A straggler's slices load the thieves unevenly. Cheap moves then start at a lower lag. */
-  private static final int TIGHT_DIVISOR = 5;
-
-  /** An estimate of the remaining time may be wrong by this fraction. */
-  private static final int ERROR_DIVISOR = 8;
-
   /** Handovers start early by this fraction of the thief's idle time, to overlap its own work. */
-  private static final int HEAD_START_DIVISOR = 4;
+  private static final int HEAD_START_DIVISOR = 2;
 
-  /** A grant is at most this fraction of a round, since it multiplies the estimates' error. */
-  private static final int GRANT_DIVISOR = 10;
+  /** One grant to each thief adds up to this fraction of a round. Bounds the encoded caches too. */
+  private static final int GRANT_DIVISOR = 5;
 
-  /** The cost of a slice whose whole cache moves, relative to one that stays. */
-  private static final double MOVE_COST_FACTOR = 1.2;
+  /** The cost of sending or receiving a whole cache, as a fraction of the cost of its map. */
+  private static final int MOVE_COST_DIVISOR = 6;
 
   /**
    * A whole cache crosses the network only if each of its bytes saves this much. That is four times
@@ -68,191 +38,96 @@ final class GrantPolicy<M> {
   private static final int MIN_SAVED_NANOS_PER_BYTE = 120;
 
   private final StageServices services;
-  private final SliceTable<M> table;
   private final SliceScheduler<M> scheduler;
-  private boolean hasGrantedHomeSlices;
-
-  /** Whether the lag exceeds the one at which grants stop, in the latest projection. */
-  private boolean endsRoundLate;
-
-  private boolean endedPreviousRoundLate;
 
   /** The size of one encoded cache, or the maximum until it is known. */
   private int cacheBytes = Integer.MAX_VALUE;
 
-  GrantPolicy(StageServices services, SliceTable<M> table, SliceScheduler<M> scheduler) {
+  /** The smoothed time from an offer until its grant is ready to send. */
+  private long handoverNanos;
+
+  GrantPolicy(StageServices services, SliceScheduler<M> scheduler) {
     this.services = services;
-    this.table = table;
     this.scheduler = scheduler;
   }
 
-  void startRound() {
-    hasGrantedHomeSlices = false;
-    endedPreviousRoundLate = endsRoundLate;
-    endsRoundLate = false;
+  /** Returns whether the member of {@code forecast} needs more work soon enough for an offer. */
+  boolean isOfferDue(RoundProjection projection, Forecast forecast, long offeredNanos) {
+    long busyNanos = forecast.getBusyNanos(projection.nowNanos());
+    long leadNanos = projection.remainingNanos() - offeredNanos - busyNanos;
+    long lookaheadNanos = scheduler.getProgress().getLookaheadNanos() + handoverNanos;
+    return offeredNanos < projection.getLagNanos()
+        && leadNanos > 0
+        && busyNanos <= lookaheadNanos + leadNanos / HEAD_START_DIVISOR;
   }
 
-  Projection projectRound() {
+  /**
+   * Plans a grant to the member of {@code forecast}. It ends before this member would, and leaves
+   * this member busy until the balanced time.
+   *
+   * @param offeredNanos the part of this member's remaining time that other thieves may take
+   */
+  Plan<M> planGrant(RoundProjection projection, Forecast forecast, long offeredNanos) {
     RoundProgress progress = scheduler.getProgress();
-    List<Forecast> forecasts = scheduler.getQueue().listForecasts();
-    long nowNanos = services.getNanoTime();
-    long remainingNanos = scheduler.estimateRemainingNanos();
-    long lagNanos = 0;
-    for (Forecast forecast : forecasts) {
-      lagNanos += Math.max(0, nowNanos + remainingNanos - forecast.idleNanos()) / forecasts.size();
-    }
-    long roundNanos = Math.max(0, progress.getElapsedNanos() + remainingNanos - lagNanos);
-    endsRoundLate =
-        100 * HYSTERESIS_DIVISOR * lagNanos > services.options().lagPercent() * roundNanos;
-    return new Projection(forecasts, nowNanos, remainingNanos, lagNanos, roundNanos);
-  }
-
-  /** Plans a grant to the member of {@code forecast}, with whole caches only if {@code mayMove}. */
-  Plan<M> planGrant(Projection projection, Forecast forecast, boolean mayMove) {
-    long startNanos = forecast.getStartDelayNanos(projection.nowNanos());
-    long spareNanos = projection.remainingNanos() - startNanos;
-    long lookaheadNanos = scheduler.getProgress().getLookaheadNanos() + forecast.roundTripNanos();
-    long busyNanos = forecast.idleNanos() - projection.nowNanos();
-    if (spareNanos <= 0 || busyNanos > lookaheadNanos + spareNanos / HEAD_START_DIVISOR) {
-      return Plan.createEmpty();
-    }
-    List<Slice<M>> candidates = listCandidates(projection, forecast);
-    if (candidates.isEmpty()) {
-      return Plan.createEmpty();
-    }
-    Slice<M> first = candidates.getFirst();
-    boolean movesCaches =
-        mayMove
-            && scheduler.canEncodeCache(first)
-            && prefersMove(forecast, forecast.getCacheAge(first));
-    long[] costNanos =
-        candidates.stream()
-            .mapToLong(slice -> estimateNanos(forecast, forecast.getCacheAge(slice), movesCaches))
-            .toArray();
-    long balancedNanos =
-        computeBalancedNanos(
-            projection,
-            table.isHome(first) ? listUsefulThieves(projection) : List.of(forecast),
-            Arrays.stream(costNanos).sum() / costNanos.length);
-    long limitNanos =
-        Math.min(
-            balancedNanos - startNanos,
-            Math.max(costNanos[0], projection.roundNanos() / GRANT_DIVISOR));
-    if (busyNanos <= lookaheadNanos && costNanos[0] < spareNanos) {
-      // The other thieves may never come, and this one ends the slice before this member would.
-      limitNanos = Math.max(limitNanos, costNanos[0]);
-    }
-    int threadCount = forecast.thief().getThreadCount();
+    int threadCount = services.context().getThreadCount();
+    long remainingNanos = projection.remainingNanos() - offeredNanos;
+    long excessNanos = remainingNanos - projection.balancedNanos();
+    List<Slice<M>> slices = scheduler.getQueue().listGrantableSlices(forecast);
+    slices.removeIf(scheduler::isBusy);
+    boolean movesCaches = !slices.isEmpty() && prefersMove(projection, forecast, slices.getFirst());
+    long startNanos = Math.max(forecast.getBusyNanos(projection.nowNanos()), handoverNanos / 2);
+    long limitNanos = projection.roundNanos() / GRANT_DIVISOR / projection.forecasts().size();
+    long addedNanos = 0;
+    long savedNanos = 0;
     int count = 0;
-    long workNanos = 0;
-    while (count < costNanos.length && workNanos + costNanos[count] <= limitNanos * threadCount) {
-      workNanos += costNanos[count++];
+    for (; count < slices.size() && addedNanos <= limitNanos; count++) {
+      Slice<M> slice = slices.get(count);
+      long ownNanos = progress.estimateSliceNanos(scheduler.getCacheAge(slice));
+      long stolenNanos = estimateStolenNanos(forecast, slice, movesCaches);
+      if (savedNanos + Math.min(ownNanos, stolenNanos) / threadCount > excessNanos
+          || startNanos + addedNanos + stolenNanos > remainingNanos - savedNanos) {
+        break;
+      }
+      addedNanos += stolenNanos / forecast.thief().getThreadCount();
+      savedNanos += ownNanos / threadCount;
     }
-    return new Plan<>(candidates.subList(0, count), movesCaches, workNanos / threadCount);
+    return new Plan<>(slices.subList(0, count), movesCaches, addedNanos, savedNanos);
   }
 
-  void recordGrant(List<Slice<M>> slices) {
-    if (slices.stream().anyMatch(table::isHome)) {
-      hasGrantedHomeSlices = true;
-    }
+  /** Limits {@code nanos}, since one pause would otherwise prevent the offers that correct it. */
+  void recordHandover(long nanos) {
+    long maxNanos = handoverNanos + scheduler.getProgress().getLookaheadNanos();
+    handoverNanos = (3 * handoverNanos + Math.min(nanos, maxNanos)) / 4;
   }
 
   void setCacheBytes(int cacheBytes) {
     this.cacheBytes = cacheBytes;
   }
 
-  /**
-   * Lists the slices that this member's lag justifies granting, the thief's cheapest first. They
-   * are those that this member stole from the thief, if any are left.
-   */
-  private List<Slice<M>> listCandidates(Projection projection, Forecast forecast) {
-    long remainingNanos = projection.remainingNanos();
-    long thresholdNanos = computeLagThresholdNanos(projection, forecast);
-    boolean isBehind = projection.lagNanos() > thresholdNanos / HYSTERESIS_DIVISOR;
-    long thiefIdleNanos = projection.nowNanos() + remainingNanos - forecast.idleNanos();
-    if (!isBehind && thiefIdleNanos <= thresholdNanos / 2) {
-      return List.of();
+  private long estimateStolenNanos(Forecast forecast, Slice<M> slice, boolean movesCache) {
+    RoundProgress progress = scheduler.getProgress();
+    if (progress.isAbsoluteRound() || (movesCache && scheduler.canEncodeCache(slice))) {
+      long mapNanos = forecast.estimateSliceNanos(0, progress.getSliceNanos());
+      return mapNanos + mapNanos / MOVE_COST_DIVISOR;
     }
-    boolean isFarBehind =
-        projection.lagNanos() - remainingNanos / ERROR_DIVISOR > thresholdNanos
-            && remainingNanos > MIN_LAG_THRESHOLD_NANOS;
-    boolean grantsHomeSlices = isFarBehind || (isBehind && hasGrantedHomeSlices);
-    List<Slice<M>> slices =
-        streamGrantableSlices()
-            .filter(slice -> forecast.partitions().contains(table.getPartition(slice)))
-            .sorted(Comparator.comparingInt(forecast::getCacheAge))
-            .toList();
-    List<Slice<M>> stolenSlices = slices.stream().filter(slice -> !table.isHome(slice)).toList();
-    return stolenSlices.isEmpty() && grantsHomeSlices ? slices : stolenSlices;
+    return forecast.estimateSliceNanos(forecast.getCacheAge(slice), progress.getSliceNanos());
   }
 
-  private long computeLagThresholdNanos(Projection projection, Forecast forecast) {
-    long thresholdNanos = projection.roundNanos() * services.options().lagPercent() / 100;
-    if (services.router().hasAvoidedMember() && prefersMove(forecast, SliceMapper.NO_CACHE_AGE)) {
-      thresholdNanos /= TIGHT_DIVISOR;
-    } else if (endedPreviousRoundLate) {
-      // A repeated lag indicates slower hardware or costlier rows, rather than noise.
-      thresholdNanos /= HYSTERESIS_DIVISOR;
-    }
-    return Math.max(MIN_LAG_THRESHOLD_NANOS, thresholdNanos);
-  }
-
-  /** A slice that came home in this round stays, so it moves at most twice in a round. */
-  private Stream<Slice<M>> streamGrantableSlices() {
-    int round = scheduler.getRound();
-    return scheduler.getQueue().getSlices().reversed().stream()
-        .filter(slice -> slice.isOwnedIn(table.isHome(slice) ? round - 1 : round))
-        .filter(slice -> !scheduler.isBusy(slice));
-  }
-
-  private List<Forecast> listUsefulThieves(Projection projection) {
-    Set<Integer> partitions =
-        streamGrantableSlices().map(table::getPartition).collect(Collectors.toSet());
-    return projection.forecasts().stream()
-        .filter(forecast -> !Collections.disjoint(partitions, forecast.thief().getPartitionsList()))
-        .toList();
-  }
-
-  private long estimateNanos(Forecast forecast, int cacheAge, boolean movesCache) {
-    long ownNanos = scheduler.getProgress().getSliceNanos();
-    return movesCache
-        ? (long) (MOVE_COST_FACTOR * (double) forecast.estimateSliceNanos(0, ownNanos))
-        : forecast.estimateSliceNanos(cacheAge, ownNanos);
-  }
-
-  private boolean prefersMove(Forecast forecast, int cacheAge) {
-    long uncachedNanos = estimateNanos(forecast, cacheAge, false);
+  private boolean prefersMove(RoundProjection projection, Forecast forecast, Slice<M> slice) {
+    long rebuildNanos = estimateStolenNanos(forecast, slice, false);
     StageAssignment assignment = services.context().getAssignment();
     String host = assignment.getMembers(services.context().getMemberIndex()).getHost();
     boolean isMoveCheaper =
         assignment.getMembers(forecast.member()).getHost().equals(host)
-            || cacheBytes < uncachedNanos / MIN_SAVED_NANOS_PER_BYTE;
-    return switch (services.options().cacheTransfer()) {
-      case AUTO -> isMoveCheaper && cacheAge > 1;
-      case MOVE -> true;
-      case REBUILD -> false;
-    };
-  }
-
-  /**
-   * Returns the time after which this member and {@code thieves} would end together, if each thief
-   * took slices from when it is idle, at {@code stolenSliceNanos} each.
-   */
-  private long computeBalancedNanos(
-      Projection projection, List<Forecast> thieves, long stolenSliceNanos) {
-    long nowNanos = projection.nowNanos();
-    List<Forecast> earliestFirst = new ArrayList<>(thieves);
-    earliestFirst.sort(Comparator.comparingLong(thief -> thief.getStartDelayNanos(nowNanos)));
-    double threadSpeed =
-        (double) scheduler.getProgress().getSliceNanos() / (double) stolenSliceNanos;
-    double totalSpeed = services.context().getThreadCount();
-    long balancedNanos = projection.remainingNanos();
-    for (Forecast forecast : earliestFirst) {
-      double speed = threadSpeed * forecast.thief().getThreadCount();
-      long sharedNanos = Math.max(0, balancedNanos - forecast.getStartDelayNanos(nowNanos));
-      totalSpeed += speed;
-      balancedNanos -= (long) ((double) sharedNanos * speed / totalSpeed);
-    }
-    return balancedNanos;
+            || cacheBytes < rebuildNanos / MIN_SAVED_NANOS_PER_BYTE;
+    // A very slow member would still be sending caches when its thieves could have rebuilt them.
+    boolean canSendInTime =
+        projection.getLagNanos() / MOVE_COST_DIVISOR < projection.balancedNanos() + rebuildNanos;
+    return scheduler.canEncodeCache(slice)
+        && switch (services.options().cacheTransfer()) {
+          case AUTO -> isMoveCheaper && canSendInTime;
+          case MOVE -> true;
+          case REBUILD -> false;
+        };
   }
 }

@@ -42,8 +42,9 @@ final class RoundDriver<M> implements AllReduce.Listener {
     scheduler =
         new SliceScheduler<>(
             services, table, loader, firstState, publisher::publishBatch, this::onProgress);
-    thief = new SliceThief<>(services, table, scheduler);
-    victim = new SliceVictim<>(services, table, scheduler);
+    LagDetector lagDetector = new LagDetector(services.options().lagPercent());
+    thief = new SliceThief<>(services, table, scheduler, lagDetector);
+    victim = new SliceVictim<>(services, table, scheduler, lagDetector);
     claimant = new SliceClaimant<>(services, table, scheduler);
     pusher = new ReplicaPusher(services, loader, scheduler);
     snapshots = new SnapshotExchange<>(services, firstState, this::onNextState);
@@ -171,16 +172,14 @@ final class RoundDriver<M> implements AllReduce.Listener {
 
   private void onProgress() {
     advanceWork();
-    victim.serveThieves();
+    victim.sendOffers();
   }
 
   /** Takes every step that the current state allows. Runs after each event. */
   private void advanceWork() {
     scheduler.startTasks();
     if (services.options().reassigns()) {
-
-      thief.sendForecastIfDue();
-      thief.answerNextOffer();
+      thief.sendForecastsIfDue();
     }
     if (!thief.isExpectingGrant()) {
       scheduler.sealBatchIfWaiting();

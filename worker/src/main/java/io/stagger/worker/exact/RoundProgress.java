@@ -11,6 +11,12 @@ final class RoundProgress {
   private static final long MIN_LOOKAHEAD_NANOS = Duration.ofMillis(3).toNanos();
   private static final int LOOKAHEADS_PER_ROUND = 32;
 
+  /** A longer task counts as this multiple of the estimate, since a pause does not repeat. */
+  private static final int MAX_SAMPLE_RATIO = 2;
+
+  /** A CPU quota repeats pauses of up to this duration, so they count in full. */
+  private static final long MAX_QUOTA_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
+
   private final StageServices services;
   private long roundStartNanos;
   private boolean isAbsoluteRound;
@@ -48,7 +54,7 @@ final class RoundProgress {
   }
 
   void recordTaskStart(int cacheAge) {
-    lastTaskEndNanos = services.getNanoTime() + sliceNanos + estimateExtraNanos(cacheAge);
+    lastTaskEndNanos = services.getNanoTime() + estimateSliceNanos(cacheAge);
   }
 
   void recordTaskEnd(int cacheAge, long durationNanos) {
@@ -57,10 +63,14 @@ final class RoundProgress {
     } else if (cacheAge == 0) {
       boolean wasMeasured = isMeasured();
       long lengthNanos = Math.max(MIN_WINDOW_NANOS, getElapsedNanos() / WINDOWS_PER_ROUND);
+      long sampleNanos =
+          wasMeasured
+              ? Math.min(durationNanos, MAX_SAMPLE_RATIO * sliceNanos + MAX_QUOTA_PAUSE_NANOS)
+              : durationNanos;
       double decay =
           Math.exp(
-              (double) -durationNanos / (double) lengthNanos / services.context().getThreadCount());
-      windowNanos = decay * windowNanos + (double) durationNanos;
+              (double) -sampleNanos / (double) lengthNanos / services.context().getThreadCount());
+      windowNanos = decay * windowNanos + (double) sampleNanos;
       windowTaskCount = decay * windowTaskCount + 1;
       sliceNanos = (long) (windowNanos / windowTaskCount);
       if (isAbsoluteRound) {
@@ -68,6 +78,10 @@ final class RoundProgress {
         rebuildNanos = wasMeasured ? Math.min(rebuildNanos, sliceNanos) : sliceNanos;
       }
     }
+  }
+
+  boolean isAbsoluteRound() {
+    return isAbsoluteRound;
   }
 
   void recordModelUpdate(long durationNanos) {
@@ -97,8 +111,8 @@ final class RoundProgress {
     return rebuildNanos;
   }
 
-  long estimateExtraNanos(int cacheAge) {
-    return estimateSliceNanos(sliceNanos, rebuildNanos, cacheAge) - sliceNanos;
+  long estimateSliceNanos(int cacheAge) {
+    return estimateSliceNanos(sliceNanos, rebuildNanos, cacheAge);
   }
 
   long getElapsedNanos() {

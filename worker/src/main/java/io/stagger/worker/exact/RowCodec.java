@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.stagger.api.exact.RowTable;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -26,6 +27,27 @@ final class RowCodec {
 
   /** Encodes the rows of {@code table} that {@code keys} name. */
   static ByteBuffer encodeRows(RowTable table, long[] keys) {
+    return encodeShards(table, List.of(keys)).getFirst();
+  }
+
+  /** Encodes the rows of each of {@code shardKeys}. */
+  static List<ByteBuffer> encodeShards(RowTable table, List<long[]> shardKeys) {
+    // One buffer serves all shards, because a garbage collection here delays every member.
+    ByteBuffer output =
+        allocateBuffer(
+            shardKeys.stream().mapToInt(keys -> computeCapacity(table, keys)).max().orElse(0));
+    List<ByteBuffer> shards = new ArrayList<>();
+    for (long[] keys : shardKeys) {
+      int position = 0;
+      for (long key : keys) {
+        position = encodeRow(key, requireNonNull(table.findRow(key)), output, position);
+      }
+      shards.add(allocateBuffer(position).put(0, output, 0, position));
+    }
+    return shards;
+  }
+
+  private static int computeCapacity(RowTable table, long[] keys) {
     long capacity = 0;
     for (long key : keys) {
       int length = requireNonNull(table.findRow(key)).length;
@@ -34,13 +56,7 @@ final class RowCodec {
               + (long) Math.ceilDiv(length, RUN_LENGTH) * RUN_HEADER_BYTES
               + (long) length * Long.BYTES;
     }
-    ByteBuffer output = allocateBuffer(Math.toIntExact(capacity));
-    int position = 0;
-    for (long key : keys) {
-      position = encodeRow(key, requireNonNull(table.findRow(key)), output, position);
-    }
-    // Senders retain the encoding, which is typically a third of the capacity.
-    return allocateBuffer(position).put(output.limit(position)).flip();
+    return Math.toIntExact(capacity);
   }
 
   /** Returns the sum of {@code encodings}. */

@@ -13,11 +13,14 @@ record SliceLayout(int partitionCount, int slicesPerPartition) {
   static SliceLayout choose(
       StageAssignment assignment, long pointCount, ExactRoundOptions options) {
     int partitionCount = assignment.getInitialOwnersCount();
-    long threadCount =
-        assignment.getMembersList().stream().mapToLong(WorkerInfo::getThreadCount).sum();
-    long targetCount = Math.ceilDiv(threadCount * options.slicesPerThread(), partitionCount);
+    long targetCount =
+        Math.ceilDiv(countThreads(assignment) * options.slicesPerThread(), partitionCount);
     long maxCount = pointCount / partitionCount / options.minSliceRowCount();
     return new SliceLayout(partitionCount, (int) Math.max(1, Math.min(targetCount, maxCount)));
+  }
+
+  static long countThreads(StageAssignment assignment) {
+    return assignment.getMembersList().stream().mapToLong(WorkerInfo::getThreadCount).sum();
   }
 
   int getSliceCount() {

@@ -1,46 +1,50 @@
 package io.stagger.worker.exact;
 
+import io.stagger.worker.exact.proto.Thief;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The slices that have yet to start in this round. Those that another member could finish soonest
- * run last, so that they are still there to steal.
+ * run last, so that they are still there to steal. This member takes a partition's slices from the
+ * front and thieves from the back, so a thief gets those of which it has stale caches.
  */
 final class SliceQueue<M> {
   /**
-   * Forecasts are inexact, and other victims compete for a thief. So a partition's slices are
-   * spread over this share of a round, which interleaves those of thieves with similar forecasts.
+   * Forecasts are inexact, and other victims compete for a thief. So each slice that a thief would
+   * take first counts as this many, which interleaves those of thieves with similar forecasts.
    */
-  private static final double PARTITION_SPREAD = 0.3;
+  private static final int SLICE_SPREAD = 8;
 
   /** The finish time of a slice that nobody could steal. Leaves room for additions. */
   private static final long NEVER = Long.MAX_VALUE / 2;
 
-  private record RankedSlice<M>(Slice<M> slice, long stolenFinishNanos) {}
+  /** {@code extraNanos} is how much longer the slice takes than one with a current cache. */
+  private record Entry<M>(Slice<M> slice, long extraNanos) {}
+
+  private static final class PartitionQueue<M> {
+    private final List<Entry<M>> entries = new ArrayList<>();
+
+    /** How soon a thief could finish all entries. The queue with the latest time runs next. */
+    private long stolenFinishNanos;
+  }
 
   private final StageServices services;
   private final SliceTable<M> table;
   private final RoundProgress progress;
   private final Map<Integer, Forecast> forecastsByMember = new TreeMap<>();
+  private final Int2ObjectMap<PartitionQueue<M>> queuesByPartition =
+      new Int2ObjectLinkedOpenHashMap<>();
 
-  /** For each slice, how much longer it takes than one with a current cache. */
-  private final SequencedMap<Slice<M>, Long> extraNanosBySlice = new LinkedHashMap<>();
-
+  private int sliceCount;
   private long totalExtraNanos;
   private int round;
-  private boolean isOrderStale;
 
   SliceQueue(StageServices services, SliceTable<M> table, RoundProgress progress) {
     this.services = services;
@@ -50,20 +54,43 @@ final class SliceQueue<M> {
 
   void setSlices(RoundState<M> state, List<Slice<M>> slices) {
     round = state.round();
-    extraNanosBySlice.clear();
+    queuesByPartition.clear();
+    sliceCount = 0;
     totalExtraNanos = 0;
-    for (Slice<M> slice : slices) {
-      long extraNanos = progress.estimateExtraNanos(slice.getMapper().getCacheAge(state));
-      extraNanosBySlice.put(slice, extraNanos);
-      totalExtraNanos += extraNanos;
+    slices.forEach(slice -> addSlice(state, slice));
+  }
+
+  /** Adds {@code slice}, which must not be in the queue. */
+  void addSlice(RoundState<M> state, Slice<M> slice) {
+    long extraNanos =
+        progress.estimateSliceNanos(slice.getMapper().getCacheAge(state))
+            - progress.getSliceNanos();
+    List<Entry<M>> entries =
+        queuesByPartition.computeIfAbsent(table.getPartition(slice), _ -> new PartitionQueue<>())
+            .entries;
+    entries.add(isGrantable(slice) ? entries.size() : 0, new Entry<>(slice, extraNanos));
+    sliceCount++;
+    totalExtraNanos += extraNanos;
+  }
+
+  /** Removes {@code slice} if it is in the queue. */
+  void removeSlice(Slice<M> slice) {
+    List<Entry<M>> entries = getEntries(table.getPartition(slice));
+    for (int index = 0; index < entries.size(); index++) {
+      if (entries.get(index).slice().getId() == slice.getId()) {
+        sliceCount--;
+        totalExtraNanos -= entries.remove(index).extraNanos();
+        break;
+      }
     }
-    isOrderStale = true;
+    if (entries.isEmpty()) {
+      queuesByPartition.remove(table.getPartition(slice));
+    }
   }
 
   void recordForecast(Forecast forecast) {
     forecastsByMember.merge(
         forecast.member(), forecast, (old, next) -> old.round() > next.round() ? old : next);
-    isOrderStale = true;
   }
 
   /** Lists each member's latest forecast for this round. */
@@ -73,75 +100,79 @@ final class SliceQueue<M> {
     return forecasts;
   }
 
-  /** Returns a view of the slices, in the order in which they will start. */
-  SequencedSet<Slice<M>> getSlices() {
-    if (isOrderStale) {
-      sortSlices();
-    }
-    return Collections.unmodifiableSequencedSet(extraNanosBySlice.sequencedKeySet());
-  }
-
-  @Nullable Slice<M> removeFirstSlice(Predicate<Slice<M>> isReady) {
-    for (Slice<M> slice : getSlices()) {
-      if (isReady.test(slice)) {
-        totalExtraNanos -= extraNanosBySlice.getOrDefault(slice, 0L);
-        extraNanosBySlice.remove(slice);
-        return slice;
+  /** Lists the slices that the member of {@code forecast} could take, in the order of granting. */
+  List<Slice<M>> listGrantableSlices(Forecast forecast) {
+    List<Slice<M>> slices = new ArrayList<>();
+    for (int partition : forecast.thief().getPartitionsList()) {
+      for (Entry<M> entry : getEntries(partition).reversed()) {
+        if (isGrantable(entry.slice())) {
+          slices.add(entry.slice());
+        }
       }
     }
-    return null;
+    return slices;
+  }
+
+  @Nullable Slice<M> removeNextSlice(Predicate<Slice<M>> isReady) {
+    rankPartitions();
+    Slice<M> next = null;
+    long latestNanos = Long.MIN_VALUE;
+    for (PartitionQueue<M> queue : queuesByPartition.values()) {
+      for (int index = 0;
+          index < queue.entries.size() && queue.stolenFinishNanos > latestNanos;
+          index++) {
+        if (isReady.test(queue.entries.get(index).slice())) {
+          next = queue.entries.get(index).slice();
+          latestNanos = queue.stolenFinishNanos;
+        }
+      }
+    }
+    if (next != null) {
+      removeSlice(next);
+    }
+    return next;
   }
 
   boolean isEmpty() {
-    return extraNanosBySlice.isEmpty();
+    return sliceCount == 0;
   }
 
   /** Returns the time that one thread would need for all slices. */
   long estimateWorkNanos() {
-    return extraNanosBySlice.size() * progress.getSliceNanos() + totalExtraNanos;
+    return sliceCount * progress.getSliceNanos() + totalExtraNanos;
   }
 
-  private void sortSlices() {
-    isOrderStale = false;
+  /** A slice moves at most once in a round. */
+  private boolean isGrantable(Slice<M> slice) {
+    return slice.isOwnedIn(round - 1);
+  }
+
+  private List<Entry<M>> getEntries(int partition) {
+    PartitionQueue<M> queue = queuesByPartition.get(partition);
+    return queue == null ? List.of() : queue.entries;
+  }
+
+  private void rankPartitions() {
     long nowNanos = services.getNanoTime();
-    Map<Integer, Forecast> forecastsByPartition = new HashMap<>();
+    long remainingNanos = progress.estimateRemainingNanos(estimateWorkNanos());
+    long stepNanos = SLICE_SPREAD * progress.getSliceNanos();
+    for (PartitionQueue<M> queue : queuesByPartition.values()) {
+      queue.stolenFinishNanos =
+          isGrantable(queue.entries.getFirst().slice())
+              ? NEVER + queue.entries.size()
+              : Long.MAX_VALUE;
+    }
     for (Forecast forecast : listForecasts()) {
-      for (int partition : forecast.thief().getPartitionsList()) {
-        forecastsByPartition.put(partition, forecast);
+      Thief thief = forecast.thief();
+      // A thief that is slower than this member may recover before the round ends.
+      long finishNanos = Math.min(forecast.getBusyNanos(nowNanos), remainingNanos);
+      for (int index = 0; index < thief.getPartitionsCount(); index++) {
+        PartitionQueue<M> queue = queuesByPartition.get(thief.getPartitions(index));
+        if (queue != null && queue.stolenFinishNanos < Long.MAX_VALUE) {
+          finishNanos += queue.entries.size() * stepNanos;
+          queue.stolenFinishNanos = Math.min(queue.stolenFinishNanos, finishNanos);
+        }
       }
-    }
-    long roundNanos =
-        progress.getElapsedNanos() + progress.estimateRemainingNanos(estimateWorkNanos());
-    int slicesPerPartition = services.layout().slicesPerPartition();
-    long stepNanos = (long) (PARTITION_SPREAD * (double) roundNanos) / slicesPerPartition;
-    Map<Integer, List<Slice<M>>> stealableSlices = new TreeMap<>();
-    List<RankedSlice<M>> rankedSlices = new ArrayList<>();
-    for (Slice<M> slice : extraNanosBySlice.keySet()) {
-      int partition = table.getPartition(slice);
-      if (slice.isOwnedIn(round - 1) && forecastsByPartition.containsKey(partition)) {
-        stealableSlices.computeIfAbsent(partition, _ -> new ArrayList<>()).add(slice);
-      } else {
-        // Thieves take the last slices of a partition, so the first ones run before any forecast.
-        int index = slice.isOwnedIn(round - 1) ? slice.getId() % slicesPerPartition : -1;
-        rankedSlices.add(new RankedSlice<>(slice, NEVER - index));
-      }
-    }
-    stealableSlices.forEach((partition, slices) -> {
-      Forecast forecast = Objects.requireNonNull(forecastsByPartition.get(partition));
-      slices.sort(
-          Comparator.<Slice<M>>comparingInt(forecast::getCacheAge)
-              .thenComparingInt(slice -> -slice.getId()));
-      long finishNanos = forecast.getStartDelayNanos(nowNanos);
-      for (Slice<M> slice : slices) {
-        int cacheAge = forecast.getCacheAge(slice);
-        finishNanos += stepNanos + forecast.estimateSliceNanos(cacheAge, progress.getSliceNanos());
-        rankedSlices.add(new RankedSlice<>(slice, finishNanos));
-      }
-    });
-    rankedSlices.sort(Comparator.comparingLong(RankedSlice::stolenFinishNanos));
-    for (RankedSlice<M> ranked : rankedSlices) {
-      extraNanosBySlice.putFirst(
-          ranked.slice(), extraNanosBySlice.getOrDefault(ranked.slice(), 0L));
     }
   }
 }

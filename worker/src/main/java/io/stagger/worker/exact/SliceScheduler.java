@@ -74,12 +74,15 @@ final class SliceScheduler<M> {
 
   /** Applies changes of ownership to the queue. */
   void updatePendingSlices() {
-    queue.setSlices(
-        state,
-        table
-            .streamSlices()
-            .filter(slice -> slice.isComputedIn(state.round()) && !hasStarted(slice))
-            .toList());
+    queue.setSlices(state, table.streamSlices().filter(this::isPending).toList());
+  }
+
+  /** Applies a change of the ownership of {@code slice} to the queue. */
+  void updatePendingSlice(Slice<M> slice) {
+    queue.removeSlice(slice);
+    if (isPending(slice)) {
+      queue.addSlice(state, slice);
+    }
   }
 
   /** Starts to load {@code partition} if necessary, and returns whether it is loaded. */
@@ -90,7 +93,7 @@ final class SliceScheduler<M> {
   void startTasks() {
     while (services.lanes().canStartMap()) {
       Slice<M> slice =
-          queue.removeFirstSlice(
+          queue.removeNextSlice(
               next -> prefetchPartition(table.getPartition(next)) && !isBusy(next));
       if (slice == null) {
         break;
@@ -182,6 +185,10 @@ final class SliceScheduler<M> {
   /** Returns whether no exact work is left in this round. */
   boolean isWaiting() {
     return queue.isEmpty() && runningCount == 0;
+  }
+
+  private boolean isPending(Slice<M> slice) {
+    return slice.isComputedIn(state.round()) && !hasStarted(slice);
   }
 
   private void startExactTask(Slice<M> slice, PointPartition points) {

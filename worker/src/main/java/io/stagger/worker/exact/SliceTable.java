@@ -24,6 +24,7 @@ final class SliceTable<M> {
   private final StageContext context;
   private final SliceLayout layout;
   private final PartitionLoader loader;
+  private final double fairSliceCount;
   private final Map<Integer, Slice<M>> slices = new TreeMap<>();
   private final BitSet knownPartitions = new BitSet();
 
@@ -31,7 +32,10 @@ final class SliceTable<M> {
     this.context = services.context();
     this.layout = services.layout();
     this.loader = loader;
-
+    fairSliceCount =
+        (double) layout.getSliceCount()
+            * context.getThreadCount()
+            / SliceLayout.countThreads(context.getAssignment());
     for (int partition : context.getPlacement().listPartitions(context.getMemberIndex())) {
       addPartition(partition, context.getMemberIndex());
     }
@@ -51,6 +55,11 @@ final class SliceTable<M> {
   Map<Integer, List<Slice<M>>> groupRemoteSlices() {
     return streamRemoteSlices()
         .collect(Collectors.groupingBy(Slice::getRemoteOwner, TreeMap::new, Collectors.toList()));
+  }
+
+  /** Returns the part of {@link #groupRemoteSlices} that {@code owner} has. */
+  List<Slice<M>> listRemoteSlices(int owner) {
+    return streamRemoteSlices().filter(slice -> slice.getRemoteOwner() == owner).toList();
   }
 
   /** Gives up {@code slice}. Its home always keeps the stale cache, which shortens a later map. */
@@ -90,11 +99,10 @@ final class SliceTable<M> {
     return getHome(slice) == context.getMemberIndex();
   }
 
-  /** Returns how many slices this member owns, relative to how many it is the home of. */
+  /** Returns how many slices this member owns, relative to its threads' share of all slices. */
   double getOwnedShare() {
-    long homeCount = countHomeSlices();
     long ownedCount = streamSlices().filter(slice -> !slice.isRemote()).count();
-    return homeCount == 0 ? 1 : (double) ownedCount / homeCount;
+    return countHomeSlices() == 0 ? 1 : (double) ownedCount / fairSliceCount;
   }
 
   /** Adds the partitions whose replicas have arrived here, and returns whether there were any. */

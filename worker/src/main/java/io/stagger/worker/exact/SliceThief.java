@@ -10,120 +10,122 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
 
 /**
  * The receiving side of reassignment. It tells the members whose slices it could compute when it
- * will run out of work, and answers their offers one at a time, the latest member's first.
+ * will run out of work, and answers each offer at once. Requested work counts as its own until the
+ * grant arrives, so that several victims do not fill the same idle time.
  */
 final class SliceThief<M> {
-  private static final int NO_MEMBER = -1;
-
   /** A shorter round does not justify the messages of an early forecast. */
   private static final long MIN_NANOS_BEFORE_FORECAST = Duration.ofMillis(15).toNanos();
 
   private static final double MAX_ASSUMED_SLOWDOWN = 3;
 
-  /** What this member has told the owners in this round. States follow in this order. */
-  private enum Announcement {
-    NONE,
-    FORECAST,
-    IDLE
-  }
-
-  private record ReceivedOffer(int victim, Offer offer, long receivedNanos) {
-    long getRemainingNanos(long nowNanos) {
-      return offer.getRemainingNanos() - (nowNanos - receivedNanos);
-    }
-  }
-
   private final StageServices services;
   private final SliceTable<M> table;
   private final SliceScheduler<M> scheduler;
-  private final List<ReceivedOffer> offers = new ArrayList<>();
-  private Announcement announcement = Announcement.NONE;
-  private long announcedIdleNanos;
-  private int requestedVictim = NO_MEMBER;
+  private final LagDetector lagDetector;
 
-  SliceThief(StageServices services, SliceTable<M> table, SliceScheduler<M> scheduler) {
+  /** The work of each steal request of this round whose grant has yet to arrive. */
+  private final Map<Integer, Long> requestedNanosByVictim = new HashMap<>();
+
+  /** When each owner expects this member to be idle in this round. */
+  private final Map<Integer, Long> announcedIdleNanosByOwner = new HashMap<>();
+
+  /** The latest of those times, once {@code hasAnnounced}. */
+  private long latestAnnouncedNanos;
+
+  private boolean hasAnnounced;
+
+  /** A member that has lost slices is probably slower than when it last measured a rebuild. */
+  private double assumedSlowdown = 1;
+
+  SliceThief(
+      StageServices services,
+      SliceTable<M> table,
+      SliceScheduler<M> scheduler,
+      LagDetector lagDetector) {
     this.services = services;
     this.table = table;
     this.scheduler = scheduler;
+    this.lagDetector = lagDetector;
   }
 
   void startRound() {
-    offers.clear();
-    announcement = Announcement.NONE;
-    requestedVictim = NO_MEMBER;
+    assumedSlowdown = Math.clamp(1 / table.getOwnedShare(), 1, MAX_ASSUMED_SLOWDOWN);
+    requestedNanosByVictim.clear();
+    repeatAnnouncement();
   }
 
   /** Makes the forecasts go out again, because this member has new replicas. */
   void repeatAnnouncement() {
-    announcement = Announcement.NONE;
+    announcedIdleNanosByOwner.clear();
+    hasAnnounced = false;
   }
 
   boolean isExpectingGrant() {
-    return requestedVictim != NO_MEMBER && services.monitor().isResponsive(requestedVictim);
+    return sumRequestedNanos() > 0;
   }
 
   /**
-   * Sends a forecast once a quarter of the estimated round has passed, and another when this member
-   * is nearly idle, if that is sooner than announced.
+   * Sends a forecast once a quarter of the estimated round has passed, and another to each owner
+   * that expects this member to be idle much later than it will be. An owner that expects too early
+   * a time makes an offer, whose answer corrects it.
    */
-  void sendForecastIfDue() {
+  void sendForecastsIfDue() {
     RoundProgress progress = scheduler.getProgress();
-    boolean isQueueEmpty = scheduler.getQueue().isEmpty();
-    if (announcement == Announcement.IDLE || !(isQueueEmpty || progress.isMeasured())) {
+    long remainingNanos = estimateRemainingNanos();
+    long overdueNanos =
+        services.getNanoTime()
+            + remainingNanos
+            + Math.max(progress.getLookaheadNanos() / 2, remainingNanos);
+    if (hasAnnounced ? latestAnnouncedNanos <= overdueNanos : !isFirstForecastDue(remainingNanos)) {
       return;
     }
-    long remainingNanos = scheduler.estimateRemainingNanos();
-    long idleNanos = services.getNanoTime() + remainingNanos;
-    if (isQueueEmpty || remainingNanos < progress.getLookaheadNanos()) {
-      if (announcement == Announcement.NONE
-          || announcedIdleNanos - idleNanos > progress.getLookaheadNanos() / 2) {
-        sendForecasts();
-      }
-      announcement = Announcement.IDLE;
-    } else if (announcement == Announcement.NONE
-        && progress.getElapsedNanos() > Math.max(MIN_NANOS_BEFORE_FORECAST, remainingNanos / 3)) {
-      sendForecasts();
-      announcement = Announcement.FORECAST;
-      announcedIdleNanos = idleNanos;
-    }
-  }
-
-  void answerNextOffer() {
-    if (offers.isEmpty() || isExpectingGrant()) {
-      return;
-    }
-    long nowNanos = services.getNanoTime();
-    ReceivedOffer next =
-        Collections.max(
-            offers, Comparator.comparingLong(offer -> offer.getRemainingNanos(nowNanos)));
-    offers.remove(next);
-    requestedVictim = next.victim();
-    Thief thief = describeThief(table.groupRemoteSlices().getOrDefault(requestedVictim, List.of()));
-    thief.getPartitionsList().forEach(scheduler::prefetchPartition);
-    StealRequest.Builder request =
-        StealRequest.newBuilder()
-            .setThief(thief)
-            .setEchoedNanos(next.offer().getSentNanos() + nowNanos - next.receivedNanos());
-    services.messenger().send(requestedVictim, ExactMessage.newBuilder().setStealRequest(request));
+    hasAnnounced = true;
+    latestAnnouncedNanos = services.getNanoTime();
+    table
+        .groupRemoteSlices()
+        .forEach((owner, slices) -> {
+          long announcedNanos = announcedIdleNanosByOwner.getOrDefault(owner, Long.MAX_VALUE);
+          if (announcedNanos > overdueNanos) {
+            Thief thief = describeThief(slices, remainingNanos);
+            services.messenger().send(owner, ExactMessage.newBuilder().setForecast(thief));
+            announcedNanos = services.getNanoTime() + remainingNanos;
+          }
+          recordAnnouncement(owner, announcedNanos);
+        });
   }
 
   /** Called on each tick during which this member has no exact work. */
   void onWaitTick() {
-    if (requestedVictim != NO_MEMBER) {
-      services.monitor().probeIfSilent(requestedVictim);
-    }
+    requestedNanosByVictim.keySet().forEach(services.monitor()::probeIfSilent);
   }
 
   void onOffer(int victim, int round, Offer offer) {
-    if (round == scheduler.getRound()) {
-      offers.add(new ReceivedOffer(victim, offer, services.getNanoTime()));
+    if (round != scheduler.getRound()) {
+      return;
     }
+    long remainingNanos = estimateRemainingNanos();
+    Thief thief = describeThief(table.listRemoteSlices(victim), remainingNanos);
+    boolean accepts = remainingNanos + offer.getWorkNanos() <= offer.getRemainingNanos();
+    if (accepts) {
+      thief.getPartitionsList().forEach(scheduler::prefetchPartition);
+      requestedNanosByVictim.put(victim, offer.getWorkNanos());
+    }
+    recordAnnouncement(victim, services.getNanoTime() + estimateRemainingNanos());
+    StealRequest.Builder request =
+        StealRequest.newBuilder()
+            .setThief(thief)
+            .setEchoedNanos(offer.getSentNanos())
+            .setDeclined(!accepts);
+    services.messenger().send(victim, ExactMessage.newBuilder().setStealRequest(request));
   }
 
   void onGrant(int victim, Grant grant, ByteBuffer caches) {
@@ -139,42 +141,66 @@ final class SliceThief<M> {
         slice.getMapper().acceptCache(cache, granted.getFirstRound() - 1, grant.getMinimalCaches());
       }
       position += granted.getCacheBytes();
+      scheduler.updatePendingSlice(slice);
     }
-    grant.getDeclinedSlicesList().forEach(id -> table.getSlice(id).setClaimed(false));
+    grant.getDeclinedSlicesList().stream()
+        .map(table::getSlice)
+        .forEach(slice -> {
+          slice.setClaimed(false);
+          scheduler.updatePendingSlice(slice);
+        });
     if (!grant.getAnswersClaim()) {
       table.recordReassignments(slices, victim);
-      if (victim == requestedVictim) {
-        requestedVictim = NO_MEMBER;
-      }
+      requestedNanosByVictim.remove(victim);
     }
-    scheduler.updatePendingSlices();
   }
 
-  private void sendForecasts() {
-    table
-        .groupRemoteSlices()
-        .forEach((owner, slices) ->
-            services
-                .messenger()
-                .send(owner, ExactMessage.newBuilder().setForecast(describeThief(slices))));
-  }
-
-  private Thief describeThief(List<Slice<M>> slices) {
+  private boolean isFirstForecastDue(long remainingNanos) {
     RoundProgress progress = scheduler.getProgress();
-    // A member that has lost slices is probably slower than when it last measured a rebuild.
-    double slowdown = Math.clamp(1 / table.getOwnedShare(), 1, MAX_ASSUMED_SLOWDOWN);
+    return scheduler.getQueue().isEmpty()
+        || (progress.isMeasured()
+            && progress.getElapsedNanos()
+                > Math.max(MIN_NANOS_BEFORE_FORECAST, remainingNanos / 3));
+  }
+
+  private void recordAnnouncement(int owner, long idleNanos) {
+    announcedIdleNanosByOwner.put(owner, idleNanos);
+    latestAnnouncedNanos = Math.max(latestAnnouncedNanos, idleNanos);
+  }
+
+  private long estimateRemainingNanos() {
+    return scheduler.estimateRemainingNanos() + sumRequestedNanos();
+  }
+
+  private long sumRequestedNanos() {
+    long totalNanos = 0;
+    for (Map.Entry<Integer, Long> request : requestedNanosByVictim.entrySet()) {
+      totalNanos += services.monitor().isResponsive(request.getKey()) ? request.getValue() : 0;
+    }
+    return totalNanos;
+  }
+
+  private Thief describeThief(List<Slice<M>> slices, long remainingNanos) {
+    RoundProgress progress = scheduler.getProgress();
     Thief.Builder thief = Thief.newBuilder();
+    SequencedSet<Integer> partitions = new LinkedHashSet<>();
     for (Slice<M> slice : slices) {
       if (scheduler.getCacheAge(slice) != SliceMapper.NO_CACHE_AGE) {
         thief.putCacheAges(slice.getId(), scheduler.getCacheAge(slice));
       }
+      if (table.isHome(slice)) {
+        partitions.addFirst(table.getPartition(slice));
+      } else {
+        partitions.add(table.getPartition(slice));
+      }
     }
     return thief
-        .setRemainingNanos(scheduler.estimateRemainingNanos())
-        .setRebuildNanos((long) (slowdown * (double) progress.getRebuildNanos()))
-        .addAllPartitions(slices.stream().map(table::getPartition).distinct().toList())
+        .setRemainingNanos(remainingNanos)
+        .setRebuildNanos((long) (assumedSlowdown * (double) progress.getRebuildNanos()))
+        .addAllPartitions(partitions)
         .setSliceNanos(progress.isMeasured() ? progress.getSliceNanos() : 0)
         .setThreadCount(services.context().getThreadCount())
+        .setDetectedLag(lagDetector.hasDetectedLag())
         .build();
   }
 }

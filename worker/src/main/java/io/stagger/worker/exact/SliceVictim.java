@@ -1,7 +1,6 @@
 package io.stagger.worker.exact;
 
 import io.stagger.worker.exact.GrantPolicy.Plan;
-import io.stagger.worker.exact.GrantPolicy.Projection;
 import io.stagger.worker.exact.proto.Claim;
 import io.stagger.worker.exact.proto.ExactMessage;
 import io.stagger.worker.exact.proto.Grant;
@@ -11,8 +10,11 @@ import io.stagger.worker.exact.proto.StealRequest;
 import io.stagger.worker.exact.proto.Thief;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * The giving side of reassignment. It grants slices that have not started to members that would
@@ -23,34 +25,33 @@ import java.util.List;
  * request to a grant, which may be empty. The thief may then get another offer.
  */
 final class SliceVictim<M> {
-  /** Bounds the memory of the whole caches that are encoded and not yet delivered. */
-  private static final int MAX_TRANSFER_COUNT = 4;
-
   private final StageServices services;
   private final SliceTable<M> table;
   private final SliceScheduler<M> scheduler;
   private final GrantPolicy<M> policy;
+  private final LagDetector lagDetector;
 
-  /** The members that have an offer in this round, and no grant for it yet. */
-  private final BitSet offeredMembers = new BitSet();
+  /** The time that each unanswered offer of this round would save this member. */
+  private final Map<Integer, Long> offeredNanosByMember = new HashMap<>();
 
-  /** The steal requests that wait for a transfer of whole caches to end. */
-  private final List<Forecast> queuedRequests = new ArrayList<>();
-
-  private int transferCount;
-
-  SliceVictim(StageServices services, SliceTable<M> table, SliceScheduler<M> scheduler) {
+  SliceVictim(
+      StageServices services,
+      SliceTable<M> table,
+      SliceScheduler<M> scheduler,
+      LagDetector lagDetector) {
     this.services = services;
     this.table = table;
     this.scheduler = scheduler;
-    policy = new GrantPolicy<>(services, table, scheduler);
+    this.lagDetector = lagDetector;
+    policy = new GrantPolicy<>(services, scheduler);
   }
 
   void startRound() {
-    offeredMembers.clear();
-    policy.startRound();
+    offeredNanosByMember.clear();
+    lagDetector.startRound();
     if (services.options().reassigns()) {
-      scheduler.getQueue().getSlices().reversed().stream()
+      table
+          .streamSlices()
           .filter(slice -> !scheduler.isBusy(slice) && scheduler.canEncodeCache(slice))
           .findFirst()
           .ifPresent(this::measureCache);
@@ -60,38 +61,54 @@ final class SliceVictim<M> {
   void onForecast(int member, int round, Thief thief) {
     scheduler
         .getQueue()
-        .recordForecast(Forecast.fromMessage(member, round, thief, services.getNanoTime(), 0));
-    serveThieves();
+        .recordForecast(Forecast.fromMessage(member, round, thief, services.getNanoTime()));
+    sendOffers();
   }
 
   void onStealRequest(int member, int round, StealRequest request) {
     long nowNanos = services.getNanoTime();
-    Forecast forecast =
-        Forecast.fromMessage(
-            member, round, request.getThief(), nowNanos, nowNanos - request.getEchoedNanos());
+    Forecast forecast = Forecast.fromMessage(member, round, request.getThief(), nowNanos);
     scheduler.getQueue().recordForecast(forecast);
-    queuedRequests.add(forecast);
-    serveThieves();
+    offeredNanosByMember.remove(member);
+    if (!request.getDeclined()) {
+      Plan<M> plan = planGrant(RoundProjection.create(services, scheduler), forecast, 0);
+      sendGrant(forecast, plan, request.getEchoedNanos());
+      for (Slice<M> slice : plan.slices()) {
+        table.releaseSlice(slice, member, true);
+        scheduler.updatePendingSlice(slice);
+      }
+      scheduler.getQueue().recordForecast(forecast.addWork(nowNanos, plan.addedNanos()));
+    }
+    sendOffers();
   }
 
-  /** Answers the requests that need not wait, and makes offers to members that are nearly idle. */
-  void serveThieves() {
-    for (Forecast request : List.copyOf(queuedRequests)) {
-      answerRequestIfReady(request);
-    }
+  /** Makes offers to the members that will soon be idle, the earliest first. */
+  void sendOffers() {
     if (scheduler.getQueue().isEmpty()) {
       return;
     }
-    Projection projection = policy.projectRound();
-    for (Forecast forecast : projection.forecasts()) {
-      if (!offeredMembers.get(forecast.member())
-          && !planGrant(projection, forecast, true).slices().isEmpty()) {
-        offeredMembers.set(forecast.member());
+    RoundProjection projection = RoundProjection.create(services, scheduler);
+    if (!lagDetector.allowsGrants(projection) || projection.getLagNanos() <= 0) {
+      return;
+    }
+    long offeredNanos = offeredNanosByMember.values().stream().mapToLong(Long::longValue).sum();
+    List<Forecast> forecasts = new ArrayList<>(projection.forecasts());
+    forecasts.removeIf(forecast -> offeredNanosByMember.containsKey(forecast.member()));
+    forecasts.sort(Comparator.comparingLong(Forecast::idleNanos));
+    for (Forecast forecast : forecasts) {
+      if (!policy.isOfferDue(projection, forecast, offeredNanos)) {
+        return;
+      }
+      Plan<M> plan = planGrant(projection, forecast, offeredNanos);
+      if (!plan.slices().isEmpty()) {
         Offer.Builder offer =
             Offer.newBuilder()
-                .setRemainingNanos(projection.remainingNanos())
+                .setRemainingNanos(projection.remainingNanos() - offeredNanos)
+                .setWorkNanos(plan.addedNanos())
                 .setSentNanos(projection.nowNanos());
         services.messenger().send(forecast.member(), ExactMessage.newBuilder().setOffer(offer));
+        offeredNanosByMember.put(forecast.member(), plan.savedNanos());
+        offeredNanos += plan.savedNanos();
       }
     }
   }
@@ -116,68 +133,37 @@ final class SliceVictim<M> {
     scheduler.updatePendingSlices();
   }
 
-  /** A thief waits for a transfer at most as long as a rebuild, so a paused one blocks no other. */
-  private void answerRequestIfReady(Forecast request) {
-    Projection projection = policy.projectRound();
-    boolean canTransfer = transferCount < MAX_TRANSFER_COUNT;
-    boolean canWait =
-        projection.nowNanos() - request.idleNanos() < request.thief().getRebuildNanos();
-    Plan<M> plan = planGrant(projection, request, canTransfer || canWait);
-    if (canTransfer || !plan.movesCaches()) {
-      queuedRequests.remove(request);
-      offeredMembers.clear(request.member());
-      sendGrant(request, plan);
-      if (!plan.slices().isEmpty()) {
-        policy.recordGrant(plan.slices());
-        plan.slices()
-            .forEach(slice -> table.releaseSlice(slice, request.member(), !plan.movesCaches()));
-        scheduler
-            .getQueue()
-            .recordForecast(request.addWork(projection.nowNanos(), plan.workNanos()));
-        scheduler.updatePendingSlices();
-      }
-    }
-  }
-
   /** Runs in every round, because an algorithm may add or drop parts of its cache. */
   private void measureCache(Slice<M> slice) {
     scheduler.encodeCaches(
         List.of(slice), false, caches -> policy.setCacheBytes(caches.getFirst().remaining()));
   }
 
-  private Plan<M> planGrant(Projection projection, Forecast forecast, boolean mayMove) {
+  private Plan<M> planGrant(RoundProjection projection, Forecast forecast, long offeredNanos) {
     // A slice granted to a member that is already lost would have no owner.
     return forecast.round() == scheduler.getRound()
             && services.monitor().isResponsive(forecast.member())
-        ? policy.planGrant(projection, forecast, mayMove)
+        ? policy.planGrant(projection, forecast, offeredNanos)
         : Plan.createEmpty();
   }
 
-  private void sendGrant(Forecast request, Plan<M> plan) {
+  private void sendGrant(Forecast request, Plan<M> plan, long offerNanos) {
     List<Slice<M>> cachedSlices = plan.slices().stream().filter(scheduler::canEncodeCache).toList();
-    Messenger messenger = services.messenger();
-    if (cachedSlices.isEmpty()) {
-      messenger.send(request.member(), createGrant(request, plan, List.of(), List.of()));
-      return;
-    }
-    transferCount += plan.movesCaches() ? 1 : 0;
-    scheduler.encodeCaches(
-        cachedSlices,
-        !plan.movesCaches(),
+    Consumer<List<ByteBuffer>> onEncoded =
         caches -> {
-          ExactMessage.Builder grant = createGrant(request, plan, cachedSlices, caches);
-          ByteBuffer payload = RowCodec.concatenateBuffers(caches);
-          if (plan.movesCaches()) {
-            messenger.send(request.member(), grant, payload, this::endTransfer);
-          } else {
-            messenger.send(request.member(), grant, payload);
-          }
-        });
-  }
-
-  private void endTransfer() {
-    transferCount--;
-    serveThieves();
+          policy.recordHandover(services.getNanoTime() - offerNanos);
+          services
+              .messenger()
+              .send(
+                  request.member(),
+                  createGrant(request, plan, cachedSlices, caches),
+                  RowCodec.concatenateBuffers(caches));
+        };
+    if (cachedSlices.isEmpty()) {
+      onEncoded.accept(List.of());
+    } else {
+      scheduler.encodeCaches(cachedSlices, !plan.movesCaches(), onEncoded);
+    }
   }
 
   private ExactMessage.Builder createGrant(

@@ -1,0 +1,45 @@
+package io.stagger.worker.exact;
+
+import java.util.List;
+
+/**
+ * How this member's round ends if it grants nothing more. Durations start at {@code nowNanos}.
+ *
+ * @param forecasts those of the members that could take slices from this one
+ * @param remainingNanos until this member is idle
+ * @param balancedNanos until all of them would be idle, if they shared their work perfectly
+ * @param roundNanos the duration of the whole round in that case
+ */
+record RoundProjection(
+    List<Forecast> forecasts,
+    long nowNanos,
+    long remainingNanos,
+    long balancedNanos,
+    long roundNanos) {
+  static RoundProjection create(StageServices services, SliceScheduler<?> scheduler) {
+    RoundProgress progress = scheduler.getProgress();
+    List<Forecast> forecasts = scheduler.getQueue().listForecasts();
+    long nowNanos = services.getNanoTime();
+    long remainingNanos = scheduler.estimateRemainingNanos();
+    long sliceNanos = Math.max(1, progress.getSliceNanos());
+    double totalSpeed = services.context().getThreadCount() / (double) sliceNanos;
+    double sliceCount = totalSpeed * (double) remainingNanos;
+    for (Forecast forecast : forecasts) {
+      double speed =
+          forecast.thief().getThreadCount() / (double) forecast.estimateSliceNanos(0, sliceNanos);
+      totalSpeed += speed;
+      sliceCount += speed * (double) forecast.getBusyNanos(nowNanos);
+    }
+    long balancedNanos = (long) (sliceCount / totalSpeed);
+    return new RoundProjection(
+        forecasts,
+        nowNanos,
+        remainingNanos,
+        balancedNanos,
+        progress.getElapsedNanos() + balancedNanos);
+  }
+
+  long getLagNanos() {
+    return remainingNanos - balancedNanos;
+  }
+}
