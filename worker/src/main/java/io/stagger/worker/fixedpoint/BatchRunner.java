@@ -6,7 +6,7 @@ import io.stagger.worker.stage.StageContext;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,102 +15,139 @@ import org.jspecify.annotations.Nullable;
  * batch therefore has exclusive access to the member's partitions and streams.
  */
 final class BatchRunner {
-  /** Fixed costs dominate a batch that is this many times smaller than the largest of the view. */
-  private static final int MIN_MEASURED_WORK_RATIO = 8;
+  /** Fixed costs dominate an item that is this many times smaller than the largest. */
+  private static final int MIN_MEASURED_WORK_RATIO = 3;
 
   private final StageContext context;
-  private final SpeedMeter meter;
+  private final SpeedMeter meter = new SpeedMeter();
   private final Queue<Batch> queuedBatches = new ArrayDeque<>();
   private @Nullable Batch runningBatch;
-  private long maxWork;
+  private long completedNanos;
+  private long maxItemWork;
 
-  BatchRunner(StageContext context, SpeedMeter meter) {
+  BatchRunner(StageContext context) {
     this.context = context;
-    this.meter = meter;
   }
 
   void submit(String name, List<Phase> phases, Runnable onComplete) {
-    queuedBatches.add(new Batch(name, phases, false, _ -> onComplete.run()));
+    submitCounted(name, phases, _ -> onComplete.run());
+  }
+
+  /** {@code onComplete} gets the work of the batch. */
+  void submitCounted(String name, List<Phase> phases, LongConsumer onComplete) {
+    queuedBatches.add(new Batch(name, phases, /* cancellable= */ true, onComplete));
     startNextBatch();
   }
 
-  /** Submits a batch that counts toward this member's speed. {@code onComplete} gets its work. */
-  void submitMeasured(String name, List<Phase> phases, LongConsumer onComplete) {
-    queuedBatches.add(new Batch(name, phases, true, onComplete));
+  /** Submits a batch that {@link #cancelAll} does not affect. */
+  void submitUncancellable(String name, List<Phase> phases, Runnable onComplete) {
+    queuedBatches.add(new Batch(name, phases, /* cancellable= */ false, _ -> onComplete.run()));
     startNextBatch();
   }
 
-  /** Drops every batch and its callback. A running batch stops after its current items. */
+  /** Drops the batches and their callbacks. A running batch stops after its current items. */
   void cancelAll() {
-    queuedBatches.clear();
-    maxWork = 0;
+    queuedBatches.removeIf(batch -> batch.cancellable);
     if (runningBatch != null) {
-      runningBatch.cancelled = true;
+      runningBatch.cancelled = runningBatch.cancellable;
     }
+  }
+
+  /** Returns the work per nanosecond in recent measured phases, or 0 if it is unknown. */
+  float getSpeed() {
+    return meter.getSpeed();
+  }
+
+  /** Returns the total time for which a batch has been running. */
+  long getBusyNanos() {
+    return completedNanos
+        + (runningBatch == null ? 0 : context.getEventLoop().nanoTime() - runningBatch.startNanos);
   }
 
   private void startNextBatch() {
     if (runningBatch == null && !queuedBatches.isEmpty()) {
       runningBatch = queuedBatches.remove();
       runningBatch.startNanos = context.getEventLoop().nanoTime();
-      runningBatch.startTasks();
+      runningBatch.startPhase();
     }
   }
 
   private final class Batch {
     private final String name;
-    private final boolean measured;
-    private List<Phase> remainingPhases;
+    private final boolean cancellable;
     private final LongConsumer onComplete;
+    private List<Phase> remainingPhases;
     private volatile boolean cancelled;
     private long startNanos;
+    private long meteredNanos;
     private long work;
     private int runningTaskCount;
 
-    Batch(String name, List<Phase> phases, boolean measured, LongConsumer onComplete) {
+    Batch(String name, List<Phase> phases, boolean cancellable, LongConsumer onComplete) {
       this.name = name;
       this.remainingPhases = phases;
-      this.measured = measured;
+      this.cancellable = cancellable;
       this.onComplete = onComplete;
     }
 
-    void startTasks() {
-      // A single thread needs no synchronization between phases, so one task runs them all.
-      int phaseCount = context.getThreadCount() == 1 ? remainingPhases.size() : 1;
-      List<Phase> phases = remainingPhases.subList(0, phaseCount);
-      remainingPhases = remainingPhases.subList(phaseCount, remainingPhases.size());
-      AtomicIntegerArray nextItems = new AtomicIntegerArray(phaseCount);
-      runningTaskCount = Math.clamp(phases.getFirst().itemCount(), 1, context.getThreadCount());
+    void startPhase() {
+      Phase phase = remainingPhases.getFirst();
+      remainingPhases = remainingPhases.subList(1, remainingPhases.size());
+      AtomicInteger nextItem = new AtomicInteger();
+      meteredNanos = context.getEventLoop().nanoTime();
+      runningTaskCount = Math.clamp(phase.itemCount(), 1, context.getThreadCount());
       for (int task = 0; task < runningTaskCount; task++) {
-        context.compute(name, () -> processItems(phases, nextItems), this::onTaskComplete);
+        startTask(phase, nextItem);
       }
     }
 
-    private long processItems(List<Phase> phases, AtomicIntegerArray nextItems) {
+    /** A measured phase runs as short tasks, so that a slowdown shows before the round ends. */
+    private void startTask(Phase phase, AtomicInteger nextItem) {
+      long maxWork = phase.measured() ? meter.getTaskWork() : Long.MAX_VALUE;
+      context.compute(
+          name,
+          () -> processItems(phase, nextItem, maxWork),
+          taskWork -> onTaskComplete(phase, nextItem, taskWork));
+    }
+
+    private long processItems(Phase phase, AtomicInteger nextItem, long maxWork) {
       long taskWork = 0;
-      for (int index = 0; index < phases.size(); index++) {
-        Phase phase = phases.get(index);
-        for (int item;
-            !cancelled && (item = nextItems.getAndIncrement(index)) < phase.itemCount(); ) {
-          taskWork += phase.action().applyAsLong(item);
-        }
+      for (int item;
+          !cancelled
+              && taskWork <= maxWork
+              && (item = nextItem.getAndIncrement()) < phase.itemCount(); ) {
+        taskWork += phase.action().applyAsLong(item);
       }
       return taskWork;
     }
 
-    private void onTaskComplete(long taskWork) {
+    private void recordSpeed(long taskWork, int itemCount, long nowNanos) {
+      long itemWork = work / Math.max(1, itemCount);
+      maxItemWork = Math.max(maxItemWork, itemWork);
+      if (itemWork >= maxItemWork / MIN_MEASURED_WORK_RATIO) {
+        meter.recordWork(taskWork, nowNanos - meteredNanos);
+      }
+      meteredNanos = nowNanos;
+    }
+
+    private void onTaskComplete(Phase phase, AtomicInteger nextItem, long taskWork) {
+      long nowNanos = context.getEventLoop().nanoTime();
       work += taskWork;
+      if (phase.measured()) {
+        recordSpeed(taskWork, Math.min(nextItem.get(), phase.itemCount()), nowNanos);
+      }
+      if (!cancelled && nextItem.get() < phase.itemCount()) {
+        startTask(phase, nextItem);
+        return;
+      }
       if (--runningTaskCount > 0) {
         return;
       }
       if (!cancelled && !remainingPhases.isEmpty()) {
-        startTasks();
+        startPhase();
         return;
       }
-      maxWork = Math.max(maxWork, measured && !cancelled ? work : 0);
-      if (measured && work >= maxWork / MIN_MEASURED_WORK_RATIO) {
-        meter.recordWork(work, startNanos, context.getEventLoop().nanoTime());
-      }
+      completedNanos += nowNanos - startNanos;
       runningBatch = null;
       if (!cancelled) {
         onComplete.accept(work);

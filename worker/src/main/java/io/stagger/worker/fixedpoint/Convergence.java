@@ -25,6 +25,7 @@ final class Convergence {
   private long roundCount;
   private long globalRoundCount;
   private long freezeNanos;
+  private long roundNanos;
   private double firstEstimate = Double.NaN;
 
   private double errorBound;
@@ -77,6 +78,15 @@ final class Convergence {
 
   void setQuantizationStep(double step) {
     quantizationStep = step;
+  }
+
+  void recordRoundNanos(long nanos) {
+    roundNanos = nanos;
+  }
+
+  /** Returns the duration of the last round, waits included, or 0 if there is none. */
+  long getRoundNanos() {
+    return roundNanos;
   }
 
   void recordFreeze(long nowNanos) {

@@ -18,17 +18,19 @@ import io.stagger.worker.fixedpoint.proto.Envelope;
 import io.stagger.worker.fixedpoint.proto.LoadPolicy;
 import io.stagger.worker.fixedpoint.proto.MemberProgress;
 import io.stagger.worker.fixedpoint.view.LagMonitor;
-import io.stagger.worker.fixedpoint.view.SpeedMeter;
 import io.stagger.worker.fixedpoint.view.View;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One member of a fixed-point job. It follows the current {@link View}, and fences messages by
@@ -36,29 +38,34 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FixedPointStage implements Stage {
 
-  private static final int SETTLING_ROUNDS = 2;
-  private static final int MAX_SETTLING_ROUNDS = 30;
+  private static final Logger LOG = LoggerFactory.getLogger(FixedPointStage.class);
+  private static final int MAX_SETTLING_ROUNDS = 8;
+
+  /** Bounds the wait for the inputs of a view's last round, which a fault can make endless. */
+  private static final Duration LAST_ROUND_TIMEOUT = Duration.ofMillis(500);
 
   private record Message(int sender, Envelope envelope, ByteBuffer payload) {}
 
   private final StageContext context;
   private final JobRuntime runtime;
-  private final SpeedMeter meter = new SpeedMeter();
+
   private final PartitionLoader loader;
   private final OwnedPartitions partitions;
   private final LagMonitor monitor;
-  private final long startNanos;
 
   /** Messages of views that this member has not yet entered. */
   private final List<Message> deferredMessages = new ArrayList<>();
 
   private View view;
+
+  /** The policy of {@link #view}, or the one that will replace it. */
+  private LoadPolicy newestPolicy = LoadPolicy.getDefaultInstance();
+
   private @Nullable ViewSession session;
-  private long loadNanos;
 
   public FixedPointStage(StageContext context) {
     this.context = context;
-    startNanos = context.getEventLoop().nanoTime();
+    long startNanos = context.getEventLoop().nanoTime();
     StageAssignment assignment = context.getAssignment();
     GraphSummary graph = summarizeGraph(assignment);
     FixedPointJob job =
@@ -71,14 +78,15 @@ public final class FixedPointStage implements Stage {
             graph.metadata(),
             kernel,
             tuning,
-            new BatchRunner(context, meter),
+            new BatchRunner(context),
+            new PendingSweeps(),
             new Messenger(context),
             new Convergence(job, tuning, assignment.getCheckpoint().getSummary(), startNanos),
             createHop(kernel, tuning, tuning.grid()),
             createHop(kernel, tuning, false));
     loader = new PartitionLoader(context, runtime.kernel());
     partitions = new OwnedPartitions(runtime, loader);
-    view = createView(LoadPolicy.getDefaultInstance());
+    view = createView(newestPolicy);
     monitor = new LagMonitor(context, new MonitoredStage(), view);
   }
 
@@ -121,7 +129,7 @@ public final class FixedPointStage implements Stage {
 
   @Override
   public void start() {
-    enterView(view.getPolicy());
+    enterView(newestPolicy);
     if (runtime.tuning().reassignment()) {
       monitor.start();
     }
@@ -132,8 +140,27 @@ public final class FixedPointStage implements Stage {
     if (runtime.getJob().getFixedRoundCount() > 0) {
       context.restartStage("a fixed round count needs every partition in the same round");
     } else {
-      enterView(view.getPolicy());
+      enterView(newestPolicy);
     }
+  }
+
+  private void onPolicy(LoadPolicy policy) {
+    if (policy.getNumber() <= newestPolicy.getNumber()) {
+      return;
+    }
+    newestPolicy = policy;
+    if (session == null || policy.getLastRound() == 0) {
+      enterView(policy);
+      return;
+    }
+    Runnable entry =
+        () -> {
+          if (view.getPolicy().getNumber() < policy.getNumber()) {
+            enterView(policy);
+          }
+        };
+    context.getEventLoop().schedule(LAST_ROUND_TIMEOUT, entry);
+    session.endAtRound(policy.getLastRound(), entry);
   }
 
   private void enterView(LoadPolicy policy) {
@@ -157,21 +184,10 @@ public final class FixedPointStage implements Stage {
         next.isActive(runtime.getMember())
             ? new ViewSession(runtime, next, () -> partitions.sendStandbyCopies(next))
             : null;
-    partitions.enterView(
-        previous,
-        next,
-        owned -> {
-          loadNanos = getLoadNanos();
-          requireNonNull(session).startRounds(owned);
-        });
+    partitions.enterView(previous, next, owned -> requireNonNull(session).startRounds(owned));
     List<Message> messages = List.copyOf(deferredMessages);
     deferredMessages.clear();
     messages.forEach(this::fenceMessage);
-  }
-
-  /** Returns how long the first load of partitions took, or has taken so far. */
-  private long getLoadNanos() {
-    return loadNanos > 0 ? loadNanos : context.getEventLoop().nanoTime() - startNanos;
   }
 
   @Override
@@ -185,11 +201,7 @@ public final class FixedPointStage implements Stage {
     }
     ByteBuffer payload = runtime.messenger().assemblePayload(sender, fragment);
     switch (envelope.getBodyCase()) {
-      case POLICY -> {
-        if (envelope.getPolicy().getNumber() > view.getPolicy().getNumber()) {
-          enterView(envelope.getPolicy());
-        }
-      }
+      case POLICY -> onPolicy(envelope.getPolicy());
       case HANDOVER_REQUEST -> partitions.onHandoverRequest(sender, envelope.getHandoverRequest());
       case HANDOVER -> partitions.onHandover(sender, envelope.getHandover(), payload);
       case STANDBY_COPY -> partitions.onStandbyCopy(envelope.getStandbyCopy(), payload);
@@ -228,31 +240,45 @@ public final class FixedPointStage implements Stage {
   private final class MonitoredStage implements LagMonitor.Subject {
     @Override
     public MemberProgress getProgress() {
-      return meter
-          .toProgress()
+      return MemberProgress.newBuilder()
           .setMember(runtime.getMember())
-          .setLoadedFraction(loadNanos > 0 ? 1 : partitions.getLoadedFraction())
-          .setLoadNanos(getLoadNanos())
-          .setPartitionCount(partitions.getCount())
+          .setLoadSpeed(loader.getSpeed())
+          .setSweepSpeed(runtime.batches().getSpeed())
+          .setSweeping(!runtime.sweeps().isEmpty())
+          .setBusyNanos(loader.getBusyNanos() + runtime.batches().getBusyNanos())
+          .addAllMissingPartitions(loader.listMissingPartitions())
           .build();
     }
 
     @Override
-    public double estimateRemainingRounds() {
+    public LagMonitor.Forecast getForecast() {
       // Each view must last longer than the one before, so changes cannot starve the job.
       long policyCount = view.getPolicy().getNumber() / context.getAssignment().getMembersCount();
       ViewSession current = requireNonNull(session);
-      boolean settled =
-          current.getRound() >= Math.min(MAX_SETTLING_ROUNDS, SETTLING_ROUNDS * policyCount);
-      return settled && !current.isGlobalRoundOpen()
-          ? runtime.convergence().estimateRemainingRounds()
-          : 0;
+      boolean settled = current.getRound() >= Math.min(MAX_SETTLING_ROUNDS, policyCount - 1);
+      long roundNanos = runtime.convergence().getRoundNanos();
+      // The first load takes about as long as a round.
+      return new LagMonitor.Forecast(
+          current.getRound(),
+          roundNanos > 0 ? roundNanos : loader.getBusyNanos(),
+          settled && !current.isGlobalRoundOpen() && newestPolicy.equals(view.getPolicy())
+              ? runtime.convergence().estimateRemainingRounds()
+              : 0);
     }
 
     @Override
     public void issuePolicy(LoadPolicy.Builder policy) {
-      enterView(
+      LOG.info(
+          "reassigning partitions of job {} in round {}: member capacities {}",
+          context.getAssignment().getJobId(),
+          runtime.convergence().getRoundCount(),
+          policy.getCapacitiesMap());
+      // The remainder names the issuer, so no two policies have the same number.
+      long memberCount = context.getAssignment().getMembersCount();
+      onPolicy(
           policy
+              .setNumber(
+                  (newestPolicy.getNumber() / memberCount + 1) * memberCount + runtime.getMember())
               .setRounds(runtime.convergence().getRoundCount())
               .setGlobalRounds(runtime.convergence().getGlobalRoundCount())
               .build());

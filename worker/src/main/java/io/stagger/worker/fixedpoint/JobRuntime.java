@@ -16,6 +16,7 @@ record JobRuntime(
     Kernel kernel,
     Tuning tuning,
     BatchRunner batches,
+    PendingSweeps sweeps,
     Messenger messenger,
     Convergence convergence,
     Hop partitionHop,

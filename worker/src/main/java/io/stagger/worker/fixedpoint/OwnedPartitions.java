@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,8 @@ final class OwnedPartitions {
   /** The latest known values of partitions that are not running here. */
   private final Map<Integer, double[]> standbyValues = new HashMap<>();
 
+  private final List<Runnable> deferredReplies = new ArrayList<>();
+  private int runningExportCount;
   private @Nullable Consumer<List<ActivePartition>> onReady;
 
   OwnedPartitions(JobRuntime runtime, PartitionLoader loader) {
@@ -58,11 +61,7 @@ final class OwnedPartitions {
 
   /** Calls {@code onAcquired} once this member has all of its partitions in {@code view}. */
   void enterView(View previous, View view, Consumer<List<ActivePartition>> onAcquired) {
-    for (int index : List.copyOf(slots.keySet())) {
-      if (view.getOwner(index) != runtime.getMember()) {
-        releasePartition(index);
-      }
-    }
+    releasePartitions(view);
     Map<Integer, Slot> withoutValues = new TreeMap<>();
     for (int index : view.listPartitions(runtime.getMember())) {
       Slot slot = slots.get(index);
@@ -89,12 +88,41 @@ final class OwnedPartitions {
     finishIfReady();
   }
 
-  private void releasePartition(int index) {
-    Slot slot = requireNonNull(slots.remove(index));
-    slot.load.cancel();
-    if (slot.restored) {
-      standbyValues.put(index, requireNonNull(slot.partition).getValues());
+  private void releasePartitions(View view) {
+    List<ActivePartition> released = new ArrayList<>();
+    for (int index : List.copyOf(slots.keySet())) {
+      if (view.getOwner(index) != runtime.getMember()) {
+        Slot slot = requireNonNull(slots.remove(index));
+        slot.load.cancel();
+        if (slot.restored) {
+          released.add(requireNonNull(slot.partition));
+        }
+      }
     }
+    if (!released.isEmpty()) {
+      exportStates(released);
+    }
+  }
+
+  private void exportStates(List<ActivePartition> released) {
+    runningExportCount++;
+    Map<Integer, double[]> states = new ConcurrentHashMap<>();
+    Phase phase =
+        Phase.ofUnmeasured(
+            released,
+            partition -> states.put(partition.getIndex(), runtime.sweeps().exportState(partition)));
+    runtime
+        .batches()
+        .submitUncancellable(
+            "handover",
+            List.of(phase),
+            () -> {
+              standbyValues.putAll(states);
+              if (--runningExportCount == 0) {
+                deferredReplies.forEach(Runnable::run);
+                deferredReplies.clear();
+              }
+            });
   }
 
   private Slot acquirePartition(int index, int previousOwner) {
@@ -142,6 +170,10 @@ final class OwnedPartitions {
   }
 
   void onHandoverRequest(int sender, int index) {
+    if (runningExportCount > 0) {
+      deferredReplies.add(() -> onHandoverRequest(sender, index));
+      return;
+    }
     Slot slot = slots.get(index);
     double[] values =
         slot != null && slot.restored
@@ -189,16 +221,6 @@ final class OwnedPartitions {
     }
   }
 
-  int getCount() {
-    return slots.size();
-  }
-
-  /** Returns the share of this member's partitions whose edges are loaded. */
-  float getLoadedFraction() {
-    long loadedCount = slots.values().stream().filter(slot -> slot.partition != null).count();
-    return slots.isEmpty() ? 1 : (float) loadedCount / (float) slots.size();
-  }
-
   private void finishIfReady() {
     Consumer<List<ActivePartition>> callback = onReady;
     if (callback == null || !slots.values().stream().allMatch(Slot::isReady)) {
@@ -212,7 +234,7 @@ final class OwnedPartitions {
       double[] values = standbyValues.get(index);
       partitions.add(partition);
       if (!slot.restored && values != null) {
-        restorations.add(() -> partition.restoreValues(values));
+        restorations.add(() -> runtime.sweeps().restoreState(partition, values));
       }
     });
     runtime

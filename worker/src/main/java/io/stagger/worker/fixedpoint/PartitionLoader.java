@@ -9,7 +9,10 @@ import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.runtime.Cancellable;
 import io.stagger.worker.fixedpoint.kernel.ActivePartition;
 import io.stagger.worker.fixedpoint.kernel.Kernel;
+import io.stagger.worker.fixedpoint.view.SpeedMeter;
 import io.stagger.worker.stage.StageContext;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.List;
@@ -19,16 +22,47 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Builds partitions from the job cache or from blocks, and reads their checkpointed values. */
 final class PartitionLoader {
+  private static final int WORK_PER_ROW = 6;
+
   private final StageContext context;
   private final Kernel kernel;
   private final Map<Integer, int[]> holders = new HashMap<>();
 
+  private final SpeedMeter meter = new SpeedMeter();
+  private final IntList missingPartitions = new IntArrayList();
+  private int runningBuildCount;
+  private long meteredNanos;
+  private long busyNanos;
+
   PartitionLoader(StageContext context, Kernel kernel) {
     this.context = context;
     this.kernel = kernel;
+    long incarnation =
+        context.getAssignment().getMembers(context.getMemberIndex()).getIncarnation();
+    IntStream.range(0, context.getPlacement().getPartitionCount())
+        .filter(partition -> getGraphBlock(partition).getHoldersList().contains(incarnation))
+        .forEach(missingPartitions::add);
+  }
+
+  /** Returns the partitions of which this member is a holder, but which import has yet to send. */
+  List<Integer> listMissingPartitions() {
+    missingPartitions.removeIf(
+        (int partition) -> context.getBlocks().isLocal(getGraphBlock(partition).getId()));
+    return missingPartitions;
+  }
+
+  /** Returns the work per nanosecond in recent loads, or 0 if it is unknown. */
+  float getSpeed() {
+    return meter.getSpeed();
+  }
+
+  /** Returns the total time for which partitions were being built. */
+  long getBusyNanos() {
+    return busyNanos;
   }
 
   /** Returns the members that stored the edges of {@code partition} when the attempt started. */
@@ -76,6 +110,7 @@ final class PartitionLoader {
     private final Consumer<ActivePartition> onLoaded;
     private final Map<String, Supplier<double[]>> vertexValues = new TreeMap<>();
     private volatile boolean cancelled;
+    private long work;
 
     Load(int partition, Consumer<ActivePartition> onLoaded) {
       this.partition = partition;
@@ -88,7 +123,7 @@ final class PartitionLoader {
             getGraphBlock(partition),
             GraphPartition.class,
             GraphBlockCodec::decodePartition,
-            graph -> context.compute("load", () -> buildPartition(graph), this::onBuilt));
+            this::startBuild);
         return;
       }
       readBlock(
@@ -117,16 +152,32 @@ final class PartitionLoader {
       }
     }
 
+    private void startBuild(Supplier<GraphPartition> graph) {
+      if (runningBuildCount++ == 0) {
+        meteredNanos = context.getEventLoop().nanoTime();
+      }
+      context.compute("load", () -> buildPartition(graph), this::onBuilt);
+    }
+
     private Optional<ActivePartition> buildPartition(Supplier<GraphPartition> graph) {
       if (cancelled) {
         return Optional.empty();
       }
       Map<String, double[]> values = new TreeMap<>();
       vertexValues.forEach((name, supplier) -> values.put(name, supplier.get()));
-      return Optional.of(new ActivePartition(kernel, graph.get(), values));
+      GraphPartition edges = graph.get();
+      work =
+          edges.getEdgeCount()
+              + (long) WORK_PER_ROW * (edges.getVertexCount() + edges.remoteTargets().length);
+      return Optional.of(new ActivePartition(kernel, edges, values));
     }
 
     private void onBuilt(Optional<ActivePartition> built) {
+      long elapsedNanos = context.getEventLoop().nanoTime() - meteredNanos;
+      runningBuildCount--;
+      meteredNanos += elapsedNanos;
+      busyNanos += elapsedNanos;
+      meter.recordWork(work, elapsedNanos);
       if (!cancelled) {
         onLoaded.accept(built.orElseThrow());
       }

@@ -16,14 +16,21 @@ final class Relay {
   private final InboundStreams inbound;
   private final Publisher publisher;
   private final RoundGate gate;
+  private final Runnable onForwarded;
   private int forwardedRound = -1;
   private boolean forwarding;
 
-  Relay(JobRuntime runtime) {
+  Relay(JobRuntime runtime, Runnable onForwarded) {
+    this.onForwarded = onForwarded;
     this.runtime = runtime;
     inbound = runtime.relayHop().inbound();
     publisher = runtime.relayHop().publisher();
     gate = runtime.createGate(inbound, this::forwardIfReady);
+  }
+
+  /** Returns whether no receiver waits for this relay's version of {@code round}. */
+  boolean hasForwarded(int round) {
+    return !publisher.hasStreams() || forwardedRound >= (forwarding ? round + 1 : round);
   }
 
   void close() {
@@ -66,6 +73,7 @@ final class Relay {
               publisher.sendMessages(totals);
               forwarding = false;
               forwardIfReady();
+              onForwarded.run();
             });
   }
 }

@@ -15,6 +15,7 @@ import io.stagger.worker.fixedpoint.kernel.Contributions;
 import io.stagger.worker.fixedpoint.kernel.RoundSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,10 @@ import org.jspecify.annotations.Nullable;
  * until then the member sweeps eagerly on the inputs that it has.
  */
 final class RoundLoop {
-  /** Learns of the events that can start a global round. */
+  /** Learns of the events that can start a global round or end the view. */
   interface Listener {
+    void onRoundStart();
+
     /** {@link Convergence} has a new estimate. */
     void onEstimate();
 
@@ -40,6 +43,9 @@ final class RoundLoop {
 
   /** The quantization step over the mean change of an output. The mean error is a quarter of it. */
   private static final double RELATIVE_STEP = 0.3;
+
+  /** A view starts with a step this many times smaller, since its changes are not yet known. */
+  private static final double STEP_RATIO_PER_ROUND = 3;
 
   /** Quantization errors can sustain an oscillation, so the step shrinks after this many rounds. */
   private static final int COARSE_STEP_ROUNDS = 24;
@@ -63,6 +69,7 @@ final class RoundLoop {
 
   private boolean busy;
   private @Nullable Runnable pendingAction;
+  private long roundStartNanos;
   private long roundWork;
   private long maxRoundWork;
   private boolean stopped;
@@ -90,17 +97,23 @@ final class RoundLoop {
     boolean coldStart =
         priorRoundCount == 0
             && runtime.context().getAssignment().getVertexValues().getEntriesCount() == 0;
-    double lastStep = runtime.convergence().getQuantizationStep();
+    double nextStep = runtime.convergence().getQuantizationStep() / STEP_RATIO_PER_ROUND;
+    LongToDoubleFunction step = coldStart ? this::chooseStep : _ -> nextStep;
     runtime
         .batches()
         .submit(
             "publish",
             List.of(
-                Phase.of(partitions, ActivePartition::initializeOutputs),
+                Phase.of(
+                    partitions,
+                    partition ->
+                        partition.initializeOutputs() + runtime.sweeps().runRound(partition)),
                 publisher.prepareLayout(() -> outputs),
-                publisher.prepareVersion(
-                    0, valueCount -> coldStart ? chooseStep(valueCount) : lastStep)),
+                publisher.prepareVersion(0, step)),
             () -> {
+              runtime
+                  .convergence()
+                  .setQuantizationStep(step.applyAsDouble(publisher.countTargets()));
               double[] aggregates = Totals.ofPartitions(job, partitions).aggregates();
               publisher.sendMessages(
                   new Totals(
@@ -159,6 +172,7 @@ final class RoundLoop {
       Inputs inputs = inbound.takeVersions(readyRound);
       boolean estimated = estimateError(inputs.getTotals());
       startRound(inputs);
+      listener.onRoundStart();
       if (estimated) {
         listener.onEstimate();
       }
@@ -169,9 +183,14 @@ final class RoundLoop {
     updateSweepAggregates(inputs.getTotals());
     busy = true;
     runtime.convergence().advanceCounts(priorRoundCount + round, 0);
+    long nowNanos = runtime.context().getEventLoop().nanoTime();
+    if (round > 1) {
+      runtime.convergence().recordRoundNanos(nowNanos - roundStartNanos);
+    }
+    roundStartNanos = nowNanos;
     int batchCount = (int) Math.ceilDiv(MAX_BATCHES_PER_ROUND * (roundWork + 1), maxRoundWork + 1);
     int minBatchSize = MIN_BATCH_PARTITIONS_PER_THREAD * runtime.context().getThreadCount();
-    int maxBatchCount = job.getFixedRoundCount() > 0 ? 1 : partitions.size() / minBatchSize;
+    int maxBatchCount = runtime.tuning().maxStaleness() == 0 ? 1 : partitions.size() / minBatchSize;
     roundWork = 0;
     submitBatch(
         inputs,
@@ -190,23 +209,22 @@ final class RoundLoop {
   private void submitBatch(
       Inputs inputs, List<ActivePartition> remaining, int batchCount, RoundSettings settings) {
     List<ActivePartition> batch = remaining.subList(0, remaining.size() / batchCount);
-    List<Phase> phases = new ArrayList<>(List.of(inputs.createDecoding()));
-    if (round == 1) {
-      phases.add(Phase.ofUnmeasured(batch, partition -> partition.setInputs(listSources(inputs))));
-    }
+    submitDecoding(inputs, remaining, settings);
+    List<Phase> phases = new ArrayList<>();
     if (job.getFixedRoundCount() > 0) {
       phases.add(
           Phase.of(batch, partition -> partition.runSynchronousRound(settings.aggregates())));
       phases.add(Phase.of(batch, ActivePartition::refreshOutputs));
     } else {
-      phases.add(Phase.of(batch, partition -> partition.runRound(settings)));
+
+      phases.add(Phase.of(batch, runtime.sweeps()::runRound).toMeasured());
     }
     if (batchCount == 1) {
       phases.add(publisher.prepareVersion(round, this::chooseStep));
     }
     runtime
         .batches()
-        .submitMeasured(
+        .submitCounted(
             "round",
             phases,
             work -> {
@@ -221,6 +239,20 @@ final class RoundLoop {
                     settings);
               }
             });
+  }
+
+  /** A view change does not cancel this batch, so that it can always complete the round. */
+  private void submitDecoding(
+      Inputs inputs, List<ActivePartition> remaining, RoundSettings settings) {
+    List<Phase> phases = new ArrayList<>(List.of(inputs.createDecoding()));
+    if (round == 1) {
+      phases.add(
+          Phase.ofUnmeasured(remaining, partition -> partition.setInputs(listSources(inputs))));
+    }
+    runtime
+        .batches()
+        .submitUncancellable(
+            "round", phases, () -> runtime.sweeps().startRound(remaining, settings));
   }
 
   private void finishRound() {

@@ -31,6 +31,13 @@ record Tuning(
   private static final int MAX_DIRECT_MEMBERS = 64;
 
   /**
+   * Staleness lowers the wait fraction, but a PageRank round on stale inputs gains so much less
+   * that jobs took 20 to 40 rounds instead of 16. Set {@code max-staleness=4} on a network whose
+   * links often stall for longer than a round. See journal/fixed-point-handover.md.
+   */
+  private static final int DEFAULT_MAX_STALENESS = 0;
+
+  /**
    * A relay that forwards early adds a round of delay to a whole column, so the grid waits longer.
    */
   private static final int GRID_GRACE_PERCENT = 50;
@@ -49,7 +56,7 @@ record Tuning(
     boolean barrier =
         assignment.getSpec().getSyncMode() == SyncMode.SYNC_MODE_BARRIER
             || job.getFixedRoundCount() > 0;
-    int maxStaleness = parseCount(switches, "max-staleness", 4, 64);
+    int maxStaleness = parseCount(switches, "max-staleness", DEFAULT_MAX_STALENESS, 64);
     boolean reassignment = switches.getBoolean("reassignment", true);
 
     boolean eagerSweeps = switches.getBoolean("eager-sweeps", DEFAULT_EAGER_SWEEPS);

@@ -27,6 +27,8 @@ final class ViewSession implements RoundLoop.Listener {
   private List<ActivePartition> partitions = List.of();
   private @Nullable RoundLoop loop;
   private @Nullable FrozenRound unevaluatedRound;
+  private int lastRound;
+  private @Nullable Runnable onLastRound;
   private double[] frozenAggregates = new double[0];
 
   /** {@code onCheckpoint} runs after each global round that does not end the job. */
@@ -36,7 +38,7 @@ final class ViewSession implements RoundLoop.Listener {
     this.onCheckpoint = onCheckpoint;
     int member = runtime.getMember();
     inbound = runtime.partitionHop().inbound();
-    relay = new Relay(runtime);
+    relay = new Relay(runtime, this::endIfReady);
     tree = new ReductionTree(runtime.messenger(), view, member, this::onGlobalReport);
     globalRounds =
         member == view.getRoot() ? new GlobalRounds(runtime, view, this::onDirective) : null;
@@ -52,6 +54,23 @@ final class ViewSession implements RoundLoop.Listener {
   /** Returns the number of rounds that this member has started in the view. */
   int getRound() {
     return loop == null ? 0 : loop.getRound();
+  }
+
+  /**
+   * Calls {@code action} once this member has the inputs of {@code round} and has relayed those of
+   * others. The next view can then complete that round.
+   */
+  void endAtRound(int round, Runnable action) {
+    lastRound = round;
+    onLastRound = action;
+    endIfReady();
+  }
+
+  private void endIfReady() {
+    if (onLastRound != null && getRound() >= lastRound && relay.hasForwarded(lastRound - 1)) {
+      runtime.context().getEventLoop().execute(onLastRound);
+      onLastRound = null;
+    }
   }
 
   /** Follows the arrival of a stream's message. */
@@ -100,6 +119,11 @@ final class ViewSession implements RoundLoop.Listener {
 
   private void onGlobalReport(Report report) {
     requireNonNull(globalRounds).onReport(report, frozenAggregates);
+  }
+
+  @Override
+  public void onRoundStart() {
+    endIfReady();
   }
 
   @Override

@@ -176,6 +176,7 @@ public final class InboundStreams {
               || stream.pending.element().header().getRound() <= round)) {
         stream.consumeMessage();
       }
+      stream.decoder.releaseMessages();
       current.add(stream.decoder);
       totals.add(requireNonNull(stream.totals));
     }
@@ -195,6 +196,7 @@ public final class InboundStreams {
       while (stream.pending.stream().anyMatch(message -> message.header().getFrozen())) {
         stream.consumeMessage();
       }
+      stream.decoder.releaseMessages();
       current.add(stream.decoder);
       totals.add(requireNonNull(stream.frozenTotals));
       stream.frozenTotals = null;

@@ -22,7 +22,7 @@ final class OutboundSection {
   private final VertexRange range;
 
   /** A copy of the receiver's vector. */
-  private Contributions sent = Contributions.createEmpty();
+  private Contributions sent;
 
   private RangeCombiner combiner;
 
@@ -32,7 +32,9 @@ final class OutboundSection {
   /** The greatest step with which a current value was sent. */
   private double coarsestStep;
 
-  OutboundSection(Kernel kernel, VertexRange range) {
+  /** {@code sent} is what the receiver has for {@code range} from earlier sections. */
+  OutboundSection(Kernel kernel, VertexRange range, Contributions sent) {
+    this.sent = sent;
     this.kernel = kernel;
     this.range = range;
     combiner = createCombiner(List.of());
@@ -88,6 +90,10 @@ final class OutboundSection {
     writeCombination(createCombiner(inputs), frozen, encoder);
     encoder.writeChecksum(frozen);
     return getFullWork();
+  }
+
+  Contributions getSent() {
+    return sent;
   }
 
   int getTargetCount() {

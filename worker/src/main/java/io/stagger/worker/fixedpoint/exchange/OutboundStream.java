@@ -34,13 +34,17 @@ final class OutboundStream {
         new StreamMessage(
             message.header().toBuilder().setObsolete(true).build(), message.payload()));
     Map<VertexRange, OutboundSection> nextSections = new LinkedHashMap<>();
+    List<Contributions> sentVectors =
+        sections.values().stream().map(OutboundSection::getSent).toList();
     ColumnWriter writer = new ColumnWriter().writeInt(ranges.size());
     long work = 0;
     targetCount = 0;
     for (VertexRange range : ranges) {
       OutboundSection section = sections.get(range);
       if (section == null) {
-        section = new OutboundSection(kernel, range);
+        section =
+            new OutboundSection(
+                kernel, range, Contributions.selectRange(sentVectors, range.first(), range.end()));
       }
       work += section.writeLayout(inputs, writer);
       targetCount += section.getTargetCount();

@@ -10,8 +10,17 @@ import java.util.function.ToLongFunction;
  *
  * @param action processes the item with the given index, and returns its work in units of the time
  *     for one edge
+ * @param measured whether the phase determines the speed that members compare
  */
-public record Phase(int itemCount, IntToLongFunction action) {
+public record Phase(int itemCount, IntToLongFunction action, boolean measured) {
+  public Phase(int itemCount, IntToLongFunction action) {
+    this(itemCount, action, false);
+  }
+
+  public Phase toMeasured() {
+    return new Phase(itemCount, action, true);
+  }
+
   public static <T> Phase of(List<T> items, ToLongFunction<T> action) {
     return new Phase(items.size(), index -> action.applyAsLong(items.get(index)));
   }

@@ -49,6 +49,10 @@ public final class Publisher {
     }
   }
 
+  public boolean hasStreams() {
+    return !streams.isEmpty();
+  }
+
   /** Returns the first phase of a view. It calls {@code inputs} on compute threads. */
   public Phase prepareLayout(Supplier<List<Contributions>> inputs) {
     List<OutboundStream> current = List.copyOf(streams.values());

@@ -1,7 +1,5 @@
 package io.stagger.worker.fixedpoint.exchange;
 
-import static java.util.Objects.requireNonNull;
-
 import io.stagger.api.graph.ColumnReader;
 import io.stagger.worker.fixedpoint.codec.VersionDecoder;
 import io.stagger.worker.fixedpoint.kernel.Contributions;
@@ -20,13 +18,23 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class StreamDecoder {
   private static final int WORK_PER_BYTE = 10;
 
+  private final List<StreamMessage> addedMessages = new ArrayList<>();
   private final Queue<StreamMessage> messages = new ConcurrentLinkedQueue<>();
   private Map<VertexRange, Contributions> sections = Map.of();
   private List<Contributions> frozenVectors = List.of();
   private double step;
 
   void addMessage(StreamMessage message) {
-    messages.add(message);
+    addedMessages.add(message);
+  }
+
+  /**
+   * Lets {@link #decodeMessages} see the messages added so far. Otherwise a batch that outlasts its
+   * view could decode a later layout without its values, and a sweep would read 0 for them.
+   */
+  void releaseMessages() {
+    messages.addAll(addedMessages);
+    addedMessages.clear();
   }
 
   long decodeMessages() {
@@ -54,10 +62,17 @@ final class StreamDecoder {
     for (int remaining = reader.readInt(); remaining > 0; remaining--) {
       VertexRange range = new VertexRange(reader.readInt(), reader.readInt());
       Contributions kept =
-          reader.readBoolean() ? requireNonNull(sections.get(range)) : Contributions.createEmpty();
+          reader.readBoolean() ? selectSection(range) : Contributions.createEmpty();
       nextSections.put(range, kept.addTargets(reader.readInts()));
     }
     sections = nextSections;
+  }
+
+  private Contributions selectSection(VertexRange range) {
+    Contributions section = sections.get(range);
+    return section != null
+        ? section
+        : Contributions.selectRange(sections.values(), range.first(), range.end());
   }
 
   private void decodeFrozen(VersionDecoder decoder) {

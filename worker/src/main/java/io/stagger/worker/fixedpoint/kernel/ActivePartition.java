@@ -7,6 +7,7 @@ import io.stagger.api.graph.VertexIds;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,6 +145,18 @@ public final class ActivePartition {
   /** Sets the vectors from which rounds read the contributions of other partitions. */
   public void setInputs(List<Contributions> vectors) {
     inputs = createCombiner(vectors);
+  }
+
+  /** Returns what the inputs now contribute to each vertex. */
+  public double[] combineInputs() {
+    readInputs(/* tracksColdRows= */ false);
+    return inbound;
+  }
+
+  /** Replaces the inputs by a result of {@link #combineInputs}. */
+  public void setCombinedInputs(double[] combined) {
+    int[] vertices = IntStream.range(firstVertex, firstVertex + values.length).toArray();
+    setInputs(List.of(new Contributions(vertices, combined)));
   }
 
   RangeCombiner createCombiner(List<Contributions> vectors) {

@@ -1,5 +1,7 @@
 package io.stagger.worker.fixedpoint.kernel;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -31,6 +33,22 @@ public final class Contributions {
 
   public static Contributions createEmpty() {
     return new Contributions(new int[0], new double[0]);
+  }
+
+  /**
+   * Returns the entries of ascending, disjoint {@code vectors} from vertex {@code first} to before
+   * {@code end}.
+   */
+  public static Contributions selectRange(Iterable<Contributions> vectors, int first, int end) {
+    IntArrayList targets = new IntArrayList();
+    DoubleArrayList values = new DoubleArrayList();
+    for (Contributions vector : vectors) {
+      int from = vector.findLowerBound(first);
+      int count = vector.findLowerBound(end) - from;
+      targets.addElements(targets.size(), vector.targets, from, count);
+      values.addElements(values.size(), vector.values, from, count);
+    }
+    return new Contributions(targets.toIntArray(), values.toDoubleArray());
   }
 
   public int[] getTargets() {

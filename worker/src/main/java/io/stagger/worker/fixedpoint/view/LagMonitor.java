@@ -1,6 +1,5 @@
 package io.stagger.worker.fixedpoint.view;
 
-import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.fixedpoint.proto.Heartbeat;
 import io.stagger.worker.fixedpoint.proto.LoadPolicy;
 import io.stagger.worker.fixedpoint.proto.MemberProgress;
@@ -15,29 +14,24 @@ import java.util.TreeMap;
  * Only the root compares speeds. A wrong decision costs time, and never affects the result.
  */
 public final class LagMonitor {
-  /** A view change costs about this many rounds. */
-  static final int VIEW_CHANGE_ROUNDS = 3;
-
   private static final int TIMEOUT_TICKS = 40;
-  private static final int MIN_LAG_TICKS = 3;
-
-  /**
-   * In a larger cluster or on several hosts, some member always lags briefly, rounds mostly wait
-   * for the network, and a view change waits for the slowest link. See
-   * journal/fixed-point-reassignment.md.
-   */
-  private static final int MAX_MEMBERS_FOR_SHORT_LAG = 64;
-
-  private static final int MAX_LAG_TICKS = 50;
   private static final int MAX_BACKOFF = 5;
   private static final long BACKOFF_RESET_NANOS = 30_000_000_000L;
+
+  /**
+   * What a view change could gain.
+   *
+   * @param round the last round that this member has started in the view
+   * @param roundNanos the duration of a recent round, waits included
+   * @param remainingRounds the rounds that a change could shorten, or 0 if the view must continue
+   */
+  public record Forecast(int round, long roundNanos, double remainingRounds) {}
 
   /** The stage that the monitor observes and steers. */
   public interface Subject {
     MemberProgress getProgress();
 
-    /** Returns the rounds that a change could shorten, or 0 if the view must continue. */
-    double estimateRemainingRounds();
+    Forecast getForecast();
 
     void issuePolicy(LoadPolicy.Builder policy);
   }
@@ -46,7 +40,7 @@ public final class LagMonitor {
   private final Subject subject;
   private final int member;
   private final int tickMillis;
-  private final CapacityEstimator estimator;
+  private final int memberCount;
 
   /** Counted in this member's ticks, so that its own pause does not make others look silent. */
   private final Map<Integer, Integer> silentTicks = new TreeMap<>();
@@ -55,6 +49,7 @@ public final class LagMonitor {
   private final Map<Integer, MemberProgress> progress = new TreeMap<>();
 
   private View view;
+  private LoadBalancer balancer;
   private int parent;
   private long viewStartNanos;
 
@@ -63,18 +58,9 @@ public final class LagMonitor {
     this.subject = subject;
     this.view = view;
     member = context.getMemberIndex();
-    int memberCount = context.getAssignment().getMembersCount();
+    memberCount = context.getAssignment().getMembersCount();
     tickMillis = Math.clamp(memberCount / 2, 10, 50);
-    long hostCount =
-        context.getAssignment().getMembersList().stream()
-            .map(WorkerInfo::getHost)
-            .distinct()
-            .count();
-    int lagTicks =
-        hostCount > 1 || memberCount > MAX_MEMBERS_FOR_SHORT_LAG
-            ? Math.clamp(memberCount, MIN_LAG_TICKS, MAX_LAG_TICKS)
-            : MIN_LAG_TICKS;
-    estimator = new CapacityEstimator(Duration.ofMillis(tickMillis).multipliedBy(lagTicks));
+    balancer = new LoadBalancer(view, memberCount, 0);
   }
 
   public void start() {
@@ -87,6 +73,7 @@ public final class LagMonitor {
   public void enterView(View nextView) {
     view = nextView;
     viewStartNanos = context.getEventLoop().nanoTime();
+    balancer = new LoadBalancer(view, memberCount, viewStartNanos);
     parent = view.getParent(member);
     progress.clear();
     silentTicks.clear();
@@ -142,17 +129,17 @@ public final class LagMonitor {
           .entrySet()
           .removeIf(entry -> entry.getValue() == 0 && progress.containsKey(entry.getKey()))) {
         backoff = Math.min(MAX_BACKOFF, backoff + 1);
-      } else if (progress.size() >= view.listActiveMembers().length) {
-        estimator.updateCapacities(
-            capacities, progress.values(), subject.estimateRemainingRounds(), nowNanos);
+      } else if (progress.size() > view.listActiveMembers().length / 2) {
+        balancer
+            .revisePolicy(progress, subject.getForecast(), nowNanos)
+            .ifPresent(subject::issuePolicy);
       }
     }
     if (!capacities.equals(policy.getCapacitiesMap())) {
-      // The remainder names the issuer, so no two policies have the same number.
-      long memberCount = context.getAssignment().getMembersCount();
       subject.issuePolicy(
-          LoadPolicy.newBuilder()
-              .setNumber((policy.getNumber() / memberCount + 1) * memberCount + member)
+          policy.toBuilder()
+              .clearLastRound()
+              .clearCapacities()
               .putAllCapacities(capacities)
               .setBackoff(backoff));
     }

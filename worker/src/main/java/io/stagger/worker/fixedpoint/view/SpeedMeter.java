@@ -1,51 +1,41 @@
 package io.stagger.worker.fixedpoint.view;
 
-import io.stagger.worker.fixedpoint.proto.MemberProgress;
+import java.util.Arrays;
 
-/** Measures the work that a member does per nanosecond in which it has a task. */
+/**
+ * Measures the work that a member does per nanosecond in one kind of task. It reports the median of
+ * the last few samples, so one stall, such as a garbage collection, does not lower the speed.
+ */
 public final class SpeedMeter {
-  /** The peak speed covers this many intervals, so one stall does not lower it. */
-  private static final int PEAK_INTERVALS = 2;
+  private static final int SAMPLE_COUNT = 5;
 
-  static final int SUSTAINED_INTERVALS = 8;
-  private static final long INTERVAL_NANOS = 15_000_000;
+  /** Covers a period of a CPU quota, within which a slow member may run at full speed. */
+  private static final long MIN_SAMPLE_NANOS = 10_000_000;
 
-  private final float[] speeds = new float[SUSTAINED_INTERVALS];
-  private int intervalCount;
-  private long intervalWork;
-  private long intervalNanos;
-  private long intervalStartNanos;
-  private float busyFraction;
+  private final float[] samples = new float[SAMPLE_COUNT];
+  private long sampleCount;
+  private long sampleWork;
+  private long sampleNanos;
 
-  public void recordWork(long work, long startNanos, long endNanos) {
-    if (intervalCount == 0 && intervalNanos == 0) {
-      intervalStartNanos = startNanos;
-    }
-    intervalWork += work;
-    intervalNanos += endNanos - startNanos;
-    if (intervalNanos >= INTERVAL_NANOS) {
-      speeds[intervalCount++ % speeds.length] = (float) intervalWork / (float) intervalNanos;
-      float fraction = (float) intervalNanos / (float) (endNanos - intervalStartNanos);
-      busyFraction = intervalCount == 1 ? fraction : (busyFraction + fraction) / 2;
-      intervalStartNanos = endNanos;
-      intervalWork = 0;
-      intervalNanos = 0;
+  public void recordWork(long work, long nanos) {
+    sampleWork += work;
+    sampleNanos += nanos;
+    if (sampleNanos >= MIN_SAMPLE_NANOS) {
+      samples[(int) (sampleCount++ % SAMPLE_COUNT)] = (float) sampleWork / (float) sampleNanos;
+      sampleWork = 0;
+      sampleNanos = 0;
     }
   }
 
-  public MemberProgress.Builder toProgress() {
-    int count = Math.min(intervalCount, speeds.length);
-    float peak = 0;
-    float mean = 0;
-    for (int age = 0; age < count; age++) {
-      float speed = speeds[(intervalCount - 1 - age) % speeds.length];
-      peak = age < PEAK_INTERVALS ? Math.max(peak, speed) : peak;
-      mean += speed / (float) count;
-    }
-    return MemberProgress.newBuilder()
-        .setBusyFraction(busyFraction)
-        .setPeakSpeed(peak)
-        .setSustainedSpeed(mean)
-        .setIntervalCount(intervalCount);
+  /** Returns the work per nanosecond, or 0 if it is unknown. */
+  public float getSpeed() {
+    float[] sorted = Arrays.copyOf(samples, (int) Math.min(sampleCount, SAMPLE_COUNT));
+    Arrays.sort(sorted);
+    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+  }
+
+  /** Returns the work that a task should do before it is recorded. */
+  public long getTaskWork() {
+    return (long) (getSpeed() * (float) MIN_SAMPLE_NANOS / 2);
   }
 }

@@ -5,6 +5,8 @@ import io.stagger.worker.fixedpoint.proto.LoadPolicy;
 import io.stagger.worker.stage.PartitionGroups;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.SpanningTree;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
@@ -25,7 +27,9 @@ public final class View implements SpanningTree {
   private final Placement placement;
   private final LoadPolicy policy;
   private final PartitionGroups groups;
+  private final IntFunction<int[]> holders;
   private final int[] owners;
+  private final IntList[] partitionsByMember;
   private final BitSet activeMembers = new BitSet();
   private final int root;
 
@@ -40,8 +44,12 @@ public final class View implements SpanningTree {
     this.policy = policy;
     this.groups = groups;
     owners = Ownership.computeOwners(placement, policy, memberCount, holders);
-    for (int owner : owners) {
-      activeMembers.set(owner);
+    this.holders = holders;
+    partitionsByMember = new IntList[memberCount];
+    Arrays.setAll(partitionsByMember, _ -> new IntArrayList());
+    for (int partition = 0; partition < owners.length; partition++) {
+      activeMembers.set(owners[partition]);
+      partitionsByMember[owners[partition]].add(partition);
     }
     root = findFastest(listActiveMembers());
   }
@@ -74,7 +82,11 @@ public final class View implements SpanningTree {
   }
 
   public int[] listPartitions(int member) {
-    return IntStream.range(0, owners.length).filter(index -> owners[index] == member).toArray();
+    return partitionsByMember[member].toIntArray();
+  }
+
+  int[] listHolders(int partition) {
+    return holders.apply(partition);
   }
 
   public boolean isActive(int member) {
