@@ -2,12 +2,15 @@ package io.stagger.worker.graphimport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.api.graph.GraphPartition;
 import io.stagger.generator.graph.GraphGenerator;
 import io.stagger.generator.graph.GraphShape;
+import io.stagger.transport.proto.Manifest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +20,8 @@ class PartitionerTest {
 
   @TempDir Path directory;
 
-  private record Outcome(double edgeCutFraction, long propagationRoundCount) {}
+  private record Outcome(
+      double edgeCutFraction, long propagationRoundCount, long cutCycleEdgeCount) {}
 
   @Test
   void findsHostsWhenIdsAreHashed() throws IOException {
@@ -27,6 +31,8 @@ class PartitionerTest {
     assertThat(hostOrder.propagationRoundCount).isZero();
     assertThat(hostOrder.edgeCutFraction).isBetween(0.05, 0.25);
     assertThat(hashed.edgeCutFraction).isLessThan(1.3 * hostOrder.edgeCutFraction);
+    // A partition boundary can fall inside a group of adjacent vertices.
+    assertThat(hashed.cutCycleEdgeCount).isLessThan(12);
   }
 
   @Test
@@ -46,8 +52,31 @@ class PartitionerTest {
       taskNames.add(name);
       return Duration.ofMillis(1);
     });
-    double cut = fixture.importGraph().getSummary().getMetricsOrThrow("edgeCutFraction");
+    Manifest manifest = fixture.importGraph();
+    double cut = manifest.getSummary().getMetricsOrThrow("edgeCutFraction");
     return new Outcome(
-        cut, taskNames.stream().filter("propagate labels"::equals).count() / MEMBER_COUNT);
+        cut,
+        taskNames.stream().filter("propagate labels"::equals).count() / MEMBER_COUNT,
+        countCutCycleEdges(fixture.readPartitions(manifest)));
+  }
+
+  /** Counts the edges between partitions whose source and target have no other out-edge. */
+  private static long countCutCycleEdges(List<GraphPartition> partitions) {
+    int[] outDegrees =
+        partitions.stream()
+            .flatMapToInt(partition -> Arrays.stream(partition.outDegrees()))
+            .toArray();
+    long edgeCount = 0;
+    for (GraphPartition partition : partitions) {
+      int row = partition.getVertexCount();
+      for (int target : partition.remoteTargets()) {
+        edgeCount +=
+            Arrays.stream(
+                    partition.sources(), partition.rowOffsets()[row], partition.rowOffsets()[++row])
+                .filter(source -> partition.outDegrees()[source] == 1 && outDegrees[target] == 1)
+                .count();
+      }
+    }
+    return edgeCount;
   }
 }

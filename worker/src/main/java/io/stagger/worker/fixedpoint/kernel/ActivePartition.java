@@ -36,6 +36,7 @@ public final class ActivePartition {
   private static final double OUTLIER_WEIGHT = 0.005;
 
   private static final double MEAN_OVER_TYPICAL_CHANGE = 3;
+  private static final double RESIDUAL_OVER_OUTPUT_CHANGE = 5;
   private static final int MAX_CONSECUTIVE_SPARSE_ROUNDS = 24;
   private static final long MIN_LOCAL_EDGE_RATIO = 8;
 
@@ -104,7 +105,7 @@ public final class ActivePartition {
 
     outputs = new Contributions(targets, new double[targets.length]);
 
-    extrapolator = new OutputExtrapolator(outputs);
+    extrapolator = new OutputExtrapolator(outputs, firstVertex);
     inputs = new RangeCombiner(kernel, List.of(), 0, 0);
     inbound = new double[vertexCount];
     values = new double[vertexCount];
@@ -208,7 +209,7 @@ public final class ActivePartition {
     // coldResidual adds up changes that partly cancel, so it is about twice the true value.
     residual = hotChange + coldResidual / 2;
     work += refreshHotOutputs(region.remoteReaders());
-    extrapolateOutputs(region.remoteReaders(), settings);
+    extrapolateOutputs(region.remoteReaders(), settings.meanResidual(), settings);
     return work + region.slices().work() + region.localReaders().work();
   }
 
@@ -231,7 +232,12 @@ public final class ActivePartition {
     double coldChange =
         Math.max(Math.min(residual, localSlices.getColdChange()), typicalOutputChange);
     coldResidual = Math.scalb(coldChange, -sweepCount);
-    extrapolateOutputs(remoteSlices, settings);
+    // The job's residual is a few rounds old, and unknown at first.
+    double outputResidual =
+        RESIDUAL_OVER_OUTPUT_CHANGE
+            * typicalOutputChange
+            / (double) Math.max(1, remoteSlices.work());
+    extrapolateOutputs(remoteSlices, Math.min(settings.meanResidual(), outputResidual), settings);
     return work;
   }
 
@@ -301,9 +307,14 @@ public final class ActivePartition {
     return hot.work();
   }
 
-  private void extrapolateOutputs(SliceSet recomputed, RoundSettings settings) {
+  private void extrapolateOutputs(
+      SliceSet recomputed, double changePerEdge, RoundSettings settings) {
     if (kernel.getJob().isContraction()) {
-      residual += extrapolator.extrapolateOutputs(recomputed, settings);
+      // A limit raises the residual for a round or two, and a snapshot is about to be taken.
+      boolean converged = settings.meanResidual() < settings.targetResidual();
+      residual +=
+          extrapolator.extrapolateOutputs(
+              recomputed, converged ? Double.POSITIVE_INFINITY : changePerEdge);
       outputsStale = true;
     }
   }

@@ -17,6 +17,9 @@ final class DriftExtrapolator {
   /** The share of the predicted remaining change that is applied. */
   private static final double DAMPING = 0.7;
 
+  /** A faster decay gains less than the extrapolation disturbs cycles. */
+  private static final double MIN_RATE = 0.25;
+
   private static final double MAX_RATE = 0.7;
   private static final double MAX_DRIFT = 0.05;
   private static final double MAX_CHANGE_OVER_DRIFT = 6;
@@ -38,7 +41,7 @@ final class DriftExtrapolator {
     double rate = (drift / previousDrift + previousFactor) / (1 + previousFactor);
     previousDrift = drift;
     previousFactor = 0;
-    if (!(rate > 0 && rate < 1)
+    if (!(rate > MIN_RATE && rate < 1)
         || Math.abs(drift) > MAX_DRIFT
         || extrapolationCount == MAX_EXTRAPOLATIONS) {
       return false;

@@ -3,6 +3,7 @@ package io.stagger.worker.fixedpoint.kernel;
 import static java.util.Objects.requireNonNull;
 
 import io.stagger.api.graph.GraphPartition;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,9 +98,10 @@ final class EdgeMatrix {
     return false;
   }
 
-  /** Returns the row at {@code position} of the slice order. */
-  int getRow(int position) {
-    return position - position % WINDOW_ROWS + sortedRows[position];
+  void forEachRow(int slice, IntConsumer action) {
+    for (int position = firstRows[slice]; position < firstRows[slice + 1]; position++) {
+      action.accept(position - position % WINDOW_ROWS + sortedRows[position]);
+    }
   }
 
   private int getRowCount(int window) {

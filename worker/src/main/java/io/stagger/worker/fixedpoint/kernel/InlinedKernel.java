@@ -51,7 +51,7 @@ final class InlinedKernel extends Kernel {
     for (int index = from; index < to; index++) {
       int position = matrix.firstRows[set.slices()[index]];
       int windowStart = position - position % WINDOW_ROWS;
-      if (position == windowStart && set.isComplete()) {
+      if (startsFullWindow(set, position - windowStart)) {
         lanes[0] = prefetchWindow(output, windowStart);
       }
       int rowCount = combineSlice(matrix, set.slices()[index], mapped, lanes);
@@ -77,7 +77,7 @@ final class InlinedKernel extends Kernel {
     for (int index = from; index < to; index++) {
       int position = matrix.firstRows[set.slices()[index]];
       int windowStart = position - position % WINDOW_ROWS;
-      if (position == windowStart && set.isComplete()) {
+      if (startsFullWindow(set, position - windowStart)) {
         lanes[0] = prefetchVertices(partition, windowStart);
       }
       int rowCount = combineSlice(matrix, set.slices()[index], mapped, lanes);
@@ -95,6 +95,11 @@ final class InlinedKernel extends Kernel {
       totalChange += change;
     }
     return totalChange;
+  }
+
+  /** One comparison, since a second branch would deoptimize the caller at the first partial set. */
+  private static boolean startsFullWindow(SliceSet set, int windowOffset) {
+    return (windowOffset | set.countOmittedSlices()) == 0;
   }
 
   /**

@@ -51,8 +51,8 @@ record SliceSet(EdgeMatrix matrix, int[] slices, float[] changes, long work) {
         matrix, selected.toIntArray(), selectedChanges.toFloatArray(), selectedWork);
   }
 
-  boolean isComplete() {
-    return slices.length == matrix.getSliceCount();
+  int countOmittedSlices() {
+    return matrix.getSliceCount() - slices.length;
   }
 
   double sumChanges() {
@@ -65,11 +65,7 @@ record SliceSet(EdgeMatrix matrix, int[] slices, float[] changes, long work) {
 
   void forEachRow(IntConsumer action) {
     for (int slice : slices) {
-      for (int position = matrix.firstRows[slice];
-          position < matrix.firstRows[slice + 1];
-          position++) {
-        action.accept(matrix.getRow(position));
-      }
+      matrix.forEachRow(slice, action);
     }
   }
 

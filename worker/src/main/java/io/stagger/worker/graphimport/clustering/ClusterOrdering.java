@@ -30,6 +30,9 @@ final class ClusterOrdering {
   private static final int LEVEL_KEY_BITS =
       (Long.SIZE - 1 - DEGREE_KEY_BITS) / ClusterMerger.LEVEL_COUNT;
 
+  /** The bits of a path key that hold the finest cluster and the degree class. */
+  private static final long FINEST_LEVEL_MASK = ~(-1L << (LEVEL_KEY_BITS + DEGREE_KEY_BITS));
+
   private final IndexedGraph graph;
   private final IdDirectory directory;
   private final Lane lane;
@@ -70,7 +73,9 @@ final class ClusterOrdering {
 
   /** Ranks the paths of clusters, and then the vertices by path rank and former index. */
   private CompletableFuture<VertexOrder> sortByClusters(List<int[]> levels, int[] degrees) {
-    return rankKeys(() -> createPathKeys(levels, degrees))
+    return lane.compute("sort clusters", () -> createPathKeys(levels, degrees))
+        .thenCompose(keys -> new CycleGrouper(graph, keys, FINEST_LEVEL_MASK).groupCycles())
+        .thenCompose(keys -> rankKeys(() -> keys))
         .thenCompose(paths -> rankKeys(() -> createVertexKeys(paths.ownedIndexes())))
         .thenCompose(order ->
             directory
