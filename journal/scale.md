@@ -104,3 +104,16 @@ workers, 20M edges and then 2M points:
 | 32 | 3.0-4.6 | 250-256 | 23.5-25.4 | 735-756 |
 
 One-thread workers now use 128 MiB. Resident memory still misses the target.
+
+## Coordinator memory over many nightlies
+
+Resident memory still rose after 700 small nightlies, so a leak was suspected. Heap histograms of one coordinator at eda69d3 show none:
+
+| Nightly | Live heap, MB | Job records | Cached Raft entries | Anonymous memory, MiB |
+|--:|--:|--:|--:|--:|
+| 281 | 30.4 | 1,023 | 3,367 | not read |
+| 572 | 37.8 | 1,023 | 11,356 | 379 |
+| 744 | 32.6 | 1,022 | 4,692 | 364 |
+
+Job records stop at their retention limit, and the heap then follows the Raft log, which is purged a segment at a time. The rest is the JVM's:
+C2's code alone grew from 2.7 to 8.2 MiB between nightlies 53 and 744.
