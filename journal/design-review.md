@@ -20,11 +20,6 @@ would reject a parameter that an existing jar reads only later or conditionally.
 
 Refusing to overwrite an output that holds any foreign file was rejected: `--overwrite` is explicit, and pipelines add their own markers.
 
-These caveats remain:
-
-- A machine that is down during `--output-on-workers --overwrite` keeps its earlier output.
-- A repeated `stagger run` cannot attach to its job while a machine with input shards is down.
-
 ## k-means bounds
 
 The derivations were redone for the float32 margin, the packed float64 scorer, the direct distance interval, level quantization, drift

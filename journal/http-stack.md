@@ -41,3 +41,13 @@ holes: `curl` sent the token itself, a reloaded dashboard ran the other process'
 Commit e3fb308 uses TLS everywhere, so scripts need `--cacert`. Serving both protocols on one port was not built, because old scripts would keep the leak.
 
 `--local` would pay for both ends of a handshake in a cold JVM, so its client calls the embedded coordinator's routes directly.
+
+The handshake first added 0.25 s to each command on a loaded machine, 0.1 s of it for the JDK's P-256 tables. The client now builds those while it parses
+its options, if it has four cores. Medians and ranges of five alternating runs on 12 cores, with a graph of two edges:
+
+| Command | Before s | e3fb308 s | CPU s before | CPU s after |
+|---|---|---|--:|--:|
+| `job list` | 0.53 (0.49-0.57) | 0.57 (0.45-0.60) | 1.24 | 1.59 |
+| `cluster status` | 0.57 (0.52-0.61) | 0.58 (0.49-0.61) | 1.31 | 1.63 |
+| `pagerank --cluster` | 0.91 (0.78-1.00) | 0.96 (0.84-1.08) | 1.33 | 1.83 |
+| `pagerank --local` | 1.35 (1.25-1.52) | 1.31 (1.27-1.40) | 8.47 | 7.75 |
