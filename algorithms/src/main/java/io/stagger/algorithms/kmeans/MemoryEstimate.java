@@ -30,7 +30,7 @@ final class MemoryEstimate {
         * (bytesPerValue * context.dataset.dimensionCount() + sumBytes + BYTES_PER_CLUSTER);
   }
 
-  /** Counts two tiles, which covers a change of the scorer and the rows that are being loaded. */
+  /** Counts the values of a tile, and their encoding. */
   static long computeBytesPerThread(int dimensionCount) {
     return FIXED_BYTES_PER_THREAD
         + 2L * PointTile.getRowCapacity(dimensionCount) * dimensionCount * Float.BYTES;

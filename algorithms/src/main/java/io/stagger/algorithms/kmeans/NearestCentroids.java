@@ -1,5 +1,7 @@
 package io.stagger.algorithms.kmeans;
 
+import java.util.Arrays;
+
 /**
  * The nearest centroid so far of each row of a tile. Float32 distances decide wherever their
  * intervals are disjoint, and the reference rule decides otherwise.
@@ -44,14 +46,19 @@ final class NearestCentroids {
     limitBits[row] = Float.floatToRawIntBits(computeLimit(squaredDistance));
   }
 
-  /** Returns whether {@code centroid} is nearer to {@code point} than the row's current one. */
-  boolean isNearer(int row, int centroid, float squaredDistance, float[] point, Centroids values) {
+  /**
+   * Returns whether {@code centroid} is nearer to {@code row} of {@code points} than its current
+   * one.
+   */
+  boolean isNearer(int row, int centroid, float squaredDistance, float[] points, Centroids values) {
     if (computeScore(squaredDistance) > Float.intBitsToFloat(limitBits[row])) {
       return false;
     }
     if (computeLimit(squaredDistance) < getScore(row)) {
       return true;
     }
+    int length = values.getDimensionCount();
+    float[] point = Arrays.copyOfRange(points, row * length, (row + 1) * length);
     double distance = values.computeSquaredDistance(centroid, point);
     double bestDistance = values.computeSquaredDistance(centroids[row], point);
     return distance < bestDistance || (distance == bestDistance && centroid < centroids[row]);

@@ -34,6 +34,10 @@ final class ScorerSelector {
             : floatScorer;
   }
 
+  BlockScorer getFloatScorer() {
+    return floatScorer;
+  }
+
   /** Returns the scorer for the next tile, from what was recorded for the previous one. */
   BlockScorer chooseScorer(int columnCount) {
     if (remainingBackoffCount > 0) {

@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
  * NearestCentroids} compares the others. Holds scratch space for one thread.
  */
 final class TileSearch {
-  private static final int LOADED_ROW_COUNT = 16;
+  /** Each step of loading covers this many rows, so that their latencies overlap. */
+  private static final int MAX_CHUNK_ROW_COUNT = 16;
+
+  /** Keeps a chunk and its centroids in the L1 cache. */
+  private static final int MAX_CHUNK_VALUE_COUNT = 2048;
 
   final NearestCentroids nearest;
 
@@ -19,13 +23,11 @@ final class TileSearch {
   /** Each row's minimum score over a group's columns other than its nearest. */
   private final int[] groupScoreBits;
 
-  private final CenteredPoint[] points = new CenteredPoint[LOADED_ROW_COUNT];
-  private final float[] loadedValues;
-  private final float[] candidateValues;
+  private final CenteredPoint[] points;
+  private final int[] chunkLabels = new int[MAX_CHUNK_ROW_COUNT];
+  private final Prefetcher prefetcher = new Prefetcher();
+  private final PointTile tile;
   private long[][] blocks = new long[0][];
-
-  @SuppressWarnings("NullAway.Init") // Set by beginTile.
-  private PointTile tile;
 
   @SuppressWarnings("NullAway.Init") // Set by beginTile.
   private PointPartition partition;
@@ -34,8 +36,6 @@ final class TileSearch {
   private CentroidIndex index;
 
   private int firstRow;
-  private final Prefetcher prefetcher = new Prefetcher();
-  private final int[] loadedLabels = new int[LOADED_ROW_COUNT];
 
   TileSearch(ScorerSelector selector, int dimensionCount) {
     int capacity = PointTile.getRowCapacity(dimensionCount);
@@ -43,8 +43,10 @@ final class TileSearch {
     nearest = new NearestCentroids(capacity, dimensionCount);
     batch = new ScoreBatch(capacity);
     groupScoreBits = new int[capacity];
-    loadedValues = new float[LOADED_ROW_COUNT * dimensionCount];
-    candidateValues = new float[dimensionCount];
+    tile = new PointTile(selector.getFloatScorer(), dimensionCount);
+    points =
+        new CenteredPoint
+            [Math.clamp(MAX_CHUNK_VALUE_COUNT / dimensionCount, 1, MAX_CHUNK_ROW_COUNT)];
     Arrays.setAll(points, _ -> new CenteredPoint(dimensionCount));
   }
 
@@ -54,51 +56,41 @@ final class TileSearch {
     this.firstRow = firstRow;
     this.index = index;
     BlockScorer scorer = selector.chooseScorer(index.centroids.getCount());
-    if (tile == null || !tile.getScorer().equals(scorer)) {
-      tile = new PointTile(scorer, partition.dimensionCount());
-    }
+    tile.setScorer(scorer);
     blocks = index.getBlocks(scorer);
   }
 
   /**
-   * Reads the first {@code count} of {@code rows}, and makes each one's label its nearest centroid
-   * so far. Each step covers several rows, so that their cache misses and latencies overlap.
+   * Reads the first {@code count} of the ascending {@code rows}, and makes each one's label its
+   * nearest centroid so far.
    */
   void loadRows(int[] rows, int count, int[] labels) {
+    tile.copyRows(partition, firstRow, rows, count);
     for (int first = 0; first < count; first += points.length) {
-      int length = Math.min(points.length, count - first);
-      for (int slot = 0; slot < length; slot++) {
-        int label = Math.min(labels[firstRow + rows[first + slot]], index.centroids.getCount() - 1);
-        loadedLabels[slot] = index.centroids.getCanonical(label);
-      }
-      copyRows(rows, first, length);
-      prefetcher.prefetchCentroids(index.centroids, loadedLabels, length);
-      for (int slot = 0; slot < length; slot++) {
-        points[slot].centerValues(loadedValues, slot * partition.dimensionCount(), index);
-      }
-      for (int slot = 0; slot < length; slot++) {
-        int centroid = loadedLabels[slot];
-        nearest.setCentroid(
-            rows[first + slot],
-            centroid,
-            index.computeSquaredDistance(
-                centroid, loadedValues, slot * partition.dimensionCount()));
-      }
-      for (int slot = 0; slot < length; slot++) {
-        tile.setRow(rows[first + slot], points[slot]);
-      }
+      loadChunk(rows, first, Math.min(points.length, count - first), labels);
     }
   }
 
-  private void copyRows(int[] rows, int fromIndex, int count) {
-    if (rows[fromIndex + count - 1] - rows[fromIndex] == count - 1) {
-      partition.copyRows(firstRow + rows[fromIndex], count, loadedValues, 0);
-      return;
+  private void loadChunk(int[] rows, int first, int length, int[] labels) {
+    for (int slot = 0; slot < length; slot++) {
+      int label = Math.min(labels[firstRow + rows[first + slot]], index.centroids.getCount() - 1);
+      chunkLabels[slot] = index.centroids.getCanonical(label);
     }
-    for (int slot = 0; slot < count; slot++) {
-      partition.copyRow(
-          firstRow + rows[fromIndex + slot], loadedValues, slot * partition.dimensionCount());
+    prefetcher.prefetchCentroids(index.centroids, chunkLabels, length);
+    for (int slot = 0; slot < length; slot++) {
+      points[slot].centerValues(tile.values, tile.getOffset(rows[first + slot]), index);
     }
+    for (int slot = 0; slot < length; slot++) {
+      int row = rows[first + slot];
+      nearest.setCentroid(row, chunkLabels[slot], computeSquaredDistance(row, chunkLabels[slot]));
+    }
+    for (int slot = 0; slot < length; slot++) {
+      tile.encodeRow(rows[first + slot], points[slot]);
+    }
+  }
+
+  private float computeSquaredDistance(int row, int centroid) {
+    return index.computeSquaredDistance(centroid, tile.values, tile.getOffset(row));
   }
 
   /** Labels the tile's first {@code rowCount} rows by comparing them with every centroid. */
@@ -230,10 +222,8 @@ final class TileSearch {
     if (centroid == nearest.getCentroid(row)) {
       return ScoreBatch.INFINITY_BITS;
     }
-    float[] point = candidateValues;
-    partition.copyRow(firstRow + row, point, 0);
-    float distance = index.computeSquaredDistance(centroid, point, 0);
-    if (!nearest.isNearer(row, centroid, distance, point, index.centroids)) {
+    float distance = computeSquaredDistance(row, centroid);
+    if (!nearest.isNearer(row, centroid, distance, tile.values, index.centroids)) {
       selector.recordRejectedCandidate();
       return Float.floatToRawIntBits(nearest.computeScore(distance));
     }

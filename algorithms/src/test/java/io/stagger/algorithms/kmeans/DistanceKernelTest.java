@@ -104,7 +104,7 @@ class DistanceKernelTest {
     for (float[] point : points) {
       CenteredPoint centered = new CenteredPoint(point.length);
       centered.centerValues(point, 0, index);
-      tile.setRow(0, centered);
+      tile.encodeRow(0, centered);
       for (int column = 0; column < points.length; column++) {
         int offset = column % ScoreBatch.COLUMN_COUNT;
         if (offset == 0) {
