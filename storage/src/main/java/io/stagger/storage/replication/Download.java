@@ -106,7 +106,11 @@ final class Download<R> {
     closed = true;
   }
 
-  private void advanceWindow() {
+  /** Requests and writes the chunks that the current limits allow. */
+  void advanceWindow() {
+    if (closed) {
+      return;
+    }
     int window = windowChunks.getAsInt();
     long requestLimit = Math.min(writtenCount + window, receivedCount + inFlightChunks.getAsInt());
     while (requestedCount < Math.min(chunkCount, requestLimit)) {

@@ -28,6 +28,10 @@ final class OperationQueue {
     return history;
   }
 
+  boolean isIdle() {
+    return running.isEmpty();
+  }
+
   void addOperation(HedgedOperation<?> operation) {
     waiting.add(operation);
     startOperations();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** Stores the blocks that peers offer, and acknowledges each one once it is synced. */
 final class ReplicaReceiver {
@@ -33,12 +34,15 @@ final class ReplicaReceiver {
 
   private final TaskPool ioPool;
   private final LocalBlocks blocks;
+  private final BooleanSupplier isPushing;
   private final Ticker ticker;
   private final Map<TransferChannel, IncomingBlock> transfers = new LinkedHashMap<>();
 
-  ReplicaReceiver(EventLoop eventLoop, TaskPool ioPool, LocalBlocks blocks) {
+  ReplicaReceiver(
+      EventLoop eventLoop, TaskPool ioPool, LocalBlocks blocks, BooleanSupplier isPushing) {
     this.ioPool = ioPool;
     this.blocks = blocks;
+    this.isPushing = isPushing;
     ticker = new Ticker(eventLoop, this::checkTransfers);
   }
 
@@ -60,6 +64,7 @@ final class ReplicaReceiver {
     } else if (storedBlock != null) {
       channel.sendAbort(CONFLICT_REASON);
     } else if (sharedTransfer.isPresent() && isPush) {
+      sharedTransfer.get().isUrgent = true;
       channel.sendAbort("The worker is already receiving the block");
     } else if (sharedTransfer.isPresent()) {
       sharedTransfer.get().waitingChannels.add(channel);
@@ -88,6 +93,12 @@ final class ReplicaReceiver {
     IncomingBlock transfer = transfers.remove(channel);
     if (transfer != null) {
       transfer.download.abortDownload();
+      transfer.waitingChannels.remove(channel);
+      // The writes that shared an aborted push continue with their own transfers.
+      StorageMessage offer =
+          StorageMessage.newBuilder().setKind(Kind.OFFER).setBlock(transfer.block).build();
+      transfer.waitingChannels.forEach(
+          waiting -> handleOffer(waiting, offer, ByteBuffer.allocate(0)));
     }
   }
 
@@ -104,6 +115,8 @@ final class ReplicaReceiver {
       } else if (Ticker.isRetransmissionDue(transfer.idleTicks)) {
         transfer.download.repeatRequests();
       }
+      // Resumes a suspended transfer.
+      transfer.download.advanceWindow();
     }
     return !transfers.isEmpty();
   }
@@ -117,12 +130,14 @@ final class ReplicaReceiver {
     /** The transfers that get the outcome, including this one. */
     final Set<TransferChannel> waitingChannels = new LinkedHashSet<>();
 
+    boolean isUrgent;
     int idleTicks;
 
     IncomingBlock(TransferChannel channel, BlockRef block, boolean isPush) {
       this.channel = channel;
       this.block = block;
       this.isPush = isPush;
+      isUrgent = isPush;
       waitingChannels.add(channel);
       download =
           new Download<>(
@@ -134,10 +149,7 @@ final class ReplicaReceiver {
                       blocks, blocks.createFile(block), () -> channel.sendSignal(Kind.RECEIVED))
                   : new FileSink(blocks, block),
               ReplicaReceiver.this::getWindowChunks,
-              () ->
-                  isPush
-                      ? Download.MAX_WINDOW_CHUNKS
-                      : Math.max(1, SHARED_IN_FLIGHT_CHUNKS / Math.max(1, transfers.size())),
+              this::getInFlightChunks,
               _ -> {
                 transfers.remove(channel, this);
                 waitingChannels.forEach(waiting -> waiting.sendSignal(Kind.STORED));
@@ -146,6 +158,16 @@ final class ReplicaReceiver {
                 transfers.remove(channel, this);
                 waitingChannels.forEach(waiting -> waiting.sendAbort(cause.toString()));
               });
+    }
+
+    private int getInFlightChunks() {
+      if (isUrgent) {
+        return Download.MAX_WINDOW_CHUNKS;
+      }
+      // A worker that pushes is short of CPU time, and other workers wait for its blocks.
+      boolean isSuspended =
+          isPushing.getAsBoolean() && block.getLength() > RemoteBlockClient.MAX_MEDIUM_BLOCK_BYTES;
+      return isSuspended ? 0 : Math.max(1, SHARED_IN_FLIGHT_CHUNKS / Math.max(1, transfers.size()));
     }
   }
 }

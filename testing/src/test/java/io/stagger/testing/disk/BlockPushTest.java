@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.runtime.Cancellable;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +39,20 @@ class BlockPushTest {
   }
 
   @Test
+  void writeContinuesAtOnceWhenItsSharedPushIsCancelled() {
+    target.taskDuration = Duration.ofMillis(10);
+    BlockId id = cluster.createBlockId(8 << 20);
+    Cancellable push =
+        cluster.getNode(0).store.pushBlock(id, StorageCluster.generateContent(id), target.info);
+    cluster.simulator.runFor(Duration.ofMillis(10));
+    CompletableFuture<BlockRef> write = cluster.startWrite(id, 0, 1, 2);
+    cluster.simulator.runFor(Duration.ofMillis(10));
+    push.cancel();
+    cluster.simulator.runUntil(write::isDone, Duration.ofMillis(300));
+    assertThat(cluster.awaitHolders(write)).containsExactly(0, 1);
+  }
+
+  @Test
   void writesThatSendNoContentDoNotMakeTheLocalDiskLookSlow() {
     cluster.getNode(0).taskDuration = Duration.ofMillis(250);
     for (int index = 0; index < 4; index++) {
@@ -43,6 +60,20 @@ class BlockPushTest {
       cluster.simulator.runUntil(() -> target.store.hasBlock(id), TIMEOUT);
       assertThat(cluster.awaitHolders(cluster.startWrite(id, 0, 1, 2))).containsExactly(0, 1);
     }
+  }
+
+  @Test
+  void largeIncomingReplicaWaitsForTheReceiversOwnPush() {
+    target.process.pause();
+    startPush(cluster, 1 << 20);
+    CompletableFuture<BlockRef> largeWrite = cluster.startWrite(9 << 20, 2, 0);
+    CompletableFuture<BlockRef> smallWrite = cluster.startWrite(1 << 20, 2, 0);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(smallWrite).isCompleted();
+    assertThat(largeWrite).isNotDone();
+    target.process.resume();
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(largeWrite).isCompleted();
   }
 
   @Test

@@ -59,6 +59,8 @@ class ReplicaPushSimulationTest {
             .setIdempotencyKey("key")
             .putAttachments("init", init)
             .putTuning("partitions-per-worker", "12")
+            // With the smaller splits, the straggler also hands over its unread slices.
+            .putTuning("split-bytes", random.nextBoolean() ? "1" : "20")
             .build();
 
     cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(SLOWDOWN));

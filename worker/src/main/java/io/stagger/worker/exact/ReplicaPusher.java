@@ -1,6 +1,5 @@
 package io.stagger.worker.exact;
 
-import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.worker.exact.proto.ExactMessage;
 import io.stagger.worker.exact.proto.ReplicaRequest;
 import java.time.Duration;
@@ -48,11 +47,11 @@ final class ReplicaPusher {
   }
 
   /** Repeats the requests if they are due, and returns whether a missing replica has arrived. */
-  boolean pollMissingReplicas(Phase phase) {
+  boolean pollMissingReplicas() {
     boolean hasNewReplica = missingPartitions.removeIf(loader::isLocal);
     RoundProgress progress = scheduler.getProgress();
     // A push costs its home more than an initialization round does, and all members would wait.
-    if (phase != Phase.INITIALIZATION
+    if (services.context().getIterationStart().isDone()
         && services.getNanoTime() - nextRequestNanos >= 0
         && progress.getElapsedNanos() >= MIN_ELAPSED_NANOS
         && (progress.isMeasured() || scheduler.isWaiting())) {

@@ -144,6 +144,9 @@ final class RoundDriver<M> implements AllReduce.Listener {
   private void startRound(RoundState<M> next) {
     state = next;
     hasExactTotal = false;
+    if (next.getPhase() != Phase.INITIALIZATION) {
+      services.context().getIterationStart().complete(null);
+    }
     services.messenger().setRound(next.round());
     services.monitor().startRound();
     services.router().startRound(next.avoidedMembers());
@@ -191,7 +194,7 @@ final class RoundDriver<M> implements AllReduce.Listener {
     if (services.monitor().advanceTick()) {
       allReduce.updateRoutes();
     }
-    boolean hasNewReplica = pusher.pollMissingReplicas(state.getPhase());
+    boolean hasNewReplica = pusher.pollMissingReplicas();
     int ticksPerScan =
         Math.max(
             MIN_TICKS_PER_REPLICA_SCAN,

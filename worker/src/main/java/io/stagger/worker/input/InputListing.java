@@ -175,12 +175,12 @@ public final class InputListing {
     return maxBytes;
   }
 
-  boolean canRead(int member, FileRange range) {
+  public boolean canRead(int member, FileRange range) {
     return isAmongHosts(member, getFile(range).getHosts());
   }
 
   /** Returns whether {@code member} can read one of the ranges that {@code owner} starts with. */
-  boolean canReadAnyRange(int member, int owner) {
+  public boolean canReadAnyRange(int member, int owner) {
     return rangesByMember.get(owner).stream()
         .map(range -> getFile(range).getHosts())
         .distinct()

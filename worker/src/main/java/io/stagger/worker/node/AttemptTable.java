@@ -3,7 +3,6 @@ package io.stagger.worker.node;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.ActiveAttempt;
 import io.stagger.transport.proto.AttemptReport;
-import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.Directive;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
@@ -33,7 +32,7 @@ final class AttemptTable {
   private final AttemptHost host;
   private final ComputeThreads computeThreads;
   private final Map<Long, StageAttempt> attempts = new LinkedHashMap<>();
-  private final Map<String, Map<BlockId, Object>> jobCaches = new HashMap<>();
+  private final Map<String, SharedJobState> jobStates = new HashMap<>();
   private final List<AttemptReport> finalReports = new ArrayList<>();
 
   /** Frames that overtook their attempt's assignment. */
@@ -66,7 +65,7 @@ final class AttemptTable {
       environment.loop().schedule(MEMORY_RELEASE_DELAY, () -> releaseCacheIfIdle(jobId));
     }
     applyPlacementChanges();
-    hasUnreleasedMemory |= jobCaches.keySet().removeIf(jobId -> !isJobActive(jobId));
+    hasUnreleasedMemory |= jobStates.keySet().removeIf(jobId -> !isJobActive(jobId));
     if (stateChanged) {
       replayEarlyFrames();
     }
@@ -86,10 +85,10 @@ final class AttemptTable {
     if (assignment.getKind() == StageKind.STAGE_KIND_IMPORT) {
       releaseCache(assignment.getJobId());
     }
-    Map<BlockId, Object> jobCache =
-        jobCaches.computeIfAbsent(assignment.getJobId(), _ -> new LinkedHashMap<>());
+    SharedJobState jobState =
+        jobStates.computeIfAbsent(assignment.getJobId(), _ -> new SharedJobState());
     StageAttempt attempt =
-        new StageAttempt(environment, host, computeThreads, assignment, jobCache);
+        new StageAttempt(environment, host, computeThreads, assignment, jobState);
     attempts.put(attemptId, attempt);
     attempt.start();
     applyPlacementChanges();
@@ -142,7 +141,7 @@ final class AttemptTable {
   }
 
   private void releaseCache(String jobId) {
-    hasUnreleasedMemory |= jobCaches.remove(jobId) != null;
+    hasUnreleasedMemory |= jobStates.remove(jobId) != null;
     if (hasUnreleasedMemory) {
       hasUnreleasedMemory = false;
       environment.releaseMemory().run();

@@ -40,6 +40,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ final class StageAttempt implements StageContext {
   private final AttemptHost host;
   private final StageAssignment assignment;
   private final int memberIndex;
-  private final Map<BlockId, Object> jobCache;
+  private final SharedJobState jobState;
   private final PartitionGroups groups;
   private final AttemptLoop loop;
   private final ActivityRecorder activity;
@@ -76,11 +77,11 @@ final class StageAttempt implements StageContext {
       AttemptHost host,
       ComputeThreads computeThreads,
       StageAssignment assignment,
-      Map<BlockId, Object> jobCache) {
+      SharedJobState jobState) {
     this.environment = environment;
     this.host = host;
     this.assignment = assignment;
-    this.jobCache = jobCache;
+    this.jobState = jobState;
     memberIndex =
         assignment.getMembersList().stream()
             .map(WorkerInfo::getIncarnation)
@@ -256,7 +257,12 @@ final class StageAttempt implements StageContext {
 
   @Override
   public Map<BlockId, Object> getJobCache() {
-    return jobCache;
+    return jobState.cache();
+  }
+
+  @Override
+  public CompletableFuture<Void> getIterationStart() {
+    return jobState.iterationStart();
   }
 
   @Override

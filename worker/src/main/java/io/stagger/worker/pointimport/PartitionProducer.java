@@ -6,6 +6,7 @@ import io.stagger.transport.proto.StageProgress;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.StageInput;
 import io.stagger.worker.input.proto.FileRange;
+import io.stagger.worker.pointimport.proto.PointImportMessage;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.TuningSwitches;
 import java.util.ArrayList;
@@ -14,9 +15,6 @@ import java.util.stream.IntStream;
 
 /**
  * Reads one member's run of the input as partitions, on all its threads, and chooses their owners.
- *
- * <p>Members do not steal slices from each other: a stolen partition would either unbalance every
- * round, or cost its owner as much to receive as to read. See journal/point-import.md.
  */
 final class PartitionProducer {
   private static final int PARTITIONS_PER_MEMBER = 16;
@@ -34,10 +32,11 @@ final class PartitionProducer {
   private final Listener listener;
   private final ReadOptions options;
   private final int memberCount;
-  private final List<List<FileRange>> slices = new ArrayList<>();
+  private final UnreadSlices unreadSlices;
+  private final int initialSliceCount;
   private final OwnerSelector owners;
   private final long initialPartitionBytes;
-  private int startedSliceCount;
+  private int runningSliceCount;
   private int finishedSliceCount;
   private long producedBytes;
 
@@ -62,7 +61,10 @@ final class PartitionProducer {
                 InputListing.PARTITIONS_PER_WORKER,
                 Math.max(PARTITIONS_PER_MEMBER, 2 * context.getThreadCount()));
     long sliceCount = Math.max(1, Math.round(partitionsPerMember * shareCount));
-    listing.listRuns(member, sliceCount).forEach(this::addSlices);
+    List<List<FileRange>> slices = new ArrayList<>();
+    listing.listRuns(member, sliceCount).forEach(run -> addSlices(run, slices));
+    initialSliceCount = slices.size();
+    unreadSlices = new UnreadSlices(context, listing, slices);
     List<String> names = listing.listFileNames();
     // The row groups of a few Parquet files fall to few members, whatever their byte ranges are.
     owners =
@@ -78,7 +80,7 @@ final class PartitionProducer {
   }
 
   /** Divides {@code run} wherever it skips a file that is on another machine. */
-  private void addSlices(List<FileRange> run) {
+  private static void addSlices(List<FileRange> run, List<List<FileRange>> slices) {
     int start = 0;
     for (int end = 1; end <= run.size(); end++) {
       if (end == run.size() || run.get(end).getFileIndex() != run.get(end - 1).getFileIndex() + 1) {
@@ -88,21 +90,25 @@ final class PartitionProducer {
     }
   }
 
-  void start() {
-    for (int thread = 0;
-        thread < Math.clamp(slices.size(), 1, context.getThreadCount());
-        thread++) {
-      startNextSlice();
+  /** Gives slices to the idle threads. */
+  void startSlices() {
+    while (runningSliceCount < context.getThreadCount()) {
+      List<FileRange> slice = unreadSlices.pollSlice();
+      if (slice == null) {
+        break;
+      }
+      runningSliceCount++;
+      resolveSplits(slice, new ArrayList<>());
     }
-  }
-
-  private void startNextSlice() {
-    if (startedSliceCount < slices.size()) {
-      resolveSplits(slices.get(startedSliceCount++), new ArrayList<>());
-    } else if (finishedSliceCount == slices.size()) {
+    if (runningSliceCount == 0 && unreadSlices.isExhausted()) {
       context.reportProgress(StageProgress.newBuilder().setFraction(1).build());
       listener.onInputExhausted();
     }
+  }
+
+  void onNeighbourMessage(int neighbour, PointImportMessage message) {
+    unreadSlices.onMessage(neighbour, message);
+    startSlices();
   }
 
   private void resolveSplits(List<FileRange> slice, List<FileSplit> splits) {
@@ -138,8 +144,9 @@ final class PartitionProducer {
   }
 
   private void finishSlice() {
-    double fraction = (double) ++finishedSliceCount / slices.size();
+    double fraction = Math.min(1, (double) ++finishedSliceCount / initialSliceCount);
     context.reportProgress(StageProgress.newBuilder().setFraction(fraction).build());
-    startNextSlice();
+    runningSliceCount--;
+    startSlices();
   }
 }

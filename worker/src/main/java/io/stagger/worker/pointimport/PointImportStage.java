@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Imports points as partitions of consecutive rows.
@@ -41,7 +42,9 @@ public final class PointImportStage implements Stage {
   private static final long LAYOUT_SEQUENCE = 1;
   private static final long FINAL_SEQUENCE = 2;
 
-  /** Reading that takes longer, as that of text does, overlaps with replication. */
+  /**
+   * Reading or initialization that takes longer, as reading text does, overlaps with replication.
+   */
   private static final Duration MAX_REPLICATION_DELAY = Duration.ofSeconds(5);
 
   private final StageContext context;
@@ -57,6 +60,11 @@ public final class PointImportStage implements Stage {
   private final ReplicationQueue replication;
   private final TreeReduction<PartitionReport> cachedReports;
   private final TreeReduction<PartitionReport> durableReports;
+
+  /** A neighbour sends one message before this member has the listing, at most. */
+  private final Map<Integer, PointImportMessage> earlyNeighbourMessages = new LinkedHashMap<>();
+
+  private @Nullable PartitionProducer producer;
   private List<String> fileNames = List.of();
 
   private int durableCount;
@@ -99,11 +107,11 @@ public final class PointImportStage implements Stage {
         listing -> {
           fileNames = listing.listFileNames();
           boolean iterates = !context.getAssignment().getSpec().getAlgorithm().isEmpty();
-          context
-              .getEventLoop()
-              .schedule(
-                  iterates ? MAX_REPLICATION_DELAY : Duration.ZERO, replication::startWriting);
-          new PartitionProducer(context, input, listing, new ProducerListener()).start();
+          replication.scheduleStart(iterates ? MAX_REPLICATION_DELAY : Duration.ZERO);
+          var created = new PartitionProducer(context, input, listing, new ProducerListener());
+          producer = created;
+          created.startSlices();
+          earlyNeighbourMessages.forEach(created::onNeighbourMessage);
         });
   }
 
@@ -119,6 +127,13 @@ public final class PointImportStage implements Stage {
       case CACHED -> cachedReports.addValue(LAYOUT_SEQUENCE, message.getCached());
       case DURABLE -> durableReports.addValue(FINAL_SEQUENCE, message.getDurable());
       case LAYOUT_COMMITTED -> onLayoutCommitted();
+      case DRAINED, UNREAD_SLICE -> {
+        if (producer == null) {
+          earlyNeighbourMessages.put(sender, message);
+        } else {
+          producer.onNeighbourMessage(sender, message);
+        }
+      }
       case KIND_NOT_SET -> throw new InvalidProtocolBufferException("the message has no kind");
     }
   }
@@ -172,7 +187,7 @@ public final class PointImportStage implements Stage {
     for (int child : tree.listChildren(member)) {
       context.send(child, PointImportMessage.newBuilder().setLayoutCommitted(true).build());
     }
-    replication.startWriting();
+    replication.scheduleStart(MAX_REPLICATION_DELAY);
   }
 
   private void onPartitionStored(BlockRef durable) {

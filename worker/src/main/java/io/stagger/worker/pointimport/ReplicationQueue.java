@@ -1,9 +1,12 @@
 package io.stagger.worker.pointimport;
 
 import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.runtime.Cancellable;
+import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.stage.StageBlocks;
 import io.stagger.worker.stage.StageContext;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -11,22 +14,26 @@ import java.util.function.Consumer;
 /**
  * Writes the partitions that one member owns to two failure domains.
  *
- * <p>Iteration waits for the slowest reader, but not for replication, which costs more CPU time
- * than reading a binary file. So writes start only after {@link #startWriting}. See
- * journal/point-import.md.
+ * <p>Replication costs more CPU time than reading a binary file or an initialization round, and all
+ * members wait for the slowest in both. So writes start with the first iteration round, or after a
+ * timeout. See journal/early-replicas.md.
  */
 final class ReplicationQueue {
   private record Write(BlockRef intended, MemorySegment block, Consumer<BlockRef> onDurable) {}
 
   private final StageBlocks blocks;
+  private final EventLoop eventLoop;
   private final int maxRunningCount;
   private final Deque<Write> pendingWrites = new ArrayDeque<>();
   private int runningCount;
   private boolean isStarted;
+  private Cancellable startTimer = () -> {};
 
   ReplicationQueue(StageContext context) {
     blocks = context.getBlocks();
     maxRunningCount = 2 + context.getThreadCount();
+    eventLoop = context.getEventLoop();
+    var _ = context.getIterationStart().thenRun(() -> eventLoop.execute(this::startWriting));
   }
 
   /** Queues {@code block} for the holders that {@code intended} names. */
@@ -35,7 +42,13 @@ final class ReplicationQueue {
     startPendingWrites();
   }
 
-  void startWriting() {
+  /** Starts the writes after {@code timeout} at the latest. Replaces an earlier timeout. */
+  void scheduleStart(Duration timeout) {
+    startTimer.cancel();
+    startTimer = eventLoop.schedule(timeout, this::startWriting);
+  }
+
+  private void startWriting() {
     isStarted = true;
     startPendingWrites();
   }

@@ -14,6 +14,7 @@ import io.stagger.transport.runtime.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -52,6 +53,12 @@ public interface StageContext {
    * partition here, so iteration starts without reading it back.
    */
   Map<BlockId, Object> getJobCache();
+
+  /**
+   * Returns the future that an exact-round stage completes when its initialization rounds have
+   * ended on this worker. The job's import delays replication until then.
+   */
+  CompletableFuture<Void> getIterationStart();
 
   /**
    * Sends a message to a member, which may be this one. Messages to one member arrive exactly once

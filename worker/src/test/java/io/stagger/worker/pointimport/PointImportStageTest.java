@@ -13,6 +13,7 @@ import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.SyncMode;
 import io.stagger.transport.proto.UploadedFile;
 import io.stagger.worker.node.StageHarness;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.zip.GZIPOutputStream;
@@ -77,6 +79,41 @@ class PointImportStageTest {
 
     assertThat(harness.getStatistics(0).getBlockBytes() > 0).isEqualTo(expectsReplicas);
     assertBalancedAndComplete(harness.awaitFinalCommit(), 6, 0.02);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, SYNC_MODE_PARTIAL, '', 5, 7",
+    "1.3, SYNC_MODE_PARTIAL, '', 16, 16",
+    "3, SYNC_MODE_PARTIAL, stored, 16, 16",
+    "3, SYNC_MODE_BARRIER, '', 16, 16"
+  })
+  void neighboursTakeTheUnreadSlicesOfASlowMember(
+      double slowdown,
+      SyncMode syncMode,
+      String datasetName,
+      long minOwnedCount,
+      long maxOwnedCount)
+      throws IOException {
+    harness = new StageHarness(1, 20);
+    writeNpy("points.npy", 0, ROW_COUNT);
+    harness.setTaskDuration(name -> Duration.ofMillis(name.equals("read points") ? 30 : 0));
+    harness.getProcess(0).setSlowdown(slowdown);
+    StageAssignment.Builder assignment = createAssignment(createInput());
+    assignment
+        .getSpecBuilder()
+        .setAlgorithm("kmeans")
+        .setSyncMode(syncMode)
+        .setDatasetName(datasetName)
+        .putTuning("split-bytes", "1");
+    startImport(assignment);
+    Manifest manifest = harness.awaitFinalCommit();
+
+    assertBalancedAndComplete(manifest, 20, 0.08);
+    List<Long> owners =
+        manifest.getEntriesList().stream().map(entry -> entry.getBlock().getHolders(0)).toList();
+    assertThat(owners.stream().filter(owners.getFirst()::equals).count())
+        .isBetween(minOwnedCount, maxOwnedCount);
   }
 
   @Test

@@ -1,0 +1,141 @@
+package io.stagger.worker.pointimport;
+
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.SyncMode;
+import io.stagger.worker.input.InputListing;
+import io.stagger.worker.input.proto.FileRange;
+import io.stagger.worker.pointimport.proto.PointImportMessage;
+import io.stagger.worker.pointimport.proto.UnreadSlice;
+import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.TuningSwitches;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slices of the input that one member has yet to read.
+ *
+ * <p>Each member tells its neighbours when it has none left. A member that is then far behind hands
+ * its slices to them, and they own what they read. So iteration does not wait for a slow reader,
+ * which also starts with a share that suits its speed. See journal/point-import.md.
+ */
+final class UnreadSlices {
+  /** Members are ordered by failure domain, so those of one host are neighbours. */
+  private static final int MAX_NEIGHBOUR_DISTANCE = 8;
+
+  /** 128 MiB a thread by default. Reading less takes about as long as opening the connections. */
+  private static final int MIN_SPLITS_PER_THREAD = 2048;
+
+  /** A member hands over its slices if this share is unread when nearly all neighbours are done. */
+  private static final int MIN_UNREAD_PERCENT = 37;
+
+  /** Up to this fraction of the neighbours may still read, which bounds what any member gains. */
+  private static final int READING_NEIGHBOUR_DIVISOR = 8;
+
+  /** A neighbour gains at most this fraction of its share from one member. */
+  private static final int GAIN_DIVISOR = 7;
+
+  private final StageContext context;
+  private final InputListing listing;
+  private final Deque<List<FileRange>> slices;
+  private final int initialCount;
+  private final List<Integer> neighbours;
+  private final Set<Integer> drainedNeighbours = new LinkedHashSet<>();
+  private boolean hasAnnouncedDrain;
+  private boolean hasHandedOver;
+
+  UnreadSlices(StageContext context, InputListing listing, List<List<FileRange>> initialSlices) {
+    this.context = context;
+    this.listing = listing;
+    slices = new ArrayDeque<>(initialSlices);
+    initialCount = slices.size();
+    neighbours = allowsUnevenShares() ? listNeighbours() : List.of();
+  }
+
+  /** Returns the next slice for an idle thread, or null if there is none now. */
+  @Nullable List<FileRange> pollSlice() {
+    if (slices.isEmpty() && !hasAnnouncedDrain) {
+      hasAnnouncedDrain = true;
+      neighbours.forEach(neighbour ->
+          context.send(neighbour, PointImportMessage.newBuilder().setDrained(true).build()));
+    }
+    return slices.pollFirst();
+  }
+
+  /** Returns whether no slice is left, and no neighbour can hand one over. */
+  boolean isExhausted() {
+    return slices.isEmpty() && drainedNeighbours.size() == neighbours.size();
+  }
+
+  void onMessage(int neighbour, PointImportMessage message) {
+    if (message.hasUnreadSlice()) {
+      slices.add(message.getUnreadSlice().getRangesList());
+      return;
+    }
+    drainedNeighbours.add(neighbour);
+    int readingCount = neighbours.size() - drainedNeighbours.size();
+    if (!hasAnnouncedDrain
+        && !hasHandedOver
+        && readingCount <= Math.ceilDiv(neighbours.size(), READING_NEIGHBOUR_DIVISOR)
+        && 100 * slices.size() >= MIN_UNREAD_PERCENT * initialCount) {
+      hasHandedOver = true;
+      handOverSlices();
+    }
+  }
+
+  private void handOverSlices() {
+    long[] gainedBytes = new long[context.getAssignment().getMembersCount()];
+    for (List<FileRange> slice : List.copyOf(slices).reversed()) {
+      long byteCount = slice.stream().mapToLong(range -> range.getEnd() - range.getStart()).sum();
+      drainedNeighbours.stream()
+          .filter(member ->
+              gainedBytes[member] + byteCount <= listing.getAssignedBytes(member) / GAIN_DIVISOR)
+          .filter(member -> slice.stream().allMatch(range -> listing.canRead(member, range)))
+          .min(
+              Comparator.<Integer>comparingLong(member -> gainedBytes[member])
+                  .thenComparingInt(neighbours::indexOf))
+          .ifPresent(member -> {
+            gainedBytes[member] += byteCount;
+            slices.remove(slice);
+            context.send(
+                member,
+                PointImportMessage.newBuilder()
+                    .setUnreadSlice(UnreadSlice.newBuilder().addAllRanges(slice))
+                    .build());
+          });
+    }
+  }
+
+  /**
+   * Only reassignment can undo uneven shares, and a stored dataset would pass them to later jobs.
+   */
+  private boolean allowsUnevenShares() {
+    JobSpec spec = context.getAssignment().getSpec();
+    return !spec.getAlgorithm().isEmpty()
+        && spec.getDatasetName().isEmpty()
+        && spec.getSyncMode() != SyncMode.SYNC_MODE_BARRIER
+        && TuningSwitches.parse(spec).getBoolean("reassignment", true)
+        && !listing.hasUnevenSplits()
+        && listing.computeMaxThreadBytes() / listing.getMinSplitBytes() >= MIN_SPLITS_PER_THREAD;
+  }
+
+  /** Lists the nearest first. The relation is symmetric. */
+  private List<Integer> listNeighbours() {
+    int self = context.getMemberIndex();
+    return IntStream.rangeClosed(1, MAX_NEIGHBOUR_DISTANCE)
+        .flatMap(distance -> IntStream.of(self + distance, self - distance))
+        .map(index -> Math.floorMod(index, context.getAssignment().getMembersCount()))
+        .distinct()
+        .filter(member ->
+            member != self
+                && listing.canReadAnyRange(member, self)
+                && listing.canReadAnyRange(self, member))
+        .boxed()
+        .toList();
+  }
+}
