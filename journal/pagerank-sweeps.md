@@ -101,3 +101,75 @@ About 40% of the samples were cache misses on vertex arrays, which slice order v
 window. Loading each window in ascending order first, and masking indexes instead of checking them, took one
 thread from 1.2-1.3 to 0.9-1.1 ns an edge. A sweep that follows at once went from 0.94 to 0.80 ns. The pass over
 outputs did not improve. The inner loop has about 35 instructions for 6 edges, so instructions limit it.
+
+## Third design: a feedback model
+
+On `web`, the estimate falls by 0.25 a round, which would end the job at round 11. Later rounds waited for cut cycles. The cluster order of
+`hashed` cut 665 of 4,006 closed cycles, against 62 in host order, and 101 of them three or four times. Aitken's method covered two cuts, so
+that job ended with 30 rounds at 0.85. The guess that the order of pages inside a host was the main cause was wrong.
+
+Commit 20efd98 fits `term = constant + gain * published` with a lag of up to four terms, and revises the limit with each further term. Its import
+also sorts short cycles as units: 2 stay cut, and the partition cut rises from 0.331 to 0.339.
+
+Cells are rounds / work of the simulated stage on imported partitions: 20 million edges or cnr-2000, on 8 workers whose speeds vary. "Local" is
+4 workers of 4 threads. "Stale" has no grace period. Those two columns allow a staleness of 4, and "Stale" is a mean of two seeds.
+
+| Graph | Design | Barrier | Local | Stale |
+|---|---|---|---|---|
+| web | Aitken | 15 / 65 | 20 / 64 | 24 / 78 |
+| | Feedback | 14 / 63 | 14 / 58 | 18 / 71 |
+| hashed | Aitken | 47 / 125 | 34 / 91 | 47 / 123 |
+| | Feedback | 22 / 81 | 19 / 71 | 31 / 91 |
+| | Feedback and grouped cycles | 16 / 71 | 18 / 70 | |
+| sparse | Aitken | 14 / 71 | 16 / 69 | 22 / 79 |
+| | Feedback | 11 / 64 | 13 / 62 | 20 / 74 |
+| random | Aitken | 22 / 294 | 19 / 216 | 23 / 302 |
+| | Feedback | 21 / 286 | 17 / 203 | 21 / 280 |
+| cnr-2000 | Aitken | 28 / 87 | 32 / 75 | 38 / 100 |
+| | Feedback | 27 / 84 | 20 / 70 | 30 / 86 |
+
+Small changes of a constant move cnr-2000 by up to 10 rounds. With damping 0.99 and tolerance 1e-8, `web` went from 697 to 112 rounds, and cnr-2000
+from 219 to 217. With lockstep rounds and a reassignment, `web` takes 17 rounds in both designs: a moved partition loses its terms.
+
+Stale inputs hardly slow ordinary rows. They stretch a cycle's round trip from two rounds to three or four, and a fit needs three round trips.
+
+These variants were a few lines each, and were not committed:
+
+| Variant | Result |
+|---|---|
+| Fresh aggregates, in place of rescaling the total rank | Barrier: web 21 / 85, hashed 54 / 200. Without drift extrapolation, random gains (18 / 255), but sparse loses (14 / 97). |
+| Assume the gain d² until one is measured | One or two rounds fewer on stale inputs, but two more with a barrier |
+| Remember the gain for the next fit | No change, except within the scatter of cnr-2000 |
+| Extrapolate at both ends of a cycle | web: 17 barrier rounds against 13 |
+| 1 or 3 sweeps a round | web: 20 / 66 and 15 / 76, against 15 / 65 |
+| Outlier ratio 3 or 15; leaving 30 or 100 times more change undone | No consistent gain |
+
+Anderson acceleration was not built.
+
+## Cold JVMs
+
+The slowdown of `--local` at 0270780 did not reproduce on 13 Zen 5 vCPUs of a loaded host. With 100 million edges, its parent iterated for 2.78 s
+(2.77-2.96) in 26 to 28 rounds, and the commit for 2.24 s (1.94-2.35) in 17 to 19. User CPU time did rise by 4 s, while system time fell. One sweep a
+round took 2.43 s (1.86-2.48), against 2.24 s (1.88-2.50) with two.
+
+Warm-up dominates. Of 23 CPU seconds in an iteration, the compilers took 8 and the interpreter 2. Full rounds in compiled code were a third of the wall
+time. The kernel's hidden copy has no profile in the AOT cache, so four threads ran it in profiling code while C2 had a queue. Iterate seconds of four
+alternating runs:
+
+| Version | Seconds |
+|---|---|
+| Aitken | 2.56 (2.33-2.77) |
+| Feedback | 2.62 (2.32-2.84) |
+| Feedback, with blocking compilation of the kernel | 2.52 (2.28-2.78) |
+| **Feedback, with PageRank on the original kernel class** | 2.26 (2.08-2.47) |
+
+All changes together against 5758221, both with lockstep rounds, in three alternating runs of `--local`:
+
+| Graph | Iterate s before | After | Rounds before | After |
+|---|---|---|---|---|
+| web, 100M edges | 2.13 (2.01-2.30) | 2.14 (2.07-2.56) | 16-18 | 16-22 |
+| hashed, 50M edges | 2.43 (2.16-2.55) | 1.45 (1.38-1.62) | 37-53 | 16-19 |
+| cnr-2000 | 0.69 (0.65-0.71) | 0.50 (0.50-0.53) | 35-47 | 25-29 |
+
+This series does not confirm the gain on `web`, and real threads need more rounds there than simulated ones. An untested explanation is that a
+partition reads another's output between its recomputation and its extrapolation. The cost of grouping cycles was within the scatter of import times.

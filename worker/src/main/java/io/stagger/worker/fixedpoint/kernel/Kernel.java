@@ -33,6 +33,13 @@ public abstract class Kernel {
   Kernel() {}
 
   public static Kernel create(FixedPointJob job) {
+    // The AOT cache has no profiles for copies. Its training runs the one built-in contraction,
+    // which
+    // therefore uses the original; see journal/pagerank-sweeps.md.
+    if (job.isContraction()
+        && Kernel.class.getClassLoader().equals(job.getClass().getClassLoader())) {
+      return new InlinedKernel(job);
+    }
     try {
       return KERNEL_CLASSES
           .get(job.getClass())
