@@ -168,8 +168,9 @@ All changes together against 5758221, both with lockstep rounds, in three altern
 | Graph | Iterate s before | After | Rounds before | After |
 |---|---|---|---|---|
 | web, 100M edges | 2.13 (2.01-2.30) | 2.14 (2.07-2.56) | 16-18 | 16-22 |
+| The same, four later runs | 2.64 (2.37-2.67) | 2.25 (2.14-2.38) | 16-20 | 16-19 |
 | hashed, 50M edges | 2.43 (2.16-2.55) | 1.45 (1.38-1.62) | 37-53 | 16-19 |
 | cnr-2000 | 0.69 (0.65-0.71) | 0.50 (0.50-0.53) | 35-47 | 25-29 |
 
-This series does not confirm the gain on `web`, and real threads need more rounds there than simulated ones. An untested explanation is that a
+Only the second series confirms the gain on `web`. Real threads need more rounds there than simulated ones. An untested explanation is that a
 partition reads another's output between its recomputation and its extrapolation. The cost of grouping cycles was within the scatter of import times.
