@@ -14,9 +14,6 @@ final class PartitionBounds {
   /** Above this share of flagged rows, flagging costs more than loading the other rows. */
   private static final double MAX_FLAGGED_SHARE = 0.8;
 
-  /** If the previous search left more groups for each row, nearly every row would be flagged. */
-  private static final long MAX_FLAGGING_GROUPS_PER_ROW = 6;
-
   /** Lets an upper bound fall a little and still prune the groups just above it. */
   private static final int LEVELS_BELOW_BOUND = 8;
 
@@ -34,7 +31,6 @@ final class PartitionBounds {
   private final float relativeRange;
 
   private int searchCount;
-  private long previousPairCount;
 
   /** Creates bounds that prune nothing. */
   PartitionBounds(PointPartition partition, int groupCount) {
@@ -63,8 +59,7 @@ final class PartitionBounds {
     if (requantizes) {
       Arrays.fill(drifts, 0);
     }
-    boolean skipsRows =
-        !requantizes && previousPairCount < MAX_FLAGGING_GROUPS_PER_ROW * labels.length;
+    boolean skipsRows = !requantizes;
     long pairCount = 0;
     for (int tile = 0; tile < tiles.length; tile++) {
       search.beginTile(partition, tile * tileCapacity, index);
@@ -82,7 +77,6 @@ final class PartitionBounds {
       pairCount += searchFlaggedRows(tile, flags, thresholds, labels, search);
     }
     searchCount++;
-    previousPairCount = pairCount;
     return (double) pairCount / labels.length / drifts.length;
   }
 
@@ -103,7 +97,7 @@ final class PartitionBounds {
   }
 
   int getEncodedLength() {
-    return 3
+    return 1
         + upperBounds.length
         + drifts.length
         + Arrays.stream(tiles).mapToInt(TileBounds::getEncodedLength).sum();
@@ -111,7 +105,6 @@ final class PartitionBounds {
 
   void writeTo(WordBuffer buffer) {
     buffer.putInt(searchCount);
-    buffer.putLong(previousPairCount);
     buffer.putFloats(upperBounds);
     buffer.putFloats(drifts);
     for (TileBounds tile : tiles) {
@@ -121,7 +114,6 @@ final class PartitionBounds {
 
   void readFrom(WordBuffer buffer) {
     searchCount = buffer.getInt();
-    previousPairCount = buffer.getLong();
     buffer.getFloats(upperBounds);
     buffer.getFloats(drifts);
     for (TileBounds tile : tiles) {

@@ -46,6 +46,8 @@ final class PartitionLabels {
   /** Starts the next search from {@code hints}, unless usable bounds refer to the own labels. */
   void suggestLabels(int[] hints) {
     if (findVersion(fingerprint) == null) {
+      // The version may reenter the history, but the bounds do not hold for other labels.
+      fingerprint = null;
       Arrays.setAll(labels, row -> Math.max(0, hints[row]));
     }
   }

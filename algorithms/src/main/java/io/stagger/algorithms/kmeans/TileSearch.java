@@ -12,8 +12,8 @@ final class TileSearch {
   /** Each step of loading covers this many rows, so that their latencies overlap. */
   private static final int MAX_CHUNK_ROW_COUNT = 16;
 
-  /** Keeps a chunk and its centroids in the L1 cache. */
-  private static final int MAX_CHUNK_VALUE_COUNT = 2048;
+  /** Limits the scratch space of a chunk at high dimension counts. */
+  private static final int MAX_CHUNK_VALUE_COUNT = 8192;
 
   final NearestCentroids nearest;
 
