@@ -10,7 +10,7 @@ import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.fixedpoint.VertexProgram;
 import java.util.Arrays;
 
-/** The template that {@link Kernel#create} copies. It must have no lambda and no nested class. */
+/** {@link Kernel#create} also copies this class, so it must have no lambda and no nested class. */
 final class InlinedKernel extends Kernel {
   private static final int DOUBLES_PER_CACHE_LINE = 8;
 

@@ -10,8 +10,8 @@ import java.lang.invoke.MethodHandles;
 /** The loops that call a job's functions for each edge or vertex. Thread-safe. */
 public abstract class Kernel {
   /**
-   * A separate copy of {@link InlinedKernel} for each job class. The JIT compiler keeps type
-   * profiles by call site, so it inlines the job's functions whatever else the worker has run.
+   * A separate copy of {@link InlinedKernel} for each job class but one. The JIT compiler keeps
+   * type profiles by call site, so it inlines the job's functions whatever else the worker has run.
    */
   private static final ClassValue<Class<? extends Kernel>> KERNEL_CLASSES =
       new ClassValue<>() {
@@ -33,9 +33,8 @@ public abstract class Kernel {
   Kernel() {}
 
   public static Kernel create(FixedPointJob job) {
-    // The AOT cache has no profiles for copies. Its training runs the one built-in contraction,
-    // which
-    // therefore uses the original; see journal/pagerank-sweeps.md.
+    // The AOT cache has no profiles for copies. Its training runs the one built-in
+    // contraction, which therefore uses the original; see journal/pagerank-sweeps.md.
     if (job.isContraction()
         && Kernel.class.getClassLoader().equals(job.getClass().getClassLoader())) {
       return new InlinedKernel(job);
