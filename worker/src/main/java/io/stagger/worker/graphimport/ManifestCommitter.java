@@ -101,8 +101,7 @@ final class ManifestCommitter {
   private CompletableFuture<Void> commitEntries(
       CommitKind kind, long sequence, List<ManifestEntry> entries) {
     Manifest part = Manifest.newBuilder().addAllEntries(entries).setSummary(summary).build();
-    CompletableFuture<List<Packet>> parts =
-        lane.allToAll(List.of(new Packet(0, ByteBuffer.wrap(part.toByteArray()))));
+    CompletableFuture<List<Packet>> parts = lane.gather(ByteBuffer.wrap(part.toByteArray()));
     if (lane.getIndex() != 0) {
       return CompletableFuture.allOf(parts);
     }

@@ -13,6 +13,7 @@ import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.IdDictionary;
 import io.stagger.worker.graphimport.ids.IdDirectory;
+import io.stagger.worker.graphimport.ids.IdRange;
 import io.stagger.worker.graphimport.rows.LaneRows;
 import io.stagger.worker.graphimport.rows.RowLoader.RowFormat;
 import io.stagger.worker.input.InputListing;
@@ -71,7 +72,8 @@ public final class VertexJoinStage extends LaneStage {
     return loaded
         .thenCompose(_ -> loadRows(lane, listing, formats, dictionary))
         .thenCompose(rows ->
-            IdDirectory.build(lane, rows.ids())
+            IdRange.sortIds(lane, rows.ids())
+                .thenCompose(IdDirectory::build)
                 .thenCompose(directory -> joinInputs(directory, rows, vertexColumns)));
   }
 

@@ -2,6 +2,7 @@ package io.stagger.worker.input;
 
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.InputMessage;
+import io.stagger.worker.input.proto.StealGrant;
 import io.stagger.worker.stage.PartitionGroups;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,10 +16,14 @@ import java.util.stream.IntStream;
 
 /**
  * One member's unread splits. The member takes them from the head, and its peers steal from the
- * tail. A split leaves a queue once and never enters another, so it is read exactly once.
+ * tail. A split is stolen at most once, so it is read exactly once.
  */
 final class SplitQueue {
   private final Deque<FileRange> splits;
+
+  private final Deque<FileRange> stolenSplits = new ArrayDeque<>();
+  private final int initialSplitCount;
+  private final int threadCount;
 
   /** The peers that can read some of these splits. */
   private final int[] thieves;
@@ -32,13 +37,19 @@ final class SplitQueue {
   /** One for each steal request in flight. */
   private final Deque<Consumer<Optional<FileRange>>> waitingRequests = new ArrayDeque<>();
 
+  private int startedSplitCount;
+  private int grantCount;
+
   SplitQueue(
       List<FileRange> splits,
       int[] thieves,
       int[] victims,
+      int threadCount,
       BiPredicate<Integer, FileRange> canRead,
       BiConsumer<Integer, InputMessage> sender) {
     this.splits = new ArrayDeque<>(splits);
+    initialSplitCount = splits.size();
+    this.threadCount = threadCount;
     this.thieves = thieves;
     this.canRead = canRead;
     this.sender = sender;
@@ -60,8 +71,11 @@ final class SplitQueue {
   void requestSplit(Consumer<Optional<FileRange>> onResult) {
     if (!splits.isEmpty()) {
       FileRange split = splits.removeFirst();
+      startedSplitCount++;
       announceIfDrained();
       onResult.accept(Optional.of(split));
+    } else if (!stolenSplits.isEmpty()) {
+      onResult.accept(Optional.of(stolenSplits.removeFirst()));
     } else if (victims.isEmpty()) {
       onResult.accept(Optional.empty());
     } else {
@@ -75,7 +89,8 @@ final class SplitQueue {
     if (message.hasStealRequest()) {
       sender.accept(peer, answerStealRequest(peer));
     } else if (message.hasStealGrant()) {
-      waitingRequests.removeFirst().accept(Optional.of(message.getStealGrant()));
+      stolenSplits.addAll(message.getStealGrant().getSplitsList());
+      requestSplit(waitingRequests.removeFirst());
     } else {
       victims.removeFirstOccurrence(peer);
       if (message.hasStealDenial()) {
@@ -85,15 +100,34 @@ final class SplitQueue {
   }
 
   private InputMessage answerStealRequest(int peer) {
-    for (Iterator<FileRange> iterator = splits.descendingIterator(); iterator.hasNext(); ) {
+    int maxSplitCount = computeGrantSize();
+    Deque<FileRange> granted = new ArrayDeque<>();
+    Iterator<FileRange> iterator = splits.descendingIterator();
+    while (iterator.hasNext() && granted.size() < maxSplitCount) {
       FileRange split = iterator.next();
       if (canRead.test(peer, split)) {
         iterator.remove();
-        announceIfDrained();
-        return InputMessage.newBuilder().setStealGrant(split).build();
+        granted.addFirst(split);
       }
     }
-    return InputMessage.newBuilder().setStealDenial(true).build();
+    if (granted.isEmpty()) {
+      return InputMessage.newBuilder().setStealDenial(true).build();
+    }
+    grantCount++;
+    announceIfDrained();
+    return InputMessage.newBuilder()
+        .setStealGrant(StealGrant.newBuilder().addAllSplits(granted))
+        .build();
+  }
+
+  /**
+   * A slow member also answers slowly, so one grant has a thread's whole share of the remaining
+   * splits. A thief has finished its own splits, which gives this member's relative speed.
+   */
+  private int computeGrantSize() {
+    double relativeSpeed = (double) startedSplitCount / Math.max(1, initialSplitCount);
+    int unservedThreadCount = Math.max(1, thieves.length * threadCount - grantCount);
+    return (int) Math.ceil(splits.size() / (unservedThreadCount + relativeSpeed * threadCount));
   }
 
   private void announceIfDrained() {

@@ -181,6 +181,7 @@ public final class StageInput {
             plan.listRuns(member, splitCount).stream().flatMap(List::stream).toList(),
             IntStream.of(peers).filter(peer -> plan.canReadAnyRange(peer, member)).toArray(),
             IntStream.of(peers).filter(peer -> plan.canReadAnyRange(member, peer)).toArray(),
+            context.getThreadCount(),
             plan::canRead,
             (peer, message) -> context.send(peer, wrapper.apply(message)));
     earlyMessages.forEach(message -> message.accept(created));

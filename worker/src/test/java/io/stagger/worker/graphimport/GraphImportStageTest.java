@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -160,6 +161,25 @@ class GraphImportStageTest {
     assertThat(manifest.getEntriesList())
         .filteredOn(entry -> entry.getBlock().getHolders(0) == slowWorker)
         .hasSizeBetween(4, 8);
+  }
+
+  @Test
+  void buildsCompletePartitionsWhileAnotherWorkerStillSplitsItsEdges() throws IOException {
+    ImportFixture fixture =
+        new ImportFixture(writeLines("edges", createLines(Integer::toString)), 4, 1);
+    List<String> startedTasks = new ArrayList<>();
+    fixture.harness.setTaskDuration(name -> {
+      boolean isFirstSplit = name.equals("split edges") && !startedTasks.contains(name);
+      startedTasks.add(name);
+      return Duration.ofMillis(isFirstSplit ? 60_000 : 1);
+    });
+
+    fixture.startImport();
+    fixture.harness.getSimulator().runFor(Duration.ofSeconds(30));
+
+    assertThat(startedTasks).contains("build");
+    assertThat(fixture.harness.isFinished()).isFalse();
+    assertThat(fixture.readEdgeLines(fixture.harness.awaitFinalCommit())).hasSize(40_000);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.stagger.api.graph.VertexIds;
 import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.IdDictionary;
 import io.stagger.worker.graphimport.ids.IdDirectory;
+import io.stagger.worker.graphimport.ids.IdRange;
 import io.stagger.worker.graphimport.ids.IdSlice;
 import io.stagger.worker.graphimport.ids.IndexArrays;
 import io.stagger.worker.graphimport.layout.IndexedGraph;
@@ -124,9 +125,9 @@ final class ClusterOrdering {
     CompletableFuture<int[]> degrees =
         lane.compute("count degrees", () -> sumDegrees(keyIndexes, slice.tableSize()));
     CompletableFuture<VertexOrder> keyOrder =
-        IdDirectory.build(lane, slice)
-            .thenCompose(
-                keyDirectory -> degrees.thenCompose(sums -> VertexOrder.of(keyDirectory, sums)));
+        IdRange.sortIds(lane, slice)
+            .thenCompose(range -> degrees.thenCompose(sums -> VertexOrder.numberIds(range, sums)))
+            .thenApply(VertexOrder.ById::order);
     return lane.computeAfter(keyOrder, "gather values", order -> selectRanks(order, keyIndexes));
   }
 

@@ -7,12 +7,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 
 /**
- * One member's state of one collective operation. Fragments pass from local lanes to the row hop,
- * from the row's members to the column hop, and from the column's members to the inbox. Each of the
- * three closes when all its senders have closed.
+ * One member's state of one exchange, which carries one or more collective operations. Fragments
+ * pass from local lanes to the row hop, from the row's members to the column hop, and from the
+ * column's members to the inbox. Each of the three closes when all its senders have closed.
  *
  * <p>A lane that sends much of its data to a few members, as with sorted input, bypasses their
  * relays with direct links, and announces those over the grid.
@@ -25,28 +24,31 @@ final class Exchange {
   private static final int MIN_DIRECT_LINK_BYTES = 128 << 10;
 
   private final LaneGroup group;
-  private final int number;
+  private final ExchangeHeader template;
   private final Inbox inbox;
   private final Hop columnHop;
   private final Hop rowHop;
 
-  Exchange(LaneGroup group, int number) {
+  Exchange(LaneGroup group, int number, boolean isGather) {
     this.group = group;
-    this.number = number;
+    template = ExchangeHeader.newBuilder().setExchange(number).setGather(isGather).build();
     Grid grid = group.getGrid();
     int[] row = grid.getRowMembers();
-    inbox = new Inbox(grid.getRowCount());
-    columnHop = new Hop(ExchangeHeader.Hop.HOP_COLUMN, row.length, grid.getColumnMembers(), inbox);
-    rowHop = new Hop(ExchangeHeader.Hop.HOP_ROW, group.getLocalLanes().size(), row, columnHop);
+    int[] relays = isGather ? new int[] {grid.getRelay(0)} : row;
+    int[] targets = isGather ? new int[] {0} : grid.getColumnMembers();
+    inbox = new Inbox(grid.getRowCount(), () -> group.removeExchange(number));
+    columnHop = new Hop(ExchangeHeader.Hop.HOP_COLUMN, row.length, targets, inbox);
+    rowHop = new Hop(ExchangeHeader.Hop.HOP_ROW, group.getLocalLanes().size(), relays, columnHop);
   }
 
   /** Sends {@code packet} over the grid. */
-  void sendPacket(int sourceLane, Packet packet) {
+  void sendPacket(int operation, int sourceLane, Packet packet) {
     ByteBuffer content = packet.content();
     if (getTargetMember(packet) == group.getMemberIndex()) {
-      inbox.addFragment(new Fragment(sourceLane, packet.lane(), content.remaining(), content));
+      inbox.addFragment(
+          new Fragment(operation, sourceLane, packet.lane(), content.remaining(), content));
     } else {
-      sendFragments(sourceLane, packet, rowHop);
+      sendFragments(operation, sourceLane, packet, rowHop);
     }
   }
 
@@ -54,14 +56,14 @@ final class Exchange {
    * Sends all packets of {@code sourceLane}, which must not have called {@link #sendPacket}: the
    * fragments between two lanes must take one route.
    */
-  void sendAllPackets(int sourceLane, List<Packet> packets) {
+  void sendAllPackets(int operation, int sourceLane, List<Packet> packets) {
     Map<Integer, FragmentSink> directLinks = openDirectLinks(sourceLane, packets);
     for (Packet packet : packets) {
       FragmentSink link = directLinks.get(getTargetMember(packet));
       if (link == null) {
-        sendPacket(sourceLane, packet);
+        sendPacket(operation, sourceLane, packet);
       } else {
-        sendFragments(sourceLane, packet, link);
+        sendFragments(operation, sourceLane, packet, link);
       }
     }
     directLinks.values().forEach(FragmentSink::close);
@@ -94,26 +96,29 @@ final class Exchange {
   }
 
   private FragmentSink openLink(int member, ExchangeHeader.Hop hop) {
-    ExchangeHeader header = ExchangeHeader.newBuilder().setExchange(number).setHop(hop).build();
-    return group.getScheduler().new Link(member, header);
+    return group.getScheduler().new Link(member, template.toBuilder().setHop(hop).build());
   }
 
-  private static void sendFragments(int sourceLane, Packet packet, FragmentSink sink) {
+  private static void sendFragments(
+      int operation, int sourceLane, Packet packet, FragmentSink sink) {
     ByteBuffer content = packet.content();
     int length = content.remaining();
     int offset = 0;
     do {
       int size = Math.min(LinkScheduler.MESSAGE_BYTES, length - offset);
       ByteBuffer slice = content.slice(content.position() + offset, size);
-      sink.addFragment(new Fragment(sourceLane, packet.lane(), length, slice));
+      sink.addFragment(new Fragment(operation, sourceLane, packet.lane(), length, slice));
       offset += size;
     } while (offset < length);
   }
 
-  /** Ends the output of {@code lane}, and returns its incoming packets by source lane. */
-  CompletableFuture<List<Packet>> closeLane(int lane) {
+  Inbox getInbox() {
+    return inbox;
+  }
+
+  /** Ends the output of one local lane. */
+  void closeLane() {
     rowHop.close();
-    return inbox.awaitPackets(lane).whenComplete((_, _) -> group.removeExchange(number));
   }
 
   void receiveMessage(ExchangeHeader header, ByteBuffer payload) {

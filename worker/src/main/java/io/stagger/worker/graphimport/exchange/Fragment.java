@@ -2,13 +2,18 @@ package io.stagger.worker.graphimport.exchange;
 
 import java.nio.ByteBuffer;
 
-/** Consecutive bytes of a packet. The fragments of a packet take one route and stay in order. */
-record Fragment(int sourceLane, int targetLane, int packetLength, ByteBuffer content) {
-  private static final int HEADER_BYTES = 4 * Integer.BYTES;
+/**
+ * Consecutive bytes of a packet. The fragments of a packet take one route and stay in order.
+ *
+ * @param operation the index of the collective operation among those that share the exchange
+ */
+record Fragment(
+    int operation, int sourceLane, int targetLane, int packetLength, ByteBuffer content) {
+  private static final int HEADER_BYTES = Byte.BYTES + 4 * Integer.BYTES;
 
   /** Returns a fragment of no packet, which makes its target wait for one more direct link. */
   static Fragment announceDirectLink(int sourceLane, int targetLane) {
-    return new Fragment(sourceLane, targetLane, -1, ByteBuffer.allocate(0));
+    return new Fragment(0, sourceLane, targetLane, -1, ByteBuffer.allocate(0));
   }
 
   boolean announcesDirectLink() {
@@ -16,17 +21,18 @@ record Fragment(int sourceLane, int targetLane, int packetLength, ByteBuffer con
   }
 
   static Fragment readFrom(ByteBuffer payload) {
+    int operation = payload.get();
     int sourceLane = payload.getInt();
     int targetLane = payload.getInt();
     int packetLength = payload.getInt();
     int length = payload.getInt();
     ByteBuffer content = payload.slice(payload.position(), length);
     payload.position(payload.position() + length);
-    return new Fragment(sourceLane, targetLane, packetLength, content);
+    return new Fragment(operation, sourceLane, targetLane, packetLength, content);
   }
 
   void writeTo(ByteBuffer payload) {
-    payload.putInt(sourceLane).putInt(targetLane).putInt(packetLength);
+    payload.put((byte) operation).putInt(sourceLane).putInt(targetLane).putInt(packetLength);
     payload.putInt(content.remaining()).put(content.duplicate());
   }
 

@@ -4,10 +4,13 @@ import io.stagger.transport.proto.StageProgress;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One participant of a data-parallel program. A member has one lane for each compute thread, so
@@ -18,11 +21,27 @@ import java.util.function.Function;
  * the event loop, where the futures also complete.
  */
 public final class Lane {
+  /** The operations of this lane that share one exchange. */
+  private static final class Batch {
+    final Exchange exchange;
+    final int operationCount;
+    int startedCount;
+    int sentCount;
+
+    Batch(Exchange exchange, int operationCount) {
+      this.exchange = exchange;
+      this.operationCount = operationCount;
+    }
+  }
+
+  private record Operation(Batch batch, int index) {}
+
   private final StageContext context;
   private final LaneGroup group;
   private final int index;
   private final SiblingGroup siblings;
   private CompletableFuture<Void> speedsShared = CompletableFuture.completedFuture(null);
+  private @Nullable Batch openBatch;
   private int exchangeNumber;
   private int siblingOperationNumber;
 
@@ -65,8 +84,12 @@ public final class Lane {
     context.reportProgress(StageProgress.newBuilder().setFraction(fraction).build());
   }
 
-  /** Contributes this lane's throughput to {@link LaneGroup#getLaneSpeed}. Collective. */
+  /**
+   * Contributes this lane's throughput to {@link LaneGroup#getLaneSpeed}, in the exchange of the
+   * next operation. Collective.
+   */
   public void shareSpeed(long itemCount, long nanos) {
+    fuseNextOperations(2);
     speedsShared =
         allGather(MemberSpeeds.encodeMeasurement(itemCount, nanos)).thenAccept(group::updateSpeeds);
   }
@@ -99,16 +122,39 @@ public final class Lane {
     return value.thenCompose(result -> siblings.addValue(number, index, result, combiner));
   }
 
+  /**
+   * Lets the next {@code operationCount} collective operations share their messages. They complete
+   * together, so none may wait for the result of another.
+   */
+  public void fuseNextOperations(int operationCount) {
+    openBatch = new Batch(group.getExchange(exchangeNumber++, false), operationCount);
+  }
+
   /** Sends {@code packets}, and returns the packets for this lane in the order of their sources. */
   public CompletableFuture<List<Packet>> allToAll(List<Packet> packets) {
-    return exchangePackets(exchangeNumber++, packets);
+    return exchangePackets(startOperation(), packets);
   }
 
   /** Sends {@code packets} once they are complete. */
   public CompletableFuture<List<Packet>> allToAll(CompletableFuture<List<Packet>> packets) {
-    // The number is taken now, since tasks of concurrent operations can finish in any order.
-    int number = exchangeNumber++;
-    return packets.thenCompose(result -> exchangePackets(number, result));
+    // The operation starts now, since tasks of concurrent operations can finish in any order.
+    Operation operation = startOperation();
+    return packets.thenCompose(result -> exchangePackets(operation, result));
+  }
+
+  /** Like {@link #allToAll}, but passes each packet to {@code consumer} as it arrives. */
+  public void streamAllToAll(CompletableFuture<List<Packet>> packets, Consumer<Packet> consumer) {
+    Operation operation = startOperation();
+    operation.batch.exchange.getInbox().streamPackets(operation.index, index, consumer);
+    failJobOnError(packets.thenCompose(result -> exchangePackets(operation, result)));
+  }
+
+  /** Sends {@code content} to lane 0, which gets one packet from each lane. The others get none. */
+  public CompletableFuture<List<Packet>> gather(ByteBuffer content) {
+    Batch batch = new Batch(group.getExchange(exchangeNumber++, true), 1);
+    CompletableFuture<List<Packet>> packets =
+        exchangePackets(new Operation(batch, 0), List.of(new Packet(0, content)));
+    return index == 0 ? packets : CompletableFuture.completedFuture(List.of());
   }
 
   /** Creates packets on a compute thread, and passes them to {@link #allToAll}. */
@@ -116,10 +162,26 @@ public final class Lane {
     return allToAll(compute(name, task));
   }
 
-  private CompletableFuture<List<Packet>> exchangePackets(int number, List<Packet> packets) {
-    Exchange exchange = group.getExchange(number);
-    exchange.sendAllPackets(index, packets);
-    return exchange.closeLane(index);
+  private Operation startOperation() {
+    if (openBatch == null) {
+      fuseNextOperations(1);
+    }
+    Batch batch = Objects.requireNonNull(openBatch);
+    Operation operation = new Operation(batch, batch.startedCount++);
+    if (batch.startedCount == batch.operationCount) {
+      openBatch = null;
+    }
+    return operation;
+  }
+
+  private CompletableFuture<List<Packet>> exchangePackets(
+      Operation operation, List<Packet> packets) {
+    Batch batch = operation.batch;
+    batch.exchange.sendAllPackets(operation.index, index, packets);
+    if (++batch.sentCount == batch.operationCount) {
+      batch.exchange.closeLane();
+    }
+    return batch.exchange.getInbox().awaitPackets(operation.index, index);
   }
 
   /** Returns for each lane the sum of the values of the lanes before it, followed by the total. */
@@ -140,13 +202,14 @@ public final class Lane {
   }
 
   /**
-   * Sends {@code packets} as a part of the next {@link #allToAll}, whose own list must be empty.
+   * Sends {@code packets} as a part of the next {@link #allToAll}, which must not be fused, and
+   * whose own list must be empty.
    *
    * @return a future that completes when the links can take more
    */
   public CompletableFuture<Void> sendAhead(List<Packet> packets) {
     for (Packet packet : packets) {
-      group.getExchange(exchangeNumber).sendPacket(index, packet);
+      group.getExchange(exchangeNumber, false).sendPacket(0, index, packet);
     }
     return group.getScheduler().awaitCapacity();
   }

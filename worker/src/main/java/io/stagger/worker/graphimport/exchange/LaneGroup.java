@@ -67,7 +67,7 @@ public final class LaneGroup {
   }
 
   public void onMessage(ExchangeHeader header, ByteBuffer payload) {
-    getExchange(header.getExchange())
+    getExchange(header.getExchange(), header.getGather())
         .receiveMessage(header, payload.slice().order(ByteOrder.LITTLE_ENDIAN));
   }
 
@@ -115,8 +115,8 @@ public final class LaneGroup {
     return scheduler;
   }
 
-  Exchange getExchange(int number) {
-    return exchanges.computeIfAbsent(number, _ -> new Exchange(this, number));
+  Exchange getExchange(int number, boolean isGather) {
+    return exchanges.computeIfAbsent(number, _ -> new Exchange(this, number, isGather));
   }
 
   void removeExchange(int number) {

@@ -15,7 +15,10 @@ final class MemberSpeeds {
   /** Healthy members differ by less than this, and all count as 1. */
   private static final double SLOW_THRESHOLD = 0.45;
 
-  private static final double MIN_SPEED = 0.1;
+  /** A slow member also handles as many messages as any other, which leaves less for its share. */
+  private static final double SLOW_SHARE_FACTOR = 0.75;
+
+  private static final double MIN_SPEED = 0.05;
 
   private MemberSpeeds() {}
 
@@ -41,7 +44,8 @@ final class MemberSpeeds {
     double[] measuredRates = Arrays.stream(rates).filter(rate -> rate > 0).sorted().toArray();
     double median = measuredRates.length == 0 ? 0 : measuredRates[measuredRates.length / 2];
     return Arrays.stream(rates)
-        .map(rate -> rate > 0 && rate < SLOW_THRESHOLD * median ? rate / median : 1)
+        .map(rate ->
+            rate > 0 && rate < SLOW_THRESHOLD * median ? SLOW_SHARE_FACTOR * rate / median : 1)
         .map(speed -> Math.max(MIN_SPEED, speed))
         .toArray();
   }

@@ -1,20 +1,14 @@
 package io.stagger.worker.graphimport.ids;
 
 import io.stagger.api.StaggerException;
-import io.stagger.api.graph.ColumnReader;
-import io.stagger.api.graph.ColumnWriter;
 import io.stagger.api.graph.VertexIds;
 import io.stagger.worker.graphimport.exchange.Lane;
-import io.stagger.worker.graphimport.exchange.Packet;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One lane's part of the sorted union of all lanes' ids, built by a sample sort. Each lane owns a
- * range of ids, and the position of an id in the union is its global index.
+ * One lane's part of the sorted union of all lanes' ids. Each lane owns a range of ids, and the
+ * position of an id in the union is its global index.
  *
  * @param ownedIds the distinct ids of this lane's range, ascending
  * @param firstIndexes the first global index of each lane, followed by the size of the union
@@ -23,26 +17,14 @@ import java.util.concurrent.CompletableFuture;
 public record IdDirectory(
     Lane lane, VertexIds ownedIds, int[] firstIndexes, Subscription subscription) {
   private static final int MAX_ID_COUNT = Integer.MAX_VALUE - 8;
-  private static final int MIN_LANE_SAMPLE_COUNT = 32;
-  private static final int TOTAL_SAMPLE_COUNT = 2048;
 
-  private record Range(VertexIds ownedIds, Subscription subscription) {}
-
-  /** Builds the directory of the ids in all lanes' slices. This is a collective operation. */
-  public static CompletableFuture<IdDirectory> build(Lane lane, IdSlice slice) {
-    VertexIds sortedIds = slice.ids();
-    int[] runStarts = new int[lane.getGroup().getLaneCount() + 1];
-    return lane.allGather(encodeSamples(lane, sortedIds))
-        .thenCombine(lane.awaitSpeeds(), (samples, _) -> samples)
-        .thenCompose(samples ->
-            lane.computeAllToAll(
-                "route ids", () -> encodeRuns(lane, sortedIds, samples, runStarts)))
-        .thenCompose(
-            runs -> lane.compute("merge ids", () -> mergeRuns(lane, slice, runs, runStarts)))
-        .thenCompose(range ->
-            lane.computePrefixSums(range.ownedIds.getCount())
-                .thenApply(sums ->
-                    new IdDirectory(lane, range.ownedIds, toIndexes(sums), range.subscription)));
+  /** Numbers the ids of all lanes' ranges. This is one collective operation. */
+  public static CompletableFuture<IdDirectory> build(IdRange range) {
+    return range
+        .lane()
+        .computePrefixSums(range.ownedIds().getCount())
+        .thenApply(sums ->
+            new IdDirectory(range.lane(), range.ownedIds(), toIndexes(sums), range.subscription()));
   }
 
   public int getIdCount() {
@@ -52,72 +34,6 @@ public record IdDirectory(
   /** Returns the global index of the first owned id. */
   public int getFirstIndex() {
     return firstIndexes[lane.getIndex()];
-  }
-
-  private static ByteBuffer encodeSamples(Lane lane, VertexIds sortedIds) {
-    int laneCount = lane.getGroup().getLaneCount();
-    int idCount = sortedIds.getCount();
-    int sampleCount = Math.max(MIN_LANE_SAMPLE_COUNT, TOTAL_SAMPLE_COUNT / laneCount);
-    int[] indexes = new int[Math.min(idCount, sampleCount)];
-    // Lanes whose ids have the same distribution must not all pick the same quantiles.
-    double phase = (lane.getIndex() + 0.5) / laneCount;
-    for (int i = 0; i < indexes.length; i++) {
-      indexes[i] = (int) ((i + phase) * idCount / indexes.length);
-    }
-    return new ColumnWriter().writeInt(idCount).writeIds(sortedIds.selectIds(indexes)).toBuffer();
-  }
-
-  private static List<Packet> encodeRuns(
-      Lane lane, VertexIds sortedIds, List<Packet> samplePackets, int[] runStarts) {
-    int laneCount = samplePackets.size();
-    IdDictionary dictionary = IdDictionary.create(sortedIds instanceof VertexIds.Text);
-    int[] idCounts = new int[laneCount];
-    int[][] sampleIndexes = new int[laneCount][];
-    double totalWeight = 0;
-    double totalSpeed = 0;
-    for (Packet packet : samplePackets) {
-      ColumnReader reader = new ColumnReader(packet.content());
-      idCounts[packet.lane()] = reader.readInt();
-      sampleIndexes[packet.lane()] = dictionary.addIds(reader.readIds());
-      totalWeight += idCounts[packet.lane()];
-      totalSpeed += lane.getGroup().getLaneSpeed(packet.lane());
-    }
-    VertexIds samples = dictionary.sortIds();
-    double[] weights = new double[samples.getCount()];
-    for (int source = 0; source < laneCount; source++) {
-      for (int sample : sampleIndexes[source]) {
-        weights[sample] += (double) idCounts[source] / sampleIndexes[source].length;
-      }
-    }
-    List<Packet> runs = new ArrayList<>();
-    int sample = 0;
-    double missingWeight = 0;
-    for (int owner = 0; owner < laneCount; owner++) {
-      missingWeight += totalWeight * lane.getGroup().getLaneSpeed(owner) / totalSpeed;
-      while (sample < weights.length && missingWeight > weights[sample] / 2) {
-        missingWeight -= weights[sample++];
-      }
-      boolean unbounded = sample == weights.length || owner == laneCount - 1;
-      int end =
-          unbounded ? sortedIds.getCount() : IdOrder.countSmallerIds(sortedIds, samples, sample);
-      runStarts[owner + 1] = end;
-      if (end > runStarts[owner]) {
-        VertexIds run = sortedIds.copyRange(runStarts[owner], end);
-        runs.add(new Packet(owner, new ColumnWriter().writeIds(run).toBuffer()));
-      }
-    }
-    return runs;
-  }
-
-  private static Range mergeRuns(Lane lane, IdSlice slice, List<Packet> runs, int[] runStarts) {
-    IdDictionary dictionary = IdDictionary.create(slice.ids() instanceof VertexIds.Text);
-    int[][] subscribedIndexes = new int[runStarts.length - 1][0];
-    for (Packet run : runs) {
-      subscribedIndexes[run.lane()] = dictionary.addIds(new ColumnReader(run.content()).readIds());
-    }
-    VertexIds ownedIds = dictionary.sortIds();
-    return new Range(
-        ownedIds, new Subscription(lane, slice, runStarts, subscribedIndexes, ownedIds.getCount()));
   }
 
   private static int[] toIndexes(long[] prefixSums) {

@@ -70,4 +70,11 @@ public final class IndexArrays {
       offset = Math.addExact(offset, count);
     }
   }
+
+  /** Adds {@code offset} to {@code indexes} from {@code from} inclusive to {@code to} exclusive. */
+  public static void addOffset(int[] indexes, int from, int to, int offset) {
+    for (int i = from; i < to; i++) {
+      indexes[i] += offset;
+    }
+  }
 }

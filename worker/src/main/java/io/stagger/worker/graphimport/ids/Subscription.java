@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -110,15 +111,32 @@ public final class Subscription {
    * @param ownedValues runs on a compute thread, and gives a value for each owned key
    */
   public CompletableFuture<int[]> pullValues(Supplier<int[]> ownedValues) {
-    CompletableFuture<List<Packet>> received =
-        lane.computeAllToAll("publish values", () -> encodeOwnedValues(ownedValues.get()));
+    return receiveValues(
+        lane.computeAllToAll("publish values", () -> encodeOwnedValues(ownedValues.get())), _ -> 0);
+  }
+
+  /**
+   * Like {@link #pullValues} for the keys' global indexes. The owners send their local indexes, so
+   * the operation need not wait for {@code firstIndexes}, the first global index of each lane.
+   */
+  public CompletableFuture<int[]> pullIndexes(CompletableFuture<int[]> firstIndexes) {
+    return receiveValues(
+        lane.computeAllToAll("publish values", this::encodeSubscribedIndexes)
+            .thenCombine(firstIndexes, (packets, _) -> packets),
+        owner -> firstIndexes.join()[owner]);
+  }
+
+  private CompletableFuture<int[]> receiveValues(
+      CompletableFuture<List<Packet>> received, IntUnaryOperator offsetByOwner) {
     CompletableFuture<int[]> allocated =
         lane.compute("receive values", () -> new int[lane.getSiblingIndex() == 0 ? keyCount : 0]);
     CompletableFuture<int[]> decoded =
         lane.combineWithSiblings(allocated, List::getFirst)
             .thenCompose(values ->
                 lane.computeAfter(
-                    received, "receive values", packets -> decodeValues(packets, values)));
+                    received,
+                    "receive values",
+                    packets -> decodeValues(packets, offsetByOwner, values)));
     return lane.combineWithSiblings(decoded, List::getFirst);
   }
 
@@ -150,9 +168,24 @@ public final class Subscription {
     return packets;
   }
 
-  private int[] decodeValues(List<Packet> packets, int[] values) {
+  private List<Packet> encodeSubscribedIndexes() {
+    List<Packet> packets = new ArrayList<>();
+    for (int subscriber = 0; subscriber < subscribedIndexes.length; subscriber++) {
+      int[] indexes = subscribedIndexes[subscriber];
+      if (indexes.length > 0) {
+        packets.add(encodeRun(subscriber, indexes, 0, indexes.length));
+      }
+    }
+    return packets;
+  }
+
+  private int[] decodeValues(List<Packet> packets, IntUnaryOperator offsetByOwner, int[] values) {
     for (Packet packet : packets) {
-      new ColumnReader(packet.content()).readInts(values, sliceStart + runStarts[packet.lane()]);
+      int owner = packet.lane();
+      int from = sliceStart + runStarts[owner];
+      new ColumnReader(packet.content()).readInts(values, from);
+      IndexArrays.addOffset(
+          values, from, sliceStart + runStarts[owner + 1], offsetByOwner.applyAsInt(owner));
     }
     return values;
   }

@@ -5,67 +5,129 @@ import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.exchange.LaneGroup;
 import io.stagger.worker.graphimport.exchange.Packet;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 
 /**
- * Moves edges and ids to the lanes that own their partitions, and builds the partitions. All lanes
- * of a member share one instance, through which they pass fragments without encoding them.
+ * Moves edges and ids to the members that own their partitions. The layout gives the size of each
+ * partition, so it is built as soon as its own fragments have arrived, on any thread. All lanes of
+ * a member share one instance, through which they pass fragments without encoding them.
  */
 public final class EdgeShuffle {
-  /** By partition and then by source lane, so that the order of edges does not depend on timing. */
-  private final SortedMap<Long, Supplier<PartitionFragment>> inbox = new ConcurrentSkipListMap<>();
+  private record RoutedFragments(List<PartitionFragment> local, List<Packet> remote) {}
+
+  /** Confined to the event loop. */
+  private static final class PendingPartition {
+    /** Sorted, so that the order of edges does not depend on timing. */
+    final SortedMap<Integer, Supplier<PartitionFragment>> fragmentsBySourceLane = new TreeMap<>();
+
+    final CompletableFuture<GraphPartition> result = new CompletableFuture<>();
+    long receivedItemCount;
+  }
+
+  private final Map<Integer, PendingPartition> partitions = new HashMap<>();
+  private final Queue<PartitionBuilder> idleBuilders = new ConcurrentLinkedQueue<>();
+  private int finishedLaneCount;
 
   /** Returns the partitions of the graph's lane. This is a collective operation. */
   public CompletableFuture<List<GraphPartition>> buildPartitions(
       IndexedGraph graph, VertexOrder order, PartitionLayout layout) {
     Lane lane = graph.getLane();
-
-    return lane.computeAllToAll(
-            "split edges",
-            () ->
-                routeFragments(lane, layout, new GraphSplitter(graph, order, layout).splitGraph()))
-        .thenCompose(
-            packets -> lane.compute("build", () -> buildOwnedPartitions(lane, layout, packets)));
+    CompletableFuture<List<Packet>> packets =
+        lane.compute("split edges", () -> routeFragments(graph, order, layout))
+            .thenApply(routed -> {
+              for (PartitionFragment fragment : routed.local()) {
+                addFragment(lane, layout, lane.getIndex(), fragment.getHeader(), () -> fragment);
+              }
+              return routed.remote();
+            });
+    lane.streamAllToAll(
+        packets,
+        packet ->
+            addFragment(
+                lane,
+                layout,
+                packet.lane(),
+                PartitionFragment.decodeHeader(packet.content()),
+                () -> PartitionFragment.decode(packet.content())));
+    return awaitPartitions(lane, layout);
   }
 
-  private List<Packet> routeFragments(
-      Lane lane, PartitionLayout layout, List<PartitionFragment> fragments) {
-    LaneGroup group = lane.getGroup();
-    List<Packet> packets = new ArrayList<>();
+  private CompletableFuture<List<GraphPartition>> awaitPartitions(
+      Lane lane, PartitionLayout layout) {
+    List<CompletableFuture<GraphPartition>> results =
+        Arrays.stream(layout.listPartitions(lane.getIndex()))
+            .mapToObj(partition -> getPending(partition).result)
+            .toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> {
+          if (++finishedLaneCount == lane.getGroup().getLocalLanes().size()) {
+            idleBuilders.clear();
+            partitions.clear();
+          }
+          return results.stream().map(CompletableFuture::join).toList();
+        });
+  }
+
+  private PendingPartition getPending(int partition) {
+    return partitions.computeIfAbsent(partition, _ -> new PendingPartition());
+  }
+
+  private static RoutedFragments routeFragments(
+      IndexedGraph graph, VertexOrder order, PartitionLayout layout) {
+    LaneGroup group = graph.getLane().getGroup();
+    List<PartitionFragment> fragments = new GraphSplitter(graph, order, layout).splitGraph();
+    RoutedFragments routed = new RoutedFragments(new ArrayList<>(), new ArrayList<>());
     while (!fragments.isEmpty()) {
       PartitionFragment fragment = fragments.removeLast();
       int ownerLane = layout.ownerLanes()[fragment.partition()];
       if (group.getMember(ownerLane) == group.getMemberIndex()) {
-        inbox.put(createKey(fragment.partition(), lane.getIndex()), () -> fragment);
+        routed.local().add(fragment);
       } else {
-        packets.add(new Packet(ownerLane, fragment.encode()));
+        routed.remote().add(new Packet(ownerLane, fragment.encode()));
       }
     }
-    return packets;
+    return routed;
   }
 
-  private List<GraphPartition> buildOwnedPartitions(
-      Lane lane, PartitionLayout layout, List<Packet> packets) {
-    for (Packet packet : packets) {
-      long key = createKey(PartitionFragment.decodePartitionIndex(packet.content()), packet.lane());
-      inbox.put(key, () -> PartitionFragment.decode(packet.content()));
+  private void addFragment(
+      Lane lane,
+      PartitionLayout layout,
+      int sourceLane,
+      PartitionFragment.Header header,
+      Supplier<PartitionFragment> fragment) {
+    int partition = header.partition();
+    PendingPartition pending = getPending(partition);
+    pending.fragmentsBySourceLane.put(sourceLane, fragment);
+    pending.receivedItemCount += header.itemCount();
+
+    if (pending.receivedItemCount == layout.itemCounts()[partition]) {
+      var fragments = new ArrayList<>(pending.fragmentsBySourceLane.values());
+      pending.fragmentsBySourceLane.clear();
+      lane.failJobOnError(
+          lane.compute("build", () -> buildPartition(layout, partition, fragments))
+              .thenAccept(pending.result::complete));
     }
-    List<GraphPartition> partitions = new ArrayList<>();
-    PartitionBuilder builder = new PartitionBuilder(layout.metadata());
-    for (int partition : layout.listPartitions(lane.getIndex())) {
-      var entries = inbox.subMap(createKey(partition, 0), createKey(partition + 1, 0));
-      List<PartitionFragment> fragments = entries.values().stream().map(Supplier::get).toList();
-      entries.clear();
-      partitions.add(builder.buildPartition(partition, fragments));
-    }
-    return partitions;
   }
 
-  private static long createKey(int partition, int sourceLane) {
-    return ((long) partition << Integer.SIZE) | sourceLane;
+  private GraphPartition buildPartition(
+      PartitionLayout layout, int partition, List<Supplier<PartitionFragment>> suppliers) {
+    List<PartitionFragment> fragments = suppliers.stream().map(Supplier::get).toList();
+    suppliers.clear();
+    PartitionBuilder builder =
+        Objects.requireNonNullElseGet(
+            idleBuilders.poll(), () -> new PartitionBuilder(layout.metadata()));
+    GraphPartition result = builder.buildPartition(partition, fragments);
+    idleBuilders.add(builder);
+    return result;
   }
 }

@@ -4,6 +4,7 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.IdDirectory;
+import io.stagger.worker.graphimport.ids.IdRange;
 import io.stagger.worker.graphimport.rows.LaneRows;
 import io.stagger.worker.graphimport.rows.RowChunk;
 import java.util.List;
@@ -28,11 +29,9 @@ public record IndexedGraph(
     CompletableFuture<int[]> degrees =
         lane.compute(
             "count degrees", () -> countDegrees(edges, undirected, rows.ids().tableSize()));
-    return IdDirectory.build(lane, rows.ids())
-        .thenCombine(degrees, (directory, _) -> directory)
-        .thenCompose(directory ->
-            VertexOrder.of(directory, degrees.join())
-                .thenApply(order -> new IndexedGraph(directory, edges, degrees.join(), order)));
+    return IdRange.sortIds(lane, rows.ids())
+        .thenCompose(range -> degrees.thenCompose(counts -> VertexOrder.numberIds(range, counts)))
+        .thenApply(byId -> new IndexedGraph(byId.directory(), edges, degrees.join(), byId.order()));
   }
 
   public Lane getLane() {

@@ -25,11 +25,11 @@ final class PartitionBuilder {
     List<RowChunk> edges = new ArrayList<>();
     for (PartitionFragment fragment : fragments) {
       edges.addAll(fragment.edges());
-      subtractOffset(fragment.vertices(), firstVertex);
+      IndexArrays.addOffset(fragment.vertices(), 0, fragment.vertices().length, -firstVertex);
     }
     int[] outDegrees = new int[vertexCount];
     for (RowChunk chunk : edges) {
-      subtractOffset(chunk.sources(), firstVertex);
+      IndexArrays.addOffset(chunk.sources(), 0, chunk.sources().length, -firstVertex);
       chunk.countSources(outDegrees);
     }
     RowBuilder.Rows rows =
@@ -45,12 +45,6 @@ final class PartitionBuilder {
         rows.offsets(),
         rows.sources(),
         metadata.weighted() ? rows.weights() : null);
-  }
-
-  private static void subtractOffset(int[] indexes, int offset) {
-    for (int i = 0; i < indexes.length; i++) {
-      indexes[i] -= offset;
-    }
   }
 
   private static VertexIds mergeNumericIds(List<PartitionFragment> fragments, int vertexCount) {

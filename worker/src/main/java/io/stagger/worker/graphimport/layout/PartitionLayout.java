@@ -7,9 +7,10 @@ import java.util.stream.IntStream;
 /**
  * The partitions of a dataset. Every lane computes the same value.
  *
- * @param ownerLanes the lane that builds each partition, on the member that then owns it
+ * @param ownerLanes the lane that stores each partition, on the member that then owns it
+ * @param itemCounts the number of vertices plus the number of edges of each partition
  */
-public record PartitionLayout(GraphMetadata metadata, int[] ownerLanes) {
+public record PartitionLayout(GraphMetadata metadata, int[] ownerLanes, long[] itemCounts) {
   /** Returns the partitions of all lanes of this member, ascending. */
   public int[] listMemberPartitions(LaneGroup group) {
     return IntStream.range(0, ownerLanes.length)

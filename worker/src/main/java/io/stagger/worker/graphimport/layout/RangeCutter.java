@@ -1,11 +1,14 @@
 package io.stagger.worker.graphimport.layout;
 
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
 import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
 import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.exchange.LaneGroup;
 import io.stagger.worker.graphimport.exchange.Packet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,22 +85,30 @@ public final class RangeCutter {
     shareCount = chooseShareCount();
     IntArrayList endVertices = new IntArrayList();
     IntArrayList endShares = new IntArrayList();
+    // One for each partition that ends in this range, and one for the rest of the range.
+    LongArrayList itemCounts = new LongArrayList();
+    long itemCount = 0;
     int[] degrees = order.rangeDegrees();
     long work = workSums[lane.getIndex()];
     long share = work * shareCount / totalWork;
     for (int i = 0; i < degrees.length; i++) {
       work += getWork(vertexWork, i);
+      itemCount += 1 + Integer.toUnsignedLong(degrees[i]);
       if (work * shareCount >= (share + 1) * totalWork) {
         share = work * shareCount / totalWork;
         endVertices.add(order.rangeStart() + i + 1);
         endShares.add((int) share);
+        itemCounts.add(itemCount);
+        itemCount = 0;
       }
     }
+    itemCounts.add(itemCount);
     return new ColumnWriter()
         .writeLong(graph.countEdges())
         .writeInt(estimateMedianSource())
         .writeInts(endVertices.toIntArray())
         .writeInts(endShares.toIntArray())
+        .writeLongs(itemCounts.toLongArray())
         .toBuffer();
   }
 
@@ -116,18 +127,26 @@ public final class RangeCutter {
     int[] medianSources = new int[cuts.size()];
     IntArrayList firstVertices = IntArrayList.of(0);
     IntArrayList firstShares = IntArrayList.of(0);
+    LongArrayList itemCounts = LongArrayList.of(0);
     for (Packet packet : cuts) {
       ColumnReader reader = new ColumnReader(packet.content());
       edgeCount += reader.readLong();
       medianSources[packet.lane()] = reader.readInt();
       firstVertices.addElements(firstVertices.size(), reader.readInts());
       firstShares.addElements(firstShares.size(), reader.readInts());
+      long[] rangeItemCounts = reader.readLongs();
+      rangeItemCounts[0] += itemCounts.popLong();
+      itemCounts.addElements(itemCounts.size(), rangeItemCounts);
     }
     int vertexCount = graph.directory().getIdCount();
+    if (itemCounts.longStream().sum() != vertexCount + edgeCount) {
+      throw new StaggerException(ErrorCode.REFUSED, "the out-degree of a vertex overflows 32 bits");
+    }
 
     return new PartitionLayout(
         options.createMetadata(firstVertices.toIntArray(), edgeCount),
         new PartitionAssigner(lane.getGroup(), firstShares.toIntArray())
-            .assignLanes(medianSources, vertexCount));
+            .assignLanes(medianSources, vertexCount),
+        itemCounts.subList(0, itemCounts.size() - 1).toLongArray());
   }
 }

@@ -1,6 +1,7 @@
 package io.stagger.worker.graphimport.layout;
 
 import io.stagger.worker.graphimport.ids.IdDirectory;
+import io.stagger.worker.graphimport.ids.IdRange;
 import io.stagger.worker.graphimport.ids.IndexArrays;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,17 +17,28 @@ import java.util.concurrent.CompletableFuture;
 public record VertexOrder(
     int[] laneIndexes, int[] ownedIndexes, int rangeStart, int[] rangeDegrees) {
 
-  /** Returns the order of the ids of {@code directory}. This is a collective operation. */
-  public static CompletableFuture<VertexOrder> of(IdDirectory directory, int[] laneDegrees) {
-    int[] ownedIndexes = new int[directory.ownedIds().getCount()];
-    int firstIndex = directory.getFirstIndex();
-    return directory
-        .subscription()
-        .pullValues(() -> IndexArrays.fillAscending(ownedIndexes, firstIndex))
-        .thenCombine(
-            directory.subscription().pushSums(laneDegrees),
-            (laneIndexes, degrees) ->
-                new VertexOrder(laneIndexes, ownedIndexes, firstIndex, degrees));
+  /** The numbering of ids by their value. */
+  public record ById(IdDirectory directory, VertexOrder order) {}
+
+  /** Numbers the ids of all lanes' ranges, in one exchange. This is a collective operation. */
+  public static CompletableFuture<ById> numberIds(IdRange range, int[] laneDegrees) {
+    range.lane().fuseNextOperations(3);
+    CompletableFuture<IdDirectory> directory = IdDirectory.build(range);
+    CompletableFuture<int[]> laneIndexes =
+        range.subscription().pullIndexes(directory.thenApply(IdDirectory::firstIndexes));
+    CompletableFuture<int[]> degrees = range.subscription().pushSums(laneDegrees);
+    return range
+        .lane()
+        .computeAfter(
+            degrees.thenCombine(laneIndexes, (sums, _) -> sums),
+            "number ids",
+            sums -> {
+              int firstIndex = directory.join().getFirstIndex();
+              int[] ownedIndexes = IndexArrays.fillAscending(new int[sums.length], firstIndex);
+              return new ById(
+                  directory.join(),
+                  new VertexOrder(laneIndexes.join(), ownedIndexes, firstIndex, sums));
+            });
   }
 
   public VertexOrder withIndexes(int[] newLaneIndexes, int[] newOwnedIndexes) {
