@@ -106,11 +106,7 @@ final class Download<R> {
     closed = true;
   }
 
-  /** Requests and writes the chunks that the current limits allow. */
-  void advanceWindow() {
-    if (closed) {
-      return;
-    }
+  private void advanceWindow() {
     int window = windowChunks.getAsInt();
     long requestLimit = Math.min(writtenCount + window, receivedCount + inFlightChunks.getAsInt());
     while (requestedCount < Math.min(chunkCount, requestLimit)) {

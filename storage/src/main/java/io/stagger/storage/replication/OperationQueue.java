@@ -28,10 +28,6 @@ final class OperationQueue {
     return history;
   }
 
-  boolean isIdle() {
-    return running.isEmpty();
-  }
-
   void addOperation(HedgedOperation<?> operation) {
     waiting.add(operation);
     startOperations();

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Writes and reads the blocks of other nodes. It needs no disk, so coordinators use it too. */
 public final class RemoteBlockClient implements BlockClient {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteBlockClient.class);
-  static final long MAX_MEDIUM_BLOCK_BYTES = 8 << 20;
+  private static final long MAX_MEDIUM_BLOCK_BYTES = 8 << 20;
 
   private final TaskPool ioPool;
   private final ClientEndpoint endpoint;
@@ -112,10 +112,6 @@ public final class RemoteBlockClient implements BlockClient {
             cause -> LOG.debug("A push failed: {}", cause.getMessage()));
     pushes.addOperation(operation);
     return operation;
-  }
-
-  boolean isPushing() {
-    return !pushes.isIdle();
   }
 
   <R> Cancellable downloadBlock(

@@ -34,15 +34,13 @@ final class ReplicaReceiver {
 
   private final TaskPool ioPool;
   private final LocalBlocks blocks;
-  private final BooleanSupplier isPushing;
   private final Ticker ticker;
   private final Map<TransferChannel, IncomingBlock> transfers = new LinkedHashMap<>();
 
   ReplicaReceiver(
-      EventLoop eventLoop, TaskPool ioPool, LocalBlocks blocks, BooleanSupplier isPushing) {
+      EventLoop eventLoop, TaskPool ioPool, LocalBlocks blocks) {
     this.ioPool = ioPool;
     this.blocks = blocks;
-    this.isPushing = isPushing;
     ticker = new Ticker(eventLoop, this::checkTransfers);
   }
 
@@ -115,8 +113,6 @@ final class ReplicaReceiver {
       } else if (Ticker.isRetransmissionDue(transfer.idleTicks)) {
         transfer.download.repeatRequests();
       }
-      // Resumes a suspended transfer.
-      transfer.download.advanceWindow();
     }
     return !transfers.isEmpty();
   }
@@ -164,10 +160,7 @@ final class ReplicaReceiver {
       if (isUrgent) {
         return Download.MAX_WINDOW_CHUNKS;
       }
-      // A worker that pushes is short of CPU time, and other workers wait for its blocks.
-      boolean isSuspended =
-          isPushing.getAsBoolean() && block.getLength() > RemoteBlockClient.MAX_MEDIUM_BLOCK_BYTES;
-      return isSuspended ? 0 : Math.max(1, SHARED_IN_FLIGHT_CHUNKS / Math.max(1, transfers.size()));
+      return Math.max(1, SHARED_IN_FLIGHT_CHUNKS / Math.max(1, transfers.size()));
     }
   }
 }

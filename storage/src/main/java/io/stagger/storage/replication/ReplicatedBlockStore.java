@@ -36,12 +36,12 @@ public final class ReplicatedBlockStore implements BlockStore {
     this.ioPool = ioPool;
     incarnation = network.getLocalPeer().incarnation();
     blocks = new LocalBlocks(eventLoop, ioPool, disk, random);
+    replicaReceiver = new ReplicaReceiver(eventLoop, ioPool, blocks);
     chunkServer = new ChunkServer(eventLoop, blocks);
     repairs = new OperationQueue(eventLoop, /* concurrencyLimit= */ 4);
     client =
         new RemoteBlockClient(
             eventLoop, ioPool, new ClientEndpoint(eventLoop, network, this::handleRequest));
-    replicaReceiver = new ReplicaReceiver(eventLoop, ioPool, blocks, client::isPushing);
   }
 
   @Override

@@ -63,20 +63,6 @@ class BlockPushTest {
   }
 
   @Test
-  void largeIncomingReplicaWaitsForTheReceiversOwnPush() {
-    target.process.pause();
-    startPush(cluster, 1 << 20);
-    CompletableFuture<BlockRef> largeWrite = cluster.startWrite(9 << 20, 2, 0);
-    CompletableFuture<BlockRef> smallWrite = cluster.startWrite(1 << 20, 2, 0);
-    cluster.simulator.runFor(Duration.ofSeconds(1));
-    assertThat(smallWrite).isCompleted();
-    assertThat(largeWrite).isNotDone();
-    target.process.resume();
-    cluster.simulator.runFor(Duration.ofSeconds(1));
-    assertThat(largeWrite).isCompleted();
-  }
-
-  @Test
   void failedSyncOfAReadableBlockStopsTheStore() {
     target.disk.setFileSyncFailing(true);
     startPush(cluster, 1000);
