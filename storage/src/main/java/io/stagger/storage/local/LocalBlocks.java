@@ -33,6 +33,7 @@ public final class LocalBlocks {
   private final Disk disk;
   private final RandomGenerator random;
   private final DirectorySyncBatcher directorySync;
+  private final DeletionQueue deletions;
   private final Map<BlockId, BlockFile> files = new LinkedHashMap<>();
 
   /** Complete and verified files that only this worker may read, because they are not synced. */
@@ -50,6 +51,7 @@ public final class LocalBlocks {
     this.disk = disk;
     this.random = random;
     directorySync = new DirectorySyncBatcher(disk, ioPool);
+    deletions = new DeletionQueue(eventLoop, ioPool, disk, bytes -> freeBytes = bytes);
   }
 
   /** Loads the verified inventory and starts scrubbing. */
@@ -141,13 +143,7 @@ public final class LocalBlocks {
   /** Deletes a file that is not in the index and that no task is writing. */
   public void discardFile(BlockFile file) {
     unsyncedFiles.remove(file.block().getId(), file);
-    ioPool.submit(
-        () -> {
-          disk.deleteFile(file.name());
-          return disk.getFreeBytes();
-        },
-        bytes -> freeBytes = bytes,
-        cause -> LOG.warn("Cannot delete the block file {}: {}", file.name(), cause.toString()));
+    deletions.addFile(file.name());
   }
 
   public void deleteBlock(BlockId id) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 
 /** Stores the blocks that peers offer, and acknowledges each one once it is synced. */
 final class ReplicaReceiver {
@@ -37,8 +36,7 @@ final class ReplicaReceiver {
   private final Ticker ticker;
   private final Map<TransferChannel, IncomingBlock> transfers = new LinkedHashMap<>();
 
-  ReplicaReceiver(
-      EventLoop eventLoop, TaskPool ioPool, LocalBlocks blocks) {
+  ReplicaReceiver(EventLoop eventLoop, TaskPool ioPool, LocalBlocks blocks) {
     this.ioPool = ioPool;
     this.blocks = blocks;
     ticker = new Ticker(eventLoop, this::checkTransfers);

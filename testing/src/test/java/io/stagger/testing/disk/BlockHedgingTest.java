@@ -90,6 +90,18 @@ class BlockHedgingTest {
     assertThat(largeWrites).noneMatch(CompletableFuture::isDone);
   }
 
+  @Test
+  void smallBlockOvertakesTheDeletionOfADataset() {
+    startScatteredWrites(30, 1000).forEach(cluster::awaitResult);
+    StorageNode node = cluster.getNode(0);
+    node.taskDuration = Duration.ofSeconds(1);
+    node.store.listBlocks().forEach(node.store::deleteBlock);
+    node.taskDuration = Duration.ofMillis(1);
+    assertHoldersWithin(Duration.ofMillis(20), 0, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(node.disk.listFiles()).hasSize(2);
+  }
+
   private void assertHoldersWithin(Duration timeout, Integer... expectedHolders) {
     CompletableFuture<BlockRef> write = cluster.startWrite(1000, 0, 1, SPARE);
     cluster.simulator.runUntil(write::isDone, timeout);

@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes a slow member's slices stealable while the import is still replicating the points.
@@ -18,6 +20,8 @@ import java.util.stream.Collectors;
  * journal/early-replicas.md.
  */
 final class ReplicaPusher {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaPusher.class);
+
   /** A shorter round ends before a push does. */
   private static final long MIN_ELAPSED_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -75,6 +79,11 @@ final class ReplicaPusher {
     for (int partition : request.getPartitionsList()) {
       if (!pushedPartitions.get(partition)) {
         pushedPartitions.set(partition);
+        LOG.info(
+            "pushing partition {} of job {} to member {}",
+            partition,
+            services.context().getAssignment().getJobId(),
+            holder);
         loader.pushPartition(partition, holder);
       }
     }
