@@ -15,15 +15,28 @@ final class GrantPolicy<M> {
    * @param movesCaches whether their whole caches go with them, rather than the minimal ones
    * @param addedNanos the time that they add to the thief's round
    * @param savedNanos the time that they remove from this member's round
+   * @param maxBusyNanos the thief's remaining time up to which the first slice should still move
    */
-  record Plan<M>(List<Slice<M>> slices, boolean movesCaches, long addedNanos, long savedNanos) {
+  record Plan<M>(
+      List<Slice<M>> slices,
+      boolean movesCaches,
+      long addedNanos,
+      long savedNanos,
+      long maxBusyNanos) {
     static <M> Plan<M> createEmpty() {
-      return new Plan<>(List.of(), false, 0, 0);
+      return new Plan<>(List.of(), false, 0, 0, 0);
     }
   }
 
   /** Handovers start early by this fraction of the thief's idle time, to overlap its own work. */
-  private static final int HEAD_START_DIVISOR = 2;
+  private static final int HEAD_START_DIVISOR = 3;
+
+  /**
+   * A lag may vanish before the thief is idle, and the overhead of the move is then lost. So it
+   * must exceed the thief's remaining time times the overhead's share of the stolen slice, times
+   * this.
+   */
+  private static final double LAG_PER_OVERHEAD = 2;
 
   /** One grant to each thief adds up to this fraction of a round. Bounds the encoded caches too. */
   private static final int GRANT_DIVISOR = 5;
@@ -76,22 +89,30 @@ final class GrantPolicy<M> {
     slices.removeIf(scheduler::isBusy);
     boolean movesCaches = !slices.isEmpty() && prefersMove(projection, forecast, slices.getFirst());
     long startNanos = Math.max(forecast.getBusyNanos(projection.nowNanos()), handoverNanos / 2);
-    long limitNanos = projection.roundNanos() / GRANT_DIVISOR / projection.forecasts().size();
+    long limitNanos = projection.roundNanos() / GRANT_DIVISOR / scheduler.getQueue().getPeerCount();
     long addedNanos = 0;
     long savedNanos = 0;
+    long maxBusyNanos = 0;
     int count = 0;
     for (; count < slices.size() && addedNanos <= limitNanos; count++) {
       Slice<M> slice = slices.get(count);
       long ownNanos = progress.estimateSliceNanos(scheduler.getCacheAge(slice));
       long stolenNanos = estimateStolenNanos(forecast, slice, movesCaches);
-      if (savedNanos + Math.min(ownNanos, stolenNanos) / threadCount > excessNanos
-          || startNanos + addedNanos + stolenNanos > remainingNanos - savedNanos) {
+      long mapNanos = forecast.estimateSliceNanos(0, progress.getSliceNanos());
+      double overheadShare = (double) Math.max(1, stolenNanos - mapNanos) / (double) stolenNanos;
+      double lagNanos = (double) (excessNanos - savedNanos - mapNanos / threadCount);
+      long maxStartNanos =
+          Math.min(
+              remainingNanos - savedNanos - stolenNanos,
+              (long) (lagNanos / (LAG_PER_OVERHEAD * overheadShare)));
+      if (startNanos + addedNanos > maxStartNanos) {
         break;
       }
+      maxBusyNanos = Math.max(maxBusyNanos, maxStartNanos);
       addedNanos += stolenNanos / forecast.thief().getThreadCount();
       savedNanos += ownNanos / threadCount;
     }
-    return new Plan<>(slices.subList(0, count), movesCaches, addedNanos, savedNanos);
+    return new Plan<>(slices.subList(0, count), movesCaches, addedNanos, savedNanos, maxBusyNanos);
   }
 
   /** Limits {@code nanos}, since one pause would otherwise prevent the offers that correct it. */

@@ -5,6 +5,7 @@ import io.stagger.worker.exact.proto.Signal;
 import io.stagger.worker.stage.StageContext;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Map;
 
 /**
  * Suspects members that do not answer a probe, long before a coordinator declares them lost. A
@@ -57,6 +58,14 @@ final class PeerMonitor {
 
   boolean isResponsive(int member) {
     return !suspectedMembers.get(member) && context.getPlacement().isLive(member);
+  }
+
+  long sumOverResponsiveMembers(Map<Integer, Long> valuesByMember) {
+    long sum = 0;
+    for (Map.Entry<Integer, Long> entry : valuesByMember.entrySet()) {
+      sum += isResponsive(entry.getKey()) ? entry.getValue() : 0;
+    }
+    return sum;
   }
 
   int[] listSuspectedMembers() {

@@ -26,10 +26,6 @@ final class RoleRouter {
     avoided.forEach(avoidedMembers::set);
   }
 
-  boolean hasAvoidedMember() {
-    return !avoidedMembers.isEmpty();
-  }
-
   boolean isHealthy(int member) {
     return monitor.isResponsive(member) && !avoidedMembers.get(member);
   }

@@ -116,7 +116,10 @@ final class RoundDriver<M> implements AllReduce.Listener {
     } else if (allowsSpeculation() && scheduler.isWaiting()) {
       services
           .lanes()
-          .runMap("provisional model", () -> current.applyTotal(total), this::onProvisionalState);
+          .runMap(
+              "provisional model",
+              () -> current.applyTotal(total),
+              (next, _) -> onProvisionalState(next));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.stagger.worker.exact;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 
 /** Estimates this member's speed in the current round from the durations of its tasks. */
@@ -10,6 +12,7 @@ final class RoundProgress {
   private static final int WINDOWS_PER_ROUND = 8;
   private static final long MIN_LOOKAHEAD_NANOS = Duration.ofMillis(3).toNanos();
   private static final int LOOKAHEADS_PER_ROUND = 32;
+  private static final int MARGIN_SLICE_COUNT = 2;
 
   /** A longer task counts as this multiple of the estimate, since a pause does not repeat. */
   private static final int MAX_SAMPLE_RATIO = 2;
@@ -27,8 +30,14 @@ final class RoundProgress {
   private double windowTaskCount;
   private long sliceNanos;
   private long rebuildNanos;
-  private long lastTaskEndNanos;
   private long modelUpdateNanos;
+  private long peerSliceNanos;
+
+  /** The cache age of each task of this round that is submitted and has not ended. */
+  private final IntList submittedCacheAges = new IntArrayList();
+
+  /** When a task last ended, or was submitted while there was no other. */
+  private long lastTaskEventNanos;
 
   RoundProgress(StageServices services) {
     this.services = services;
@@ -45,19 +54,24 @@ final class RoundProgress {
 
   /** Starts a round. In one of absolute sums, no slice has the cache of an earlier iteration. */
   void startRound(boolean isAbsoluteRound) {
-
     this.isAbsoluteRound = isAbsoluteRound;
     windowNanos = 0;
     windowTaskCount = 0;
     roundStartNanos = services.getNanoTime();
-    lastTaskEndNanos = roundStartNanos;
+    submittedCacheAges.clear();
+    peerSliceNanos = Long.MAX_VALUE;
   }
 
   void recordTaskStart(int cacheAge) {
-    lastTaskEndNanos = services.getNanoTime() + estimateSliceNanos(cacheAge);
+    if (submittedCacheAges.isEmpty()) {
+      lastTaskEventNanos = services.getNanoTime();
+    }
+    submittedCacheAges.add(cacheAge);
   }
 
   void recordTaskEnd(int cacheAge, long durationNanos) {
+    submittedCacheAges.rem(cacheAge);
+    lastTaskEventNanos = services.getNanoTime();
     if (cacheAge == SliceMapper.NO_CACHE_AGE) {
       rebuildNanos = (rebuildNanos + durationNanos) / 2;
     } else if (cacheAge == 0) {
@@ -84,16 +98,24 @@ final class RoundProgress {
     return isAbsoluteRound;
   }
 
+  /** Records the mean duration of a slice among the members that share slices with this one. */
+  void recordPeerSliceNanos(long durationNanos) {
+    peerSliceNanos = durationNanos;
+  }
+
   void recordModelUpdate(long durationNanos) {
     modelUpdateNanos = durationNanos;
   }
 
   /**
    * Returns how much sooner than the others this member should end its slices. A slow member is
-   * also slow to encode and send its sums, which costs about as much as a model update.
+   * also slow to encode and send its sums, which costs about as much as a model update. Its last
+   * slices are long and cannot be granted once started, so their excess counts too.
    */
   long getMarginNanos() {
-    return services.router().isHealthy(services.context().getMemberIndex()) ? 0 : modelUpdateNanos;
+    boolean isHealthy = services.router().isHealthy(services.context().getMemberIndex());
+    long excessNanos = sliceNanos > peerSliceNanos ? sliceNanos - peerSliceNanos : 0;
+    return Math.max(isHealthy ? 0 : modelUpdateNanos, MARGIN_SLICE_COUNT * excessNanos);
   }
 
   /** Returns whether {@link #getSliceNanos} comes from this round. */
@@ -126,7 +148,12 @@ final class RoundProgress {
 
   /** Returns the time for the running tasks and for {@code workNanos} of one thread. */
   long estimateRemainingNanos(long workNanos) {
-    long runningNanos = Math.max(0, lastTaskEndNanos - services.getNanoTime());
-    return (runningNanos + workNanos) / services.context().getThreadCount();
+    long submittedNanos = 0;
+    for (int index = 0; index < submittedCacheAges.size(); index++) {
+      submittedNanos += estimateSliceNanos(submittedCacheAges.getInt(index));
+    }
+    int threadCount = services.context().getThreadCount();
+    long passedNanos = services.getNanoTime() - lastTaskEventNanos;
+    return Math.max(0, submittedNanos / threadCount - passedNanos) + workNanos / threadCount;
   }
 }

@@ -9,25 +9,31 @@ import java.util.List;
  * @param remainingNanos until this member is idle
  * @param balancedNanos until all of them would be idle, if they shared their work perfectly
  * @param roundNanos the duration of the whole round in that case
+ * @param meanSliceNanos the harmonic mean of their threads' times for one slice
  */
 record RoundProjection(
     List<Forecast> forecasts,
     long nowNanos,
     long remainingNanos,
     long balancedNanos,
-    long roundNanos) {
+    long roundNanos,
+    long meanSliceNanos) {
   static RoundProjection create(StageServices services, SliceScheduler<?> scheduler) {
     RoundProgress progress = scheduler.getProgress();
     List<Forecast> forecasts = scheduler.getQueue().listForecasts();
     long nowNanos = services.getNanoTime();
     long remainingNanos = scheduler.estimateRemainingNanos();
     long sliceNanos = Math.max(1, progress.getSliceNanos());
-    double totalSpeed = services.context().getThreadCount() / (double) sliceNanos;
+    // A peer whose forecast has yet to arrive is assumed to equal this member.
+    int peerCount = scheduler.getQueue().getPeerCount();
+    int threadCount = services.context().getThreadCount() * (1 + peerCount - forecasts.size());
+    double totalSpeed = threadCount / (double) sliceNanos;
     double sliceCount = totalSpeed * (double) remainingNanos;
     for (Forecast forecast : forecasts) {
       double speed =
           forecast.thief().getThreadCount() / (double) forecast.estimateSliceNanos(0, sliceNanos);
       totalSpeed += speed;
+      threadCount += forecast.thief().getThreadCount();
       sliceCount += speed * (double) forecast.getBusyNanos(nowNanos);
     }
     long balancedNanos = (long) (sliceCount / totalSpeed);
@@ -36,7 +42,8 @@ record RoundProjection(
         nowNanos,
         remainingNanos,
         balancedNanos,
-        progress.getElapsedNanos() + balancedNanos);
+        progress.getElapsedNanos() + balancedNanos,
+        (long) (threadCount / totalSpeed));
   }
 
   long getLagNanos() {

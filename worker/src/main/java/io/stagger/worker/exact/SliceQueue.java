@@ -20,7 +20,9 @@ final class SliceQueue<M> {
    * Forecasts are inexact, and other victims compete for a thief. So each slice that a thief would
    * take first counts as this many, which interleaves those of thieves with similar forecasts.
    */
-  private static final int SLICE_SPREAD = 8;
+  private static final int SLICE_SPREAD = 12;
+
+  private static final int MAX_SLOW_THIEF_STEPS = 4;
 
   /** The finish time of a slice that nobody could steal. Leaves room for additions. */
   private static final long NEVER = Long.MAX_VALUE / 2;
@@ -100,6 +102,11 @@ final class SliceQueue<M> {
     return forecasts;
   }
 
+  /** Returns the number of members that have sent a forecast in any round. */
+  int getPeerCount() {
+    return forecastsByMember.size();
+  }
+
   /** Lists the slices that the member of {@code forecast} could take, in the order of granting. */
   List<Slice<M>> listGrantableSlices(Forecast forecast) {
     List<Slice<M>> slices = new ArrayList<>();
@@ -133,6 +140,10 @@ final class SliceQueue<M> {
     return next;
   }
 
+  int getSliceCount() {
+    return sliceCount;
+  }
+
   boolean isEmpty() {
     return sliceCount == 0;
   }
@@ -164,8 +175,11 @@ final class SliceQueue<M> {
     }
     for (Forecast forecast : listForecasts()) {
       Thief thief = forecast.thief();
-      // A thief that is slower than this member may recover before the round ends.
-      long finishNanos = Math.min(forecast.getBusyNanos(nowNanos), remainingNanos);
+      // The limits keep some slices for a slow thief, which may recover before the round ends.
+      long thiefSliceNanos = forecast.estimateSliceNanos(0, progress.getSliceNanos());
+      long finishNanos =
+          Math.min(forecast.getBusyNanos(nowNanos), remainingNanos)
+              + Math.min(SLICE_SPREAD * thiefSliceNanos, MAX_SLOW_THIEF_STEPS * stepNanos);
       for (int index = 0; index < thief.getPartitionsCount(); index++) {
         PartitionQueue<M> queue = queuesByPartition.get(thief.getPartitions(index));
         if (queue != null && queue.stolenFinishNanos < Long.MAX_VALUE) {

@@ -15,6 +15,8 @@ import java.util.function.Consumer;
  * round when no exact work is left.
  */
 final class SliceScheduler<M> {
+  private static final int MIN_GRANTABLE_SLICES_PER_THREAD = 24;
+
   private final StageServices services;
   private final SliceTable<M> table;
   private final PartitionLoader loader;
@@ -91,7 +93,7 @@ final class SliceScheduler<M> {
   }
 
   void startTasks() {
-    while (services.lanes().canStartMap()) {
+    while (canSubmitExactTask()) {
       Slice<M> slice =
           queue.removeNextSlice(
               next -> prefetchPartition(table.getPartition(next)) && !isBusy(next));
@@ -187,6 +189,14 @@ final class SliceScheduler<M> {
     return queue.isEmpty() && runningCount == 0;
   }
 
+  /** A queued task saves its thread the wait for the event loop, but cannot be granted. */
+  private boolean canSubmitExactTask() {
+    return queue.getSliceCount()
+            > MIN_GRANTABLE_SLICES_PER_THREAD * services.context().getThreadCount()
+        ? services.lanes().canQueueMap()
+        : services.lanes().canStartMap();
+  }
+
   private boolean isPending(Slice<M> slice) {
     return slice.isComputedIn(state.round()) && !hasStarted(slice);
   }
@@ -198,7 +208,6 @@ final class SliceScheduler<M> {
     SliceBatch batch = slice.isOwnedIn(state.round()) ? ownedBatch : new SliceBatch(true);
     int cacheAge = getCacheAge(slice);
     int taskGeneration = generation;
-    long startNanos = services.getNanoTime();
     startedSlices.set(id);
     busySlices.set(id);
     batch.slices().set(id);
@@ -209,8 +218,7 @@ final class SliceScheduler<M> {
         .runMap(
             cacheAge == 0 ? "map" : "rebuild",
             mapper.createRoundTask(state, points, batch.sums()),
-            resultParts -> {
-              long durationNanos = services.getNanoTime() - startNanos;
+            (resultParts, durationNanos) -> {
               busySlices.clear(id);
               recordDiscardedWork(id, durationNanos, taskGeneration != generation);
               if (taskGeneration == generation) {
@@ -241,7 +249,6 @@ final class SliceScheduler<M> {
         || !mapper.hasCacheOfRound(state.round())) {
       return;
     }
-    long startNanos = services.getNanoTime();
     busySlices.set(slice.getId());
     services
         .lanes()
@@ -251,9 +258,9 @@ final class SliceScheduler<M> {
               mapper.mapProvisionalModel(provisionalModel);
               return slice.getId();
             },
-            id -> {
+            (id, durationNanos) -> {
               busySlices.clear(id);
-              speculationNanos.put(slice.getId(), services.getNanoTime() - startNanos);
+              speculationNanos.put(slice.getId(), durationNanos);
               onProgress.run();
             });
   }

@@ -70,7 +70,7 @@ final class SliceThief<M> {
   }
 
   boolean isExpectingGrant() {
-    return sumRequestedNanos() > 0;
+    return services.monitor().sumOverResponsiveMembers(requestedNanosByVictim) > 0;
   }
 
   /**
@@ -114,7 +114,7 @@ final class SliceThief<M> {
     }
     long remainingNanos = estimateRemainingNanos();
     Thief thief = describeThief(table.listRemoteSlices(victim), remainingNanos);
-    boolean accepts = remainingNanos + offer.getWorkNanos() <= offer.getRemainingNanos();
+    boolean accepts = remainingNanos <= offer.getMaxBusyNanos();
     if (accepts) {
       thief.getPartitionsList().forEach(scheduler::prefetchPartition);
       requestedNanosByVictim.put(victim, offer.getWorkNanos());
@@ -169,15 +169,8 @@ final class SliceThief<M> {
   }
 
   private long estimateRemainingNanos() {
-    return scheduler.estimateRemainingNanos() + sumRequestedNanos();
-  }
-
-  private long sumRequestedNanos() {
-    long totalNanos = 0;
-    for (Map.Entry<Integer, Long> request : requestedNanosByVictim.entrySet()) {
-      totalNanos += services.monitor().isResponsive(request.getKey()) ? request.getValue() : 0;
-    }
-    return totalNanos;
+    return scheduler.estimateRemainingNanos()
+        + services.monitor().sumOverResponsiveMembers(requestedNanosByVictim);
   }
 
   private Thief describeThief(List<Slice<M>> slices, long remainingNanos) {

@@ -88,10 +88,11 @@ final class SliceVictim<M> {
       return;
     }
     RoundProjection projection = RoundProjection.create(services, scheduler);
+    scheduler.getProgress().recordPeerSliceNanos(projection.meanSliceNanos());
     if (!lagDetector.allowsGrants(projection) || projection.getLagNanos() <= 0) {
       return;
     }
-    long offeredNanos = offeredNanosByMember.values().stream().mapToLong(Long::longValue).sum();
+    long offeredNanos = services.monitor().sumOverResponsiveMembers(offeredNanosByMember);
     List<Forecast> forecasts = new ArrayList<>(projection.forecasts());
     forecasts.removeIf(forecast -> offeredNanosByMember.containsKey(forecast.member()));
     forecasts.sort(Comparator.comparingLong(Forecast::idleNanos));
@@ -103,7 +104,7 @@ final class SliceVictim<M> {
       if (!plan.slices().isEmpty()) {
         Offer.Builder offer =
             Offer.newBuilder()
-                .setRemainingNanos(projection.remainingNanos() - offeredNanos)
+                .setMaxBusyNanos(plan.maxBusyNanos())
                 .setWorkNanos(plan.addedNanos())
                 .setSentNanos(projection.nowNanos());
         services.messenger().send(forecast.member(), ExactMessage.newBuilder().setOffer(offer));

@@ -1,12 +1,24 @@
 package io.stagger.worker.exact;
 
 import io.stagger.worker.stage.StageContext;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** Runs tasks so that a short one, for which other members wait, never queues behind a map. */
 final class TaskLanes {
+  private final class MapTask {
+    private long startNanos;
+
+    private void recordStart() {
+      startNanos = context.getEventLoop().nanoTime();
+    }
+  }
+
   private final StageContext context;
+  private final Queue<MapTask> queuedMaps = new ArrayDeque<>();
   private int computeTaskCount;
   private int mapTaskCount;
 
@@ -18,14 +30,29 @@ final class TaskLanes {
     return mapTaskCount < context.getThreadCount();
   }
 
-  <T> void runMap(String name, Callable<T> task, Consumer<T> onResult) {
+  /** Returns whether some thread has no map to continue with after its current one. */
+  boolean canQueueMap() {
+    return mapTaskCount < 2 * context.getThreadCount();
+  }
+
+  /** {@code onResult} also gets the task's duration, without its wait for an earlier map. */
+  <T> void runMap(String name, Callable<T> task, ObjLongConsumer<T> onResult) {
+    MapTask map = new MapTask();
+    if (canStartMap()) {
+      map.recordStart();
+    } else {
+      queuedMaps.add(map);
+    }
     mapTaskCount++;
     runOnComputeThread(
         name,
         task,
         result -> {
           mapTaskCount--;
-          onResult.accept(result);
+          if (!queuedMaps.isEmpty()) {
+            queuedMaps.remove().recordStart();
+          }
+          onResult.accept(result, context.getEventLoop().nanoTime() - map.startNanos);
         });
   }
 
