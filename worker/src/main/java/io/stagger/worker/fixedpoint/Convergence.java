@@ -130,6 +130,16 @@ final class Convergence {
     estimateCount++;
   }
 
+  /**
+   * Follows a reset of partitions to older values. Against the residual from before it, every row
+   * would count as an outlier, which makes the next rounds several times slower.
+   */
+  void discardEstimates() {
+    recentEstimates.clear();
+    estimateCount = 0;
+    meanResidual = Double.POSITIVE_INFINITY;
+  }
+
   /** Predicts the error at the end of the current round, from the worst estimate of the window. */
   double predictError() {
     double rate = getRate();

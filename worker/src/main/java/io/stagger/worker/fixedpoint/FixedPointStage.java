@@ -41,8 +41,11 @@ public final class FixedPointStage implements Stage {
   private static final Logger LOG = LoggerFactory.getLogger(FixedPointStage.class);
   private static final int MAX_SETTLING_ROUNDS = 8;
 
-  /** Bounds the wait for the inputs of a view's last round, which a fault can make endless. */
-  private static final Duration LAST_ROUND_TIMEOUT = Duration.ofMillis(500);
+  /**
+   * Bounds the wait for the inputs of a view's last round, which a fault can make endless. It is
+   * shorter than the silence after which a parent in the next view suspends this member.
+   */
+  private static final Duration LAST_ROUND_TIMEOUT = Duration.ofMillis(250);
 
   private record Message(int sender, Envelope envelope, ByteBuffer payload) {}
 
@@ -174,6 +177,9 @@ public final class FixedPointStage implements Stage {
       }
     }
     runtime.convergence().advanceCounts(policy.getRounds(), policy.getGlobalRounds());
+    if (next.losesValuesOf(previous)) {
+      runtime.convergence().discardEstimates();
+    }
     runtime.batches().cancelAll();
     runtime.routeStreams(next);
     monitor.enterView(next);

@@ -62,7 +62,13 @@ final class FrozenRound {
     List<Contributions> outputs = partitions.stream().map(ActivePartition::getOutputs).toList();
 
     BatchRunner batches = runtime.batches();
-    // The batches are consecutive, so no sweep separates the outputs from the values.
+    // The batches are consecutive, so no sweep separates the blocks, the outputs and the snapshots.
+    // The blocks come first, so that their replication overlaps the rest.
+    List<Block> blocks = planBlocks();
+    batches.submit(
+        "freeze",
+        List.of(Phase.ofWithoutWork(blocks, this::encodeBlock)),
+        () -> writeBlocks(blocks));
     batches.submit(
         "freeze",
         List.of(
@@ -76,11 +82,7 @@ final class FrozenRound {
               snapshots[index] = partitions.get(index).takeSnapshot(outputs);
               return 0;
             });
-    List<Block> blocks = planBlocks();
-    batches.submit(
-        "freeze",
-        List.of(copying, Phase.ofUnmeasured(blocks, this::encodeBlock)),
-        () -> writeBlocks(blocks));
+    batches.submit("freeze", List.of(copying), () -> {});
   }
 
   private List<Block> planBlocks() {
@@ -103,7 +105,9 @@ final class FrozenRound {
   private void encodeBlock(Block block) {
     block.content =
         ResultCodec.encode(
-            Arrays.stream(snapshots, block.from, block.to).map(Snapshot::toResultPart).toList());
+            partitions.subList(block.from, block.to).stream()
+                .map(ActivePartition::toResultPart)
+                .toList());
   }
 
   private void writeBlocks(List<Block> blocks) {

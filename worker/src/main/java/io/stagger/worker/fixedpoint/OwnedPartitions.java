@@ -9,6 +9,7 @@ import io.stagger.worker.fixedpoint.exchange.RawValues;
 import io.stagger.worker.fixedpoint.kernel.ActivePartition;
 import io.stagger.worker.fixedpoint.proto.Envelope;
 import io.stagger.worker.fixedpoint.view.View;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -108,7 +109,7 @@ final class OwnedPartitions {
     runningExportCount++;
     Map<Integer, double[]> states = new ConcurrentHashMap<>();
     Phase phase =
-        Phase.ofUnmeasured(
+        Phase.ofWithoutWork(
             released,
             partition -> states.put(partition.getIndex(), runtime.sweeps().exportState(partition)));
     runtime
@@ -182,6 +183,11 @@ final class OwnedPartitions {
     runtime
         .messenger()
         .send(sender, Envelope.newBuilder().setHandover(index), RawValues.encode(values));
+    // Only the first new owner completes a pending sweep.
+    int[] firstVertices = runtime.graph().firstVertices();
+    standbyValues.computeIfPresent(
+        index,
+        (_, state) -> DoubleArrays.trim(state, firstVertices[index + 1] - firstVertices[index]));
   }
 
   void onHandover(int sender, int index, ByteBuffer payload) {
@@ -241,7 +247,7 @@ final class OwnedPartitions {
         .batches()
         .submit(
             "restore",
-            List.of(Phase.ofUnmeasured(restorations, Runnable::run)),
+            List.of(Phase.ofWithoutWork(restorations, Runnable::run)),
             () -> {
               slots.values().forEach(slot -> slot.restored = true);
               standbyValues.keySet().removeAll(slots.keySet());

@@ -217,7 +217,9 @@ final class RoundLoop {
       phases.add(Phase.of(batch, ActivePartition::refreshOutputs));
     } else {
 
-      phases.add(Phase.of(batch, runtime.sweeps()::runRound).toMeasured());
+      phases.add(
+          Phase.of(batch, runtime.sweeps()::runRound)
+              .withMeasured(runtime.tuning().reassignment()));
     }
     if (batchCount == 1) {
       phases.add(publisher.prepareVersion(round, this::chooseStep));
@@ -247,7 +249,7 @@ final class RoundLoop {
     List<Phase> phases = new ArrayList<>(List.of(inputs.createDecoding()));
     if (round == 1) {
       phases.add(
-          Phase.ofUnmeasured(remaining, partition -> partition.setInputs(listSources(inputs))));
+          Phase.ofWithoutWork(remaining, partition -> partition.setInputs(listSources(inputs))));
     }
     runtime
         .batches()

@@ -31,11 +31,14 @@ record Tuning(
   private static final int MAX_DIRECT_MEMBERS = 64;
 
   /**
-   * Staleness lowers the wait fraction, but a PageRank round on stale inputs gains so much less
-   * that jobs took 20 to 40 rounds instead of 16. Set {@code max-staleness=4} on a network whose
-   * links often stall for longer than a round. See journal/fixed-point-handover.md.
+   * Staleness lowers the wait fraction, but on direct links its extra rounds cost more than the
+   * waits. Set {@code max-staleness=4} if links often stall for longer than a round. See
+   * journal/fixed-point-handover.md.
    */
-  private static final int DEFAULT_MAX_STALENESS = 0;
+  private static final int DIRECT_MAX_STALENESS = 0;
+
+  /** Among the many links of the grid, some are late in every round. */
+  private static final int GRID_MAX_STALENESS = 4;
 
   /**
    * A relay that forwards early adds a round of delay to a whole column, so the grid waits longer.
@@ -56,11 +59,13 @@ record Tuning(
     boolean barrier =
         assignment.getSpec().getSyncMode() == SyncMode.SYNC_MODE_BARRIER
             || job.getFixedRoundCount() > 0;
-    int maxStaleness = parseCount(switches, "max-staleness", DEFAULT_MAX_STALENESS, 64);
+    boolean grid = TuningSwitches.usesGrid(assignment, MAX_DIRECT_MEMBERS);
+    int maxStaleness =
+        parseCount(switches, "max-staleness", grid ? GRID_MAX_STALENESS : DIRECT_MAX_STALENESS, 64);
     boolean reassignment = switches.getBoolean("reassignment", true);
 
     boolean eagerSweeps = switches.getBoolean("eager-sweeps", DEFAULT_EAGER_SWEEPS);
-    boolean grid = TuningSwitches.usesGrid(assignment, MAX_DIRECT_MEMBERS);
+
     // With few members, one late stream is a large share of a round's input.
     int directGracePercent = assignment.getMembersCount() <= 4 ? 100 : DIRECT_GRACE_PERCENT;
     return new Tuning(

@@ -23,7 +23,11 @@ class FixedPointFaultTest {
   /** Returns a job that takes several virtual seconds. */
   private static FixedPointFixture createFixture(long seed, String exchange) {
     FixedPointFixture fixture = new FixedPointFixture(seed, MEMBER_COUNT);
-    fixture.spec.putTuning("exchange", exchange).putParameters("tolerance", "1e-10");
+    fixture
+        .spec
+        .putTuning("exchange", exchange)
+        .putTuning("max-staleness", "4")
+        .putParameters("tolerance", "1e-10");
     fixture.nanosPerWork = 10_000;
     return fixture;
   }
@@ -72,7 +76,7 @@ class FixedPointFaultTest {
   @ValueSource(ints = {0, 3, 4})
   void repeatsGlobalRoundWhenMemberDiesDuringIt(int member) {
     FixedPointFixture fixture = new FixedPointFixture(3, MEMBER_COUNT);
-    fixture.spec.putTuning("exchange", "grid");
+    fixture.spec.putTuning("exchange", "grid").putTuning("max-staleness", "4");
     Set<Integer> frozenMembers = new HashSet<>();
     fixture.filter =
         (sender, _, envelope) -> {

@@ -7,7 +7,6 @@ import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.SyncMode;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -135,17 +134,8 @@ class GraphAlgorithmsTest {
     TestGraph graph = GRAPH.toUndirected(4);
     FixedPointFixture fixture = createFixture(graph, "wcc");
 
-    long[] expected = new long[graph.vertexCount()];
-    for (int vertex = 0; vertex < expected.length; vertex++) {
-      double[] distances = graph.computeDistances(vertex);
-      expected[vertex] =
-          IntStream.range(0, expected.length)
-              .filter(other -> Double.isFinite(distances[other]))
-              .mapToLong(TestGraph::getId)
-              .min()
-              .orElseThrow();
-    }
-    assertThat(fixture.readLongs(fixture.runToCompletion())).containsExactly(expected);
+    assertThat(fixture.readLongs(fixture.runToCompletion()))
+        .containsExactly(graph.computeComponents());
   }
 
   @ParameterizedTest

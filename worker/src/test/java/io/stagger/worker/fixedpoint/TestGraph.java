@@ -100,6 +100,22 @@ record TestGraph(
     return weights == null ? 1 : weights[edge];
   }
 
+  /** Returns the least id in the component of each vertex of an undirected graph. */
+  long[] computeComponents() {
+    long[] components = new long[vertexCount];
+    Arrays.setAll(components, TestGraph::getId);
+    // Ids descend with the vertex index.
+    for (int root = vertexCount - 1; root >= 0; root--) {
+      if (components[root] == getId(root)) {
+        double[] distances = computeDistances(root);
+        long rootId = getId(root);
+        Arrays.setAll(
+            components, vertex -> Double.isFinite(distances[vertex]) ? rootId : components[vertex]);
+      }
+    }
+    return components;
+  }
+
   double[] createUniformVector() {
     double[] vector = new double[vertexCount];
     Arrays.fill(vector, 1.0 / vertexCount);

@@ -33,6 +33,7 @@ class ViewChangeTest {
     fixture
         .spec
         .setAlgorithm("sssp")
+        .putTuning("max-staleness", "4")
         .putParameters("source", Long.toString(TestGraph.getId(300)))
         .putTuning("topology", seed % 2 == 0 ? "grid" : "direct");
     fixture.setSlowdown(random.nextInt(MEMBER_COUNT), 8);
@@ -58,7 +59,7 @@ class ViewChangeTest {
   void reassignmentSendsFewerBytesThanOneSnapshot(String topology) {
     TestGraph graph = TestGraph.generateWeb(1, 60_000);
     FixedPointFixture fixture = new FixedPointFixture(1, MEMBER_COUNT, 1, graph, 6 * MEMBER_COUNT);
-    fixture.spec.putTuning("topology", topology);
+    fixture.spec.putTuning("topology", topology).putTuning("max-staleness", "4");
     fixture.nanosPerWork = 300;
     LongAdder restartBytes = new LongAdder();
     fixture.payloadObserver =

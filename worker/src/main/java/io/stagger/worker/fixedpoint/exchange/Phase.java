@@ -17,8 +17,8 @@ public record Phase(int itemCount, IntToLongFunction action, boolean measured) {
     this(itemCount, action, false);
   }
 
-  public Phase toMeasured() {
-    return new Phase(itemCount, action, true);
+  public Phase withMeasured(boolean isMeasured) {
+    return new Phase(itemCount, action, isMeasured);
   }
 
   public static <T> Phase of(List<T> items, ToLongFunction<T> action) {
@@ -26,7 +26,7 @@ public record Phase(int itemCount, IntToLongFunction action, boolean measured) {
   }
 
   /** Returns a phase that reports no work. */
-  public static <T> Phase ofUnmeasured(List<T> items, Consumer<T> action) {
+  public static <T> Phase ofWithoutWork(List<T> items, Consumer<T> action) {
     return of(
         items,
         item -> {

@@ -4,6 +4,7 @@ import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.fixedpoint.VertexProgram;
 import io.stagger.api.graph.GraphPartition;
 import io.stagger.api.graph.VertexIds;
+import io.stagger.api.result.ResultPart;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -412,6 +413,12 @@ public final class ActivePartition {
     return set.work();
   }
 
+  /** The result may share the values, so encode it before they change. */
+  public ResultPart toResultPart() {
+    FixedPointJob job = kernel.getJob();
+    return new ResultPart.Table(job.getResultName(), ids, job.encodeResult(values));
+  }
+
   /** Copies the state. {@code siblingOutputs} are the fresh outputs of this worker's partitions. */
   public Snapshot takeSnapshot(List<Contributions> siblingOutputs) {
     // If the snapshot misses the tolerance, the cause may be in the cold slices.
@@ -420,6 +427,6 @@ public final class ActivePartition {
     // A separate set, because the pass overwrites the recorded changes.
     combineRows(SliceSet.ofAll(localSlices.getAll().matrix()), combined);
     createCombiner(siblingOutputs).combineByVertex(combined);
-    return new Snapshot(kernel, this, ids, combined);
+    return new Snapshot(kernel, this, combined);
   }
 }

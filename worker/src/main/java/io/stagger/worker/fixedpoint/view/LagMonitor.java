@@ -1,5 +1,6 @@
 package io.stagger.worker.fixedpoint.view;
 
+import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.fixedpoint.proto.Heartbeat;
 import io.stagger.worker.fixedpoint.proto.LoadPolicy;
 import io.stagger.worker.fixedpoint.proto.MemberProgress;
@@ -15,6 +16,16 @@ import java.util.TreeMap;
  */
 public final class LagMonitor {
   private static final int TIMEOUT_TICKS = 40;
+  private static final int MIN_DELAY_MILLIS = 15;
+
+  /**
+   * In a larger cluster or on several hosts, some member always lags briefly, and a view change
+   * waits for the slowest link. See journal/fixed-point-handover.md.
+   */
+  private static final int MAX_MEMBERS_FOR_MIN_DELAY = 64;
+
+  private static final int DELAY_MILLIS_PER_MEMBER = 3;
+  private static final int MAX_DELAY_MILLIS = 1000;
   private static final int MAX_BACKOFF = 5;
   private static final long BACKOFF_RESET_NANOS = 30_000_000_000L;
 
@@ -41,6 +52,7 @@ public final class LagMonitor {
   private final int member;
   private final int tickMillis;
   private final int memberCount;
+  private final Duration minDelay;
 
   /** Counted in this member's ticks, so that its own pause does not make others look silent. */
   private final Map<Integer, Integer> silentTicks = new TreeMap<>();
@@ -60,7 +72,19 @@ public final class LagMonitor {
     member = context.getMemberIndex();
     memberCount = context.getAssignment().getMembersCount();
     tickMillis = Math.clamp(memberCount / 2, 10, 50);
-    balancer = new LoadBalancer(view, memberCount, 0);
+    long hostCount =
+        context.getAssignment().getMembersList().stream()
+            .map(WorkerInfo::getHost)
+            .distinct()
+            .count();
+    boolean networkBound = hostCount > 1 || memberCount > MAX_MEMBERS_FOR_MIN_DELAY;
+    minDelay =
+        Duration.ofMillis(
+            Math.clamp(
+                networkBound ? (long) DELAY_MILLIS_PER_MEMBER * memberCount : 0,
+                MIN_DELAY_MILLIS,
+                MAX_DELAY_MILLIS));
+    balancer = new LoadBalancer(view, memberCount, minDelay, 0);
   }
 
   public void start() {
@@ -73,7 +97,7 @@ public final class LagMonitor {
   public void enterView(View nextView) {
     view = nextView;
     viewStartNanos = context.getEventLoop().nanoTime();
-    balancer = new LoadBalancer(view, memberCount, viewStartNanos);
+    balancer = new LoadBalancer(view, memberCount, minDelay, viewStartNanos);
     parent = view.getParent(member);
     progress.clear();
     silentTicks.clear();

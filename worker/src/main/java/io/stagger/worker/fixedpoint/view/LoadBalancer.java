@@ -2,6 +2,7 @@ package io.stagger.worker.fixedpoint.view;
 
 import io.stagger.worker.fixedpoint.proto.LoadPolicy;
 import io.stagger.worker.fixedpoint.proto.MemberProgress;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
@@ -26,19 +27,23 @@ final class LoadBalancer {
   /** A view change costs about this many rounds. */
   private static final double CHANGE_ROUNDS = 0.5;
 
-  private static final long MIN_CHANGE_NANOS = 15_000_000;
+  /** Just after a change, the next one needs this many times more delay. */
+  private static final double SETTLING_FACTOR = 5;
+
+  /** That factor falls to 1 over this many rounds. */
+  private static final double SETTLING_ROUNDS = 12;
 
   /** With fewer members, a larger share of the graph moves, which costs proportionally more. */
   private static final double SMALL_CLUSTER_MEMBERS = 12;
 
   /** The share of the round time that unloading a slow member must save. */
-  private static final double MIN_SAVING = 0.2;
+  private static final double MIN_SAVING = 0.3;
 
   /** The rounds that a change must save in the rest of the job. */
   private static final double MIN_SAVED_ROUNDS = 1.5;
 
   /** A return costs more, since one member loads all partitions that move. */
-  private static final double MIN_SAVED_ROUNDS_FOR_RETURN = 3;
+  private static final double MIN_SAVED_ROUNDS_FOR_RETURN = 2;
 
   private static final int MAX_EXTRA_LOADS = 3;
 
@@ -46,12 +51,14 @@ final class LoadBalancer {
   private static final long MIN_NANOS_BEFORE_RETURN = 1_000_000_000;
 
   private final View view;
+  private final double minDelayNanos;
   private final long viewStartNanos;
   private final long[] busyNanos;
   private final double[] delayNanos;
   private long updateNanos;
 
-  LoadBalancer(View view, int memberCount, long nowNanos) {
+  LoadBalancer(View view, int memberCount, Duration minDelay, long nowNanos) {
+    minDelayNanos = (double) minDelay.toNanos();
     this.view = view;
     viewStartNanos = nowNanos;
     updateNanos = nowNanos;
@@ -67,9 +74,7 @@ final class LoadBalancer {
     double targetTime = LoadPlan.predictRoundTime(meanCount, 1);
     double maxDelayNanos =
         addDelays(progress.values(), slowdowns, MIN_SLOWDOWN * targetTime, nowNanos);
-    double changeNanos =
-        Math.max(MIN_CHANGE_NANOS, CHANGE_ROUNDS * (double) forecast.roundNanos())
-            * Math.max(1, SMALL_CLUSTER_MEMBERS / slowdowns.length);
+    double changeNanos = computeRequiredDelayNanos(forecast);
     boolean lagging = maxDelayNanos >= changeNanos;
     // While a member sweeps, none can start the next round, so all end the view in the same one.
     boolean withinRound =
@@ -77,6 +82,7 @@ final class LoadBalancer {
     if (!withinRound || !(lagging || hasRecoveredMember(slowdowns, nowNanos))) {
       return Optional.empty();
     }
+    double[] measuredSlowdowns = slowdowns.clone();
     for (int member = 0; member < slowdowns.length; member++) {
       if (view.getCapacity(member) == 1 && delayNanos[member] < changeNanos / 4) {
         // With so little evidence, the member keeps its partitions.
@@ -87,12 +93,12 @@ final class LoadBalancer {
       }
     }
     LoadPlan plan = new LoadPlan(view, slowdowns, index -> listReceivers(index, progress));
-    double currentTime = plan.predictRoundTime();
+    double currentTime = plan.predictRoundTime(measuredSlowdowns);
     // All members wait while a receiver loads its partitions, so none gets far more than its share.
     plan.balanceLoad(
         targetTime,
         lagging ? MAX_EXTRA_LOADS + (int) (meanCount / slowdowns.length) : Integer.MAX_VALUE);
-    double saving = 1 - plan.predictRoundTime() / currentTime;
+    double saving = 1 - plan.predictRoundTime(measuredSlowdowns) / currentTime;
     boolean worthwhile =
         saving > (lagging ? MIN_SAVING : 0)
             && saving * forecast.remainingRounds()
@@ -100,6 +106,14 @@ final class LoadBalancer {
     return worthwhile
         ? Optional.of(createPolicy(plan, slowdowns).setLastRound(forecast.round()))
         : Optional.empty();
+  }
+
+  private double computeRequiredDelayNanos(LagMonitor.Forecast forecast) {
+    double unsettledShare =
+        view.getPolicy().getNumber() == 0 ? 0 : Math.max(0, 1 - forecast.round() / SETTLING_ROUNDS);
+    return Math.max(minDelayNanos, CHANGE_ROUNDS * (double) forecast.roundNanos())
+        * Math.max(1, SMALL_CLUSTER_MEMBERS / busyNanos.length)
+        * (1 + (SETTLING_FACTOR - 1) * unsettledShare);
   }
 
   /** Compares sweeps if a member has run some, and else loads. */
@@ -163,7 +177,15 @@ final class LoadBalancer {
   }
 
   private LoadPolicy.Builder createPolicy(LoadPlan plan, double[] slowdowns) {
-    LoadPolicy.Builder policy = view.getPolicy().toBuilder().putAllOwners(plan.getMoves());
+    LoadPolicy.Builder policy = view.getPolicy().toBuilder();
+    plan.getMoves()
+        .forEach((partition, owner) -> {
+          if (owner == view.getPlacementOwner(partition)) {
+            policy.removeOwners(partition);
+          } else {
+            policy.putOwners(partition, owner);
+          }
+        });
     for (int member : view.listActiveMembers()) {
       if (slowdowns[member] == 1) {
         policy.removeCapacities(member);

@@ -43,10 +43,11 @@ final class LoadPlan {
     return partitionCount == 0 ? 0 : (partitionCount + MESSAGE_LOAD) * slowdown;
   }
 
-  /** Returns the time of the slowest member. */
-  double predictRoundTime() {
+  /** Returns the time of the slowest member, if members have {@code actualSlowdowns}. */
+  double predictRoundTime(double[] actualSlowdowns) {
     return IntStream.range(0, slowdowns.length)
-        .mapToDouble(member -> predictMemberTime(member, 0))
+        .mapToDouble(
+            member -> predictRoundTime(partitions.get(member).size(), actualSlowdowns[member]))
         .max()
         .orElseThrow();
   }
@@ -57,8 +58,9 @@ final class LoadPlan {
   }
 
   /**
-   * Unloads the members that take longer than {@code targetTime}, the slowest first. No member gets
-   * more than {@code maxReceivedCount} partitions.
+   * Unloads the members that take longer than {@code targetTime}, the slowest first. A slow member
+   * would load partitions slowly and gets none, and no member gets more than {@code
+   * maxReceivedCount} partitions.
    */
   void balanceLoad(double targetTime, int maxReceivedCount) {
     Queue<Integer> donors =
@@ -80,7 +82,8 @@ final class LoadPlan {
     for (int partition : partitions.get(donor)) {
       for (int receiver : receivers.apply(partition)) {
         // Ties go to the last partition, because a member loads its partitions in ascending order.
-        if (receivedCounts[receiver] < maxReceivedCount
+        if (slowdowns[receiver] == 1
+            && receivedCounts[receiver] < maxReceivedCount
             && predictMemberTime(receiver, 1) <= bestTime) {
           bestTime = predictMemberTime(receiver, 1);
           bestPartition = partition;

@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
  * contributions for the members of its column. Slow members are not relays.
  */
 public final class Routes {
+  /** Relative to the median of the group. A new relay needs all of its streams again. */
+  private static final double MIN_RELAY_CAPACITY = 0.4;
+
   private final View view;
   private final int member;
   private final boolean grid;
@@ -37,10 +40,17 @@ public final class Routes {
     groupRelays = new int[groupMembers.length][];
     for (int group = 0; group < groupMembers.length; group++) {
       groupMembers[group] = view.getGroups().listMembers(group);
-      int[] active = view.listActiveMembers(group);
-      int[] healthy = Arrays.stream(active).filter(index -> view.getCapacity(index) == 1).toArray();
-      groupRelays[group] = healthy.length > 0 ? healthy : active;
+      groupRelays[group] = selectRelays(view, view.listActiveMembers(group));
     }
+  }
+
+  /** Compares members within the group, so that few never relay for a whole slow machine. */
+  private static int[] selectRelays(View view, int[] members) {
+    double[] capacities = Arrays.stream(members).mapToDouble(view::getCapacity).sorted().toArray();
+    return Arrays.stream(members)
+        .filter(member ->
+            view.getCapacity(member) >= MIN_RELAY_CAPACITY * capacities[members.length / 2])
+        .toArray();
   }
 
   /** Returns the members whose streams this member's partitions read, ascending. */

@@ -85,8 +85,19 @@ public final class View implements SpanningTree {
     return partitionsByMember[member].toIntArray();
   }
 
+  int getPlacementOwner(int partition) {
+    return placement.getOwner(partition);
+  }
+
   int[] listHolders(int partition) {
     return holders.apply(partition);
+  }
+
+  /** Returns whether a partition has left an owner of {@code previous} that cannot hand it over. */
+  public boolean losesValuesOf(View previous) {
+    return IntStream.range(0, owners.length)
+        .anyMatch(index ->
+            owners[index] != previous.owners[index] && !isResponsive(previous.owners[index]));
   }
 
   public boolean isActive(int member) {
