@@ -1,6 +1,8 @@
 package io.stagger.worker.input;
 
 import com.google.protobuf.ByteString;
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.EdgeReader;
@@ -18,8 +20,14 @@ import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.stage.StageContext;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Lists the inputs as one host sees them. The root also lists S3 and uploaded files, for all. */
@@ -90,7 +98,22 @@ final class HostLister {
               .setModifiedNanos(isLocalPath(spec) ? files.getModifiedNanos(file) : 0)
               .setHosts(hostSet));
     }
+    if (isLocalPath(spec) && !found.isEmpty()) {
+      input.setFirstFileIdentity(readFileIdentity(Path.of(found.getFirst().name())));
+    }
     return input.setVisible(true).build();
+  }
+
+  /** Clients of a network file system agree on this value. No copy can preserve a change time. */
+  private static long readFileIdentity(Path file) {
+    try {
+      long changeNanos =
+          ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
+      return HashCommon.mix((Long) Files.getAttribute(file, "unix:ino")) ^ changeNanos;
+    } catch (IOException e) {
+      throw new StaggerException(
+          ErrorCode.INVALID_INPUT, "cannot read %s: %s".formatted(file, e), e);
+    }
   }
 
   /** Adds the properties of the main input's first file with rows, from {@code fileIndex} on. */

@@ -46,6 +46,10 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
         .mergeFrom(second)
         .clearFiles()
         .addAllFiles(files.values())
+        .setHasSeparateDirectories(
+            first.getHasSeparateDirectories()
+                || second.getHasSeparateDirectories()
+                || first.getFirstFileIdentity() != second.getFirstFileIdentity())
         .setPointExpansion(Math.max(first.getPointExpansion(), second.getPointExpansion()))
         .build();
   }
@@ -86,12 +90,13 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
         .anyMatch(index -> hasLocalShards(specs.get(index), listing.getInputs(index)));
   }
 
-  /** A directory counts as shared only if at least two hosts list it, all with the same files. */
+  /** A directory counts as shared only if at least two hosts list it, all with the same inodes. */
   private boolean hasLocalShards(InputSpec spec, ListedInput input) {
     ByteString allHosts = hosts.getAllHostsSet();
     return HostLister.isLocalPath(spec)
         && !isSingleFile(spec, input)
         && (hosts.getHostCount() == 1
+            || input.getHasSeparateDirectories()
             || input.getFilesCount() == 0
             || input.getFilesList().stream().anyMatch(file -> !file.getHosts().equals(allHosts)));
   }

@@ -54,7 +54,7 @@ class ListingRulesTest {
             List.of(createListing(rules, 0, "a", 1), createListing(rules, 2, "b", 2)));
     Listing shared =
         rules.mergeListings(
-            List.of(createListing(rules, 0, "a", 1), createListing(rules, 2, "a", 1)));
+            List.of(createListing(rules, 0, "/data/a", 1), createListing(rules, 2, "/data/a", 1)));
 
     assertThatThrownBy(() -> rules.validateListing(local))
         .hasMessageContaining("shards may be missing: no worker answers in [host-2]");
@@ -73,6 +73,19 @@ class ListingRulesTest {
     assertThatThrownBy(() -> rules.validateListing(createListing(rules, 0, "/data/a", 1)))
         .hasMessageContaining("no worker answers in [host-1]");
     assertThat(rules.validateListing(createListing(rules, 0, "/data", 1)).getFileCount()).isOne();
+  }
+
+  @Test
+  void equalCopiesOnTheAnsweringHostsAreNotTakenAsShared() {
+    ListingRules rules = createRules("host-2");
+    Listing.Builder copy = createListing(rules, 2, "/data/a", 1).toBuilder();
+    copy.getInputsBuilder(0).setFirstFileIdentity(7);
+    Listing subtree =
+        rules.mergeListings(List.of(createListing(rules, 0, "/data/a", 1), copy.build()));
+    Listing merged = rules.mergeListings(List.of(subtree, copy.build()));
+
+    assertThatThrownBy(() -> rules.validateListing(merged))
+        .hasMessageContaining("shards may be missing: no worker answers in [host-2]");
   }
 
   @Test
