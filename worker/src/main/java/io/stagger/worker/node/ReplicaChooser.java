@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
  * the load of a slow or lost machine is shared by many.
  */
 final class ReplicaChooser {
-  /** The distance, in domains, between the first copies of two neighbours in one domain. */
-  private static final int NEIGHBOUR_STRIDE = 3;
+  /** The distance, in domains, between the first copies of two neighbors in one domain. */
+  private static final int NEIGHBOR_STRIDE = 3;
 
   private final List<List<Integer>> domains;
   private final Map<Integer, int[]> candidatesByOwner = new HashMap<>();
@@ -54,7 +54,7 @@ final class ReplicaChooser {
     IntStream.Builder candidates = IntStream.builder();
     for (int pass = 0; pass < passCount; pass++) {
       for (int step = 0; step < otherCount; step++) {
-        int distance = 1 + (step + NEIGHBOUR_STRIDE * rank) % otherCount;
+        int distance = 1 + (step + NEIGHBOR_STRIDE * rank) % otherCount;
         List<Integer> domain = domains.get((ownerDomain + distance) % domains.size());
         if (pass < domain.size()) {
           // The rank varies too, because the same core can be slow on every machine.

@@ -106,8 +106,8 @@ final class PartitionProducer {
     }
   }
 
-  void onNeighbourMessage(int neighbour, PointImportMessage message) {
-    unreadSlices.onMessage(neighbour, message);
+  void onNeighborMessage(int neighbor, PointImportMessage message) {
+    unreadSlices.onMessage(neighbor, message);
     startSlices();
   }
 

@@ -61,8 +61,8 @@ public final class PointImportStage implements Stage {
   private final TreeReduction<PartitionReport> cachedReports;
   private final TreeReduction<PartitionReport> durableReports;
 
-  /** A neighbour sends one message before this member has the listing, at most. */
-  private final Map<Integer, PointImportMessage> earlyNeighbourMessages = new LinkedHashMap<>();
+  /** A neighbor sends one message before this member has the listing, at most. */
+  private final Map<Integer, PointImportMessage> earlyNeighborMessages = new LinkedHashMap<>();
 
   private @Nullable PartitionProducer producer;
   private List<String> fileNames = List.of();
@@ -111,7 +111,7 @@ public final class PointImportStage implements Stage {
           var created = new PartitionProducer(context, input, listing, new ProducerListener());
           producer = created;
           created.startSlices();
-          earlyNeighbourMessages.forEach(created::onNeighbourMessage);
+          earlyNeighborMessages.forEach(created::onNeighborMessage);
         });
   }
 
@@ -129,9 +129,9 @@ public final class PointImportStage implements Stage {
       case LAYOUT_COMMITTED -> onLayoutCommitted();
       case DRAINED, UNREAD_SLICE -> {
         if (producer == null) {
-          earlyNeighbourMessages.put(sender, message);
+          earlyNeighborMessages.put(sender, message);
         } else {
-          producer.onNeighbourMessage(sender, message);
+          producer.onNeighborMessage(sender, message);
         }
       }
       case KIND_NOT_SET -> throw new InvalidProtocolBufferException("the message has no kind");

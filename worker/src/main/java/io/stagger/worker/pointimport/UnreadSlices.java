@@ -2,6 +2,7 @@ package io.stagger.worker.pointimport;
 
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.SyncMode;
+import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.pointimport.proto.PointImportMessage;
@@ -20,32 +21,35 @@ import org.jspecify.annotations.Nullable;
 /**
  * The slices of the input that one member has yet to read.
  *
- * <p>Each member tells its neighbours when it has none left. A member that is then far behind hands
+ * <p>Each member tells its neighbors when it has none left. A member that is then far behind hands
  * its slices to them, and they own what they read. So iteration does not wait for a slow reader,
  * which also starts with a share that suits its speed. See journal/point-import.md.
  */
 final class UnreadSlices {
-  /** Members are ordered by failure domain, so those of one host are neighbours. */
-  private static final int MAX_NEIGHBOUR_DISTANCE = 8;
+  /** Members are ordered by failure domain, so those of one host are neighbors. */
+  private static final int MAX_NEIGHBOR_DISTANCE = 8;
 
   /** 128 MiB a thread by default. Reading less takes about as long as opening the connections. */
   private static final int MIN_SPLITS_PER_THREAD = 2048;
 
-  /** A member hands over its slices if this share is unread when nearly all neighbours are done. */
+  /** A member hands over its slices if this share is unread when nearly all neighbors are done. */
   private static final int MIN_UNREAD_PERCENT = 37;
 
-  /** Up to this fraction of the neighbours may still read, which bounds what any member gains. */
-  private static final int READING_NEIGHBOUR_DIVISOR = 8;
+  /** Up to this fraction of the neighbors may still read, which bounds what any member gains. */
+  private static final int READING_NEIGHBOR_DIVISOR = 8;
 
-  /** A neighbour gains at most this fraction of its share from one member. */
+  /** A neighbor gains at most this fraction of its share from one member. */
   private static final int GAIN_DIVISOR = 7;
+
+  /** Shares stay even if the points need more than this fraction of the memory. */
+  private static final int MEMORY_DIVISOR = 3;
 
   private final StageContext context;
   private final InputListing listing;
   private final Deque<List<FileRange>> slices;
   private final int initialCount;
-  private final List<Integer> neighbours;
-  private final Set<Integer> drainedNeighbours = new LinkedHashSet<>();
+  private final List<Integer> neighbors;
+  private final Set<Integer> drainedNeighbors = new LinkedHashSet<>();
   private boolean hasAnnouncedDrain;
   private boolean hasHandedOver;
 
@@ -54,34 +58,34 @@ final class UnreadSlices {
     this.listing = listing;
     slices = new ArrayDeque<>(initialSlices);
     initialCount = slices.size();
-    neighbours = allowsUnevenShares() ? listNeighbours() : List.of();
+    neighbors = allowsUnevenShares() ? listNeighbors() : List.of();
   }
 
   /** Returns the next slice for an idle thread, or null if there is none now. */
   @Nullable List<FileRange> pollSlice() {
     if (slices.isEmpty() && !hasAnnouncedDrain) {
       hasAnnouncedDrain = true;
-      neighbours.forEach(neighbour ->
-          context.send(neighbour, PointImportMessage.newBuilder().setDrained(true).build()));
+      neighbors.forEach(neighbor ->
+          context.send(neighbor, PointImportMessage.newBuilder().setDrained(true).build()));
     }
     return slices.pollFirst();
   }
 
-  /** Returns whether no slice is left, and no neighbour can hand one over. */
+  /** Returns whether no slice is left, and no neighbor can hand one over. */
   boolean isExhausted() {
-    return slices.isEmpty() && drainedNeighbours.size() == neighbours.size();
+    return slices.isEmpty() && drainedNeighbors.size() == neighbors.size();
   }
 
-  void onMessage(int neighbour, PointImportMessage message) {
+  void onMessage(int neighbor, PointImportMessage message) {
     if (message.hasUnreadSlice()) {
       slices.add(message.getUnreadSlice().getRangesList());
       return;
     }
-    drainedNeighbours.add(neighbour);
-    int readingCount = neighbours.size() - drainedNeighbours.size();
+    drainedNeighbors.add(neighbor);
+    int readingCount = neighbors.size() - drainedNeighbors.size();
     if (!hasAnnouncedDrain
         && !hasHandedOver
-        && readingCount <= Math.ceilDiv(neighbours.size(), READING_NEIGHBOUR_DIVISOR)
+        && readingCount <= Math.ceilDiv(neighbors.size(), READING_NEIGHBOR_DIVISOR)
         && 100 * slices.size() >= MIN_UNREAD_PERCENT * initialCount) {
       hasHandedOver = true;
       handOverSlices();
@@ -92,13 +96,13 @@ final class UnreadSlices {
     long[] gainedBytes = new long[context.getAssignment().getMembersCount()];
     for (List<FileRange> slice : List.copyOf(slices).reversed()) {
       long byteCount = slice.stream().mapToLong(range -> range.getEnd() - range.getStart()).sum();
-      drainedNeighbours.stream()
+      drainedNeighbors.stream()
           .filter(member ->
               gainedBytes[member] + byteCount <= listing.getAssignedBytes(member) / GAIN_DIVISOR)
           .filter(member -> slice.stream().allMatch(range -> listing.canRead(member, range)))
           .min(
               Comparator.<Integer>comparingLong(member -> gainedBytes[member])
-                  .thenComparingInt(neighbours::indexOf))
+                  .thenComparingInt(neighbors::indexOf))
           .ifPresent(member -> {
             gainedBytes[member] += byteCount;
             slices.remove(slice);
@@ -112,22 +116,30 @@ final class UnreadSlices {
   }
 
   /**
-   * Only reassignment can undo uneven shares, and a stored dataset would pass them to later jobs.
+   * Only reassignment can undo uneven shares, a stored dataset would pass them to later jobs, and
+   * admission reserves memory for even ones.
    */
   private boolean allowsUnevenShares() {
     JobSpec spec = context.getAssignment().getSpec();
+    long memoryBytes =
+        context.getAssignment().getMembersList().stream()
+                .mapToLong(WorkerInfo::getMemoryBytes)
+                .min()
+                .orElseThrow()
+            * context.getAssignment().getMembersCount();
     return !spec.getAlgorithm().isEmpty()
         && spec.getDatasetName().isEmpty()
         && spec.getSyncMode() != SyncMode.SYNC_MODE_BARRIER
         && TuningSwitches.parse(spec).getBoolean("reassignment", true)
+        && listing.getEstimate().getMemoryBytes() <= memoryBytes / MEMORY_DIVISOR
         && !listing.hasUnevenSplits()
         && listing.computeMaxThreadBytes() / listing.getMinSplitBytes() >= MIN_SPLITS_PER_THREAD;
   }
 
   /** Lists the nearest first. The relation is symmetric. */
-  private List<Integer> listNeighbours() {
+  private List<Integer> listNeighbors() {
     int self = context.getMemberIndex();
-    return IntStream.rangeClosed(1, MAX_NEIGHBOUR_DISTANCE)
+    return IntStream.rangeClosed(1, MAX_NEIGHBOR_DISTANCE)
         .flatMap(distance -> IntStream.of(self + distance, self - distance))
         .map(index -> Math.floorMod(index, context.getAssignment().getMembersCount()))
         .distinct()

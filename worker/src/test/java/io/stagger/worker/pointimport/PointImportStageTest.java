@@ -88,7 +88,7 @@ class PointImportStageTest {
     "3, SYNC_MODE_PARTIAL, stored, 16, 16",
     "3, SYNC_MODE_BARRIER, '', 16, 16"
   })
-  void neighboursTakeTheUnreadSlicesOfASlowMember(
+  void neighborsTakeTheUnreadSlicesOfASlowMember(
       double slowdown,
       SyncMode syncMode,
       String datasetName,
