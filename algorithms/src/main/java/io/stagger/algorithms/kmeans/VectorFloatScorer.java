@@ -1,10 +1,15 @@
 package io.stagger.algorithms.kmeans;
 
+import static io.stagger.algorithms.kmeans.ScoreBatch.COLUMN_COUNT;
 import static io.stagger.algorithms.kmeans.VectorShapes.FLOATS;
 import static io.stagger.algorithms.kmeans.VectorShapes.LANES;
+import static io.stagger.algorithms.kmeans.VectorShapes.LONGS;
+import static io.stagger.algorithms.kmeans.VectorShapes.PREVENTS_HOISTING;
 
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorShuffle;
 
 /**
@@ -20,8 +25,9 @@ import jdk.incubator.vector.VectorShuffle;
  * direct one belongs to column j, and the swapped one to column j ^ 1.
  */
 record VectorFloatScorer(int pairCount) implements BlockScorer {
-  static final int TRAILER_LENGTH = 1;
-  static final VectorShuffle<Float> SWAP_PAIRS = VectorShuffle.fromOp(FLOATS, lane -> lane ^ 1);
+  private static final int TRAILER_LENGTH = 1;
+  private static final VectorShuffle<Float> SWAP_PAIRS =
+      VectorShuffle.fromOp(FLOATS, lane -> lane ^ 1);
 
   @Override
   public int getBlockWidth() {
@@ -63,9 +69,96 @@ record VectorFloatScorer(int pairCount) implements BlockScorer {
     }
   }
 
+  /** Unrolled by hand, since a vector is boxed if it crosses a call that is not inlined. */
   @Override
   public void computeScores(
       long[][] encodedRows, long[] block, ScoreBatch batch, int position, int columnOffset) {
-    VectorBlockProduct.computeScores(false, encodedRows, block, batch, position, columnOffset);
+    int stepCount = block.length / LANES - TRAILER_LENGTH;
+    int first = batch.fromIndex + position;
+    long[] row0 = encodedRows[batch.selectedRows[first]];
+    long[] row1 = encodedRows[batch.selectedRows[first + 1]];
+    long[] row2 = encodedRows[batch.selectedRows[first + 2]];
+    long[] row3 = encodedRows[batch.selectedRows[first + 3]];
+    long[] row4 = encodedRows[batch.selectedRows[first + 4]];
+    long[] row5 = encodedRows[batch.selectedRows[first + 5]];
+    FloatVector direct0 =
+        LongVector.fromArray(LONGS, block, stepCount * LANES).reinterpretAsFloats();
+    FloatVector direct1 = direct0;
+    FloatVector direct2 = direct0;
+    FloatVector direct3 = direct0;
+    FloatVector direct4 = direct0;
+    FloatVector direct5 = direct0;
+    FloatVector swapped0 = LongVector.broadcast(LONGS, row0[stepCount]).reinterpretAsFloats();
+    FloatVector swapped1 = LongVector.broadcast(LONGS, row1[stepCount]).reinterpretAsFloats();
+    FloatVector swapped2 = LongVector.broadcast(LONGS, row2[stepCount]).reinterpretAsFloats();
+    FloatVector swapped3 = LongVector.broadcast(LONGS, row3[stepCount]).reinterpretAsFloats();
+    FloatVector swapped4 = LongVector.broadcast(LONGS, row4[stepCount]).reinterpretAsFloats();
+    FloatVector swapped5 = LongVector.broadcast(LONGS, row5[stepCount]).reinterpretAsFloats();
+    for (int index = 0; index < stepCount; index++) {
+      FloatVector direct = LongVector.fromArray(LONGS, block, index * LANES).reinterpretAsFloats();
+      FloatVector swapped =
+          LongVector.fromArray(LONGS, block, index * LANES + LANES / 2).reinterpretAsFloats();
+      FloatVector point = LongVector.broadcast(LONGS, row0[index]).reinterpretAsFloats();
+      direct0 = point.fma(direct, direct0);
+      swapped0 = point.fma(swapped, swapped0);
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
+      point = LongVector.broadcast(LONGS, row1[index]).reinterpretAsFloats();
+      direct1 = point.fma(direct, direct1);
+      swapped1 = point.fma(swapped, swapped1);
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
+      point = LongVector.broadcast(LONGS, row2[index]).reinterpretAsFloats();
+      direct2 = point.fma(direct, direct2);
+      swapped2 = point.fma(swapped, swapped2);
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
+      point = LongVector.broadcast(LONGS, row3[index]).reinterpretAsFloats();
+      direct3 = point.fma(direct, direct3);
+      swapped3 = point.fma(swapped, swapped3);
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
+      point = LongVector.broadcast(LONGS, row4[index]).reinterpretAsFloats();
+      direct4 = point.fma(direct, direct4);
+      swapped4 = point.fma(swapped, swapped4);
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
+      point = LongVector.broadcast(LONGS, row5[index]).reinterpretAsFloats();
+      direct5 = point.fma(direct, direct5);
+      swapped5 = point.fma(swapped, swapped5);
+    }
+    int[] scoreBits = batch.scoreBits;
+    int offset = position * COLUMN_COUNT + columnOffset;
+    swapped0.rearrange(SWAP_PAIRS).add(direct0).reinterpretAsInts().intoArray(scoreBits, offset);
+    swapped1
+        .rearrange(SWAP_PAIRS)
+        .add(direct1)
+        .reinterpretAsInts()
+        .intoArray(scoreBits, offset + COLUMN_COUNT);
+    swapped2
+        .rearrange(SWAP_PAIRS)
+        .add(direct2)
+        .reinterpretAsInts()
+        .intoArray(scoreBits, offset + 2 * COLUMN_COUNT);
+    swapped3
+        .rearrange(SWAP_PAIRS)
+        .add(direct3)
+        .reinterpretAsInts()
+        .intoArray(scoreBits, offset + 3 * COLUMN_COUNT);
+    swapped4
+        .rearrange(SWAP_PAIRS)
+        .add(direct4)
+        .reinterpretAsInts()
+        .intoArray(scoreBits, offset + 4 * COLUMN_COUNT);
+    swapped5
+        .rearrange(SWAP_PAIRS)
+        .add(direct5)
+        .reinterpretAsInts()
+        .intoArray(scoreBits, offset + 5 * COLUMN_COUNT);
   }
 }

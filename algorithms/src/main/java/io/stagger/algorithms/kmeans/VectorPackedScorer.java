@@ -1,14 +1,22 @@
 package io.stagger.algorithms.kmeans;
 
+import static io.stagger.algorithms.kmeans.ScoreBatch.COLUMN_COUNT;
 import static io.stagger.algorithms.kmeans.VectorShapes.DOUBLES;
 import static io.stagger.algorithms.kmeans.VectorShapes.FLOATS;
 import static io.stagger.algorithms.kmeans.VectorShapes.INTS;
 import static io.stagger.algorithms.kmeans.VectorShapes.LANES;
+import static io.stagger.algorithms.kmeans.VectorShapes.LONGS;
+import static io.stagger.algorithms.kmeans.VectorShapes.PREVENTS_HOISTING;
 import static jdk.incubator.vector.VectorOperators.F2D;
+import static jdk.incubator.vector.VectorOperators.I2F;
+import static jdk.incubator.vector.VectorOperators.LSHL;
 
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 
@@ -40,24 +48,24 @@ import jdk.incubator.vector.VectorOperators;
  * <p>Each vector's <em>bias</em> is its share of that error, and is added to the dot product.
  */
 final class VectorPackedScorer implements BlockScorer {
-  static final double DIGIT_BASE = 0x1p19;
-  static final double SUM_OFFSET = 0x1.8p57;
+  private static final double DIGIT_BASE = 0x1p19;
+  private static final double SUM_OFFSET = 0x1.8p57;
 
   /** Adding and subtracting this rounds a small number to the nearest integer. */
-  static final double ROUNDING_OFFSET = 0x1.8p52;
+  private static final double ROUNDING_OFFSET = 0x1.8p52;
 
   /** Moves the 14 low bits of a sum to the top of an int, which then counts in units of 2^-13. */
-  static final int PRODUCT_SHIFT = 18;
+  private static final int PRODUCT_SHIFT = 18;
 
-  static final float PRODUCT_UNIT = 0x1p-13f;
+  private static final float PRODUCT_UNIT = 0x1p-13f;
 
-  static final VectorMask<Integer> EVEN_LANES = VectorMask.fromLong(INTS, 0x5555);
+  private static final VectorMask<Integer> EVEN_LANES = VectorMask.fromLong(INTS, 0x5555);
 
   // The trailer after a row's elements. That of a block has a vector of float32 for each field.
-  static final int NORM_OFFSET = 0;
-  static final int UNIT_OFFSET = 1;
-  static final int BIAS_OFFSET = 2;
-  static final int TRAILER_LENGTH = 3;
+  private static final int NORM_OFFSET = 0;
+  private static final int UNIT_OFFSET = 1;
+  private static final int BIAS_OFFSET = 2;
+  private static final int TRAILER_LENGTH = 3;
 
   /** Element i holds the dimensions i, elementCount + i and 2 elementCount + i. */
   private final int elementCount;
@@ -165,9 +173,162 @@ final class VectorPackedScorer implements BlockScorer {
             .reduceLanes(VectorOperators.ADD);
   }
 
+  /** Unrolled by hand, since a vector is boxed if it crosses a call that is not inlined. */
   @Override
   public void computeScores(
       long[][] encodedRows, long[] block, ScoreBatch batch, int position, int columnOffset) {
-    VectorBlockProduct.computeScores(true, encodedRows, block, batch, position, columnOffset);
+    int stepCount = block.length / LANES - TRAILER_LENGTH;
+    int first = batch.fromIndex + position;
+    long[] row0 = encodedRows[batch.selectedRows[first]];
+    long[] row1 = encodedRows[batch.selectedRows[first + 1]];
+    long[] row2 = encodedRows[batch.selectedRows[first + 2]];
+    long[] row3 = encodedRows[batch.selectedRows[first + 3]];
+    long[] row4 = encodedRows[batch.selectedRows[first + 4]];
+    long[] row5 = encodedRows[batch.selectedRows[first + 5]];
+    DoubleVector even0 =
+        LongVector.broadcast(LONGS, row0[stepCount + BIAS_OFFSET]).reinterpretAsDoubles();
+    DoubleVector even1 =
+        LongVector.broadcast(LONGS, row1[stepCount + BIAS_OFFSET]).reinterpretAsDoubles();
+    DoubleVector even2 =
+        LongVector.broadcast(LONGS, row2[stepCount + BIAS_OFFSET]).reinterpretAsDoubles();
+    DoubleVector even3 =
+        LongVector.broadcast(LONGS, row3[stepCount + BIAS_OFFSET]).reinterpretAsDoubles();
+    DoubleVector even4 =
+        LongVector.broadcast(LONGS, row4[stepCount + BIAS_OFFSET]).reinterpretAsDoubles();
+    DoubleVector even5 =
+        LongVector.broadcast(LONGS, row5[stepCount + BIAS_OFFSET]).reinterpretAsDoubles();
+    DoubleVector odd0 = even0;
+    DoubleVector odd1 = even1;
+    DoubleVector odd2 = even2;
+    DoubleVector odd3 = even3;
+    DoubleVector odd4 = even4;
+    DoubleVector odd5 = even5;
+    for (int index = 0; index < stepCount; index++) {
+      DoubleVector even = LongVector.fromArray(LONGS, block, index * LANES).reinterpretAsDoubles();
+      DoubleVector odd =
+          LongVector.fromArray(LONGS, block, index * LANES + LANES / 2).reinterpretAsDoubles();
+      DoubleVector point = LongVector.broadcast(LONGS, row0[index]).reinterpretAsDoubles();
+      even0 = point.fma(even, even0);
+      odd0 = point.fma(odd, odd0);
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
+      point = LongVector.broadcast(LONGS, row1[index]).reinterpretAsDoubles();
+      even1 = point.fma(even, even1);
+      odd1 = point.fma(odd, odd1);
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
+      point = LongVector.broadcast(LONGS, row2[index]).reinterpretAsDoubles();
+      even2 = point.fma(even, even2);
+      odd2 = point.fma(odd, odd2);
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
+      point = LongVector.broadcast(LONGS, row3[index]).reinterpretAsDoubles();
+      even3 = point.fma(even, even3);
+      odd3 = point.fma(odd, odd3);
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
+      point = LongVector.broadcast(LONGS, row4[index]).reinterpretAsDoubles();
+      even4 = point.fma(even, even4);
+      odd4 = point.fma(odd, odd4);
+      if (PREVENTS_HOISTING) {
+        VarHandle.acquireFence();
+      }
+      point = LongVector.broadcast(LONGS, row5[index]).reinterpretAsDoubles();
+      even5 = point.fma(even, even5);
+      odd5 = point.fma(odd, odd5);
+    }
+    int[] scoreBits = batch.scoreBits;
+    int offset = position * COLUMN_COUNT + columnOffset;
+    IntVector sums0 =
+        odd0.reinterpretAsLongs()
+            .lanewise(LSHL, 32)
+            .reinterpretAsInts()
+            .blend(even0.reinterpretAsInts(), EVEN_LANES);
+    IntVector sums1 =
+        odd1.reinterpretAsLongs()
+            .lanewise(LSHL, 32)
+            .reinterpretAsInts()
+            .blend(even1.reinterpretAsInts(), EVEN_LANES);
+    IntVector sums2 =
+        odd2.reinterpretAsLongs()
+            .lanewise(LSHL, 32)
+            .reinterpretAsInts()
+            .blend(even2.reinterpretAsInts(), EVEN_LANES);
+    IntVector sums3 =
+        odd3.reinterpretAsLongs()
+            .lanewise(LSHL, 32)
+            .reinterpretAsInts()
+            .blend(even3.reinterpretAsInts(), EVEN_LANES);
+    IntVector sums4 =
+        odd4.reinterpretAsLongs()
+            .lanewise(LSHL, 32)
+            .reinterpretAsInts()
+            .blend(even4.reinterpretAsInts(), EVEN_LANES);
+    IntVector sums5 =
+        odd5.reinterpretAsLongs()
+            .lanewise(LSHL, 32)
+            .reinterpretAsInts()
+            .blend(even5.reinterpretAsInts(), EVEN_LANES);
+    if (PREVENTS_HOISTING) {
+      VarHandle.acquireFence();
+    }
+    FloatVector norms =
+        LongVector.fromArray(LONGS, block, (stepCount + NORM_OFFSET) * LANES).reinterpretAsFloats();
+    FloatVector units =
+        LongVector.fromArray(LONGS, block, (stepCount + UNIT_OFFSET) * LANES).reinterpretAsFloats();
+    FloatVector biases =
+        LongVector.fromArray(LONGS, block, (stepCount + BIAS_OFFSET) * LANES).reinterpretAsFloats();
+    ((FloatVector) sums0.lanewise(LSHL, PRODUCT_SHIFT).convert(I2F, 0))
+        .fma(units, biases)
+        .fma(
+            LongVector.broadcast(LONGS, row0[stepCount + UNIT_OFFSET]).reinterpretAsFloats(),
+            norms.add(
+                LongVector.broadcast(LONGS, row0[stepCount + NORM_OFFSET]).reinterpretAsFloats()))
+        .reinterpretAsInts()
+        .intoArray(scoreBits, offset);
+    ((FloatVector) sums1.lanewise(LSHL, PRODUCT_SHIFT).convert(I2F, 0))
+        .fma(units, biases)
+        .fma(
+            LongVector.broadcast(LONGS, row1[stepCount + UNIT_OFFSET]).reinterpretAsFloats(),
+            norms.add(
+                LongVector.broadcast(LONGS, row1[stepCount + NORM_OFFSET]).reinterpretAsFloats()))
+        .reinterpretAsInts()
+        .intoArray(scoreBits, offset + COLUMN_COUNT);
+    ((FloatVector) sums2.lanewise(LSHL, PRODUCT_SHIFT).convert(I2F, 0))
+        .fma(units, biases)
+        .fma(
+            LongVector.broadcast(LONGS, row2[stepCount + UNIT_OFFSET]).reinterpretAsFloats(),
+            norms.add(
+                LongVector.broadcast(LONGS, row2[stepCount + NORM_OFFSET]).reinterpretAsFloats()))
+        .reinterpretAsInts()
+        .intoArray(scoreBits, offset + 2 * COLUMN_COUNT);
+    ((FloatVector) sums3.lanewise(LSHL, PRODUCT_SHIFT).convert(I2F, 0))
+        .fma(units, biases)
+        .fma(
+            LongVector.broadcast(LONGS, row3[stepCount + UNIT_OFFSET]).reinterpretAsFloats(),
+            norms.add(
+                LongVector.broadcast(LONGS, row3[stepCount + NORM_OFFSET]).reinterpretAsFloats()))
+        .reinterpretAsInts()
+        .intoArray(scoreBits, offset + 3 * COLUMN_COUNT);
+    ((FloatVector) sums4.lanewise(LSHL, PRODUCT_SHIFT).convert(I2F, 0))
+        .fma(units, biases)
+        .fma(
+            LongVector.broadcast(LONGS, row4[stepCount + UNIT_OFFSET]).reinterpretAsFloats(),
+            norms.add(
+                LongVector.broadcast(LONGS, row4[stepCount + NORM_OFFSET]).reinterpretAsFloats()))
+        .reinterpretAsInts()
+        .intoArray(scoreBits, offset + 4 * COLUMN_COUNT);
+    ((FloatVector) sums5.lanewise(LSHL, PRODUCT_SHIFT).convert(I2F, 0))
+        .fma(units, biases)
+        .fma(
+            LongVector.broadcast(LONGS, row5[stepCount + UNIT_OFFSET]).reinterpretAsFloats(),
+            norms.add(
+                LongVector.broadcast(LONGS, row5[stepCount + NORM_OFFSET]).reinterpretAsFloats()))
+        .reinterpretAsInts()
+        .intoArray(scoreBits, offset + 5 * COLUMN_COUNT);
   }
 }
