@@ -88,13 +88,6 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
   }
 
   @Override
-  public void refreshCache(KMeansModel model) {
-    if (model instanceof KMeansModel.Lloyd lloyd && !lloyd.isLastRound()) {
-      labels.renewBounds(lloyd);
-    }
-  }
-
-  @Override
   public ByteBuffer encodeCache() {
     WordBuffer buffer = encodeCombinedSums(labels.getEncodedLength());
     labels.writeTo(buffer, combinedFingerprint);

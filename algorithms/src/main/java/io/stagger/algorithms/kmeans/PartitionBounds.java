@@ -49,22 +49,6 @@ final class PartitionBounds {
    * valid. Returns the share of all pairs of a row and a group that they did not prune.
    */
   double updateLabels(CentroidIndex index, int[] labels, TileSearch search) {
-    return searchTiles(index, labels, search);
-  }
-
-  void renewBounds(CentroidIndex index, int[] labels, TileSearch search) {
-    float limit = 0.06f * relativeRange * computeMean(upperBounds, 0, upperBounds.length);
-    if (lastDrifts == null) return;
-    search.lookahead = new float[drifts.length];
-    for (int group = 0; group < drifts.length; group++)
-      search.lookahead[group] = Math.min(limit, 3 * lastDrifts[group]);
-    searchTiles(index, labels, search);
-    search.lookahead = null;
-  }
-
-  float[] lastDrifts;
-
-  private double searchTiles(CentroidIndex index, int[] labels, TileSearch search) {
     float range = relativeRange * computeMean(upperBounds, 0, upperBounds.length);
     boolean requantizes =
         searchCount < 2 || computeMean(drifts, 0, drifts.length) > MAX_DRIFT_SHARE * range;
@@ -104,7 +88,6 @@ final class PartitionBounds {
 
   /** Keeps the bounds valid for centroids that moved by {@code drift}. */
   void loosenBounds(CentroidDrift drift, int[] labels) {
-    lastDrifts = drift.byGroup();
     for (int group = 0; group < drifts.length; group++) {
       drifts[group] = addRoundingUp(drifts[group], drift.byGroup()[group]);
     }

@@ -88,14 +88,6 @@ final class PartitionLabels {
     fingerprint = model.fingerprint();
   }
 
-  /** Renews the bounds that will soon fail, if they refer to {@code model}. */
-  void renewBounds(KMeansModel.Lloyd model) {
-    PartitionBounds validBounds = bounds;
-    if (validBounds != null && fingerprint != null && fingerprint == model.fingerprint()) {
-      context.runSearch(search -> validBounds.renewBounds(model.index(), labels, search));
-    }
-  }
-
   /** Returns bounds that are valid for {@code index}, or null if pruning would not pay. */
   private @Nullable PartitionBounds prepareBounds(CentroidIndex index) {
     Version cached = findVersion(fingerprint);

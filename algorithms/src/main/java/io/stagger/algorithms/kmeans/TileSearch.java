@@ -36,7 +36,6 @@ final class TileSearch {
   private CentroidIndex index;
 
   private int firstRow;
-  float[] lookahead;
 
   TileSearch(ScorerSelector selector, int dimensionCount) {
     int capacity = PointTile.getRowCapacity(dimensionCount);
@@ -124,12 +123,7 @@ final class TileSearch {
     Arrays.fill(groupScoreBits, DistanceKernel.NO_SCORE_BITS);
     for (int group = 0; group < drifts.length; group++) {
       int count =
-          bounds.selectRows(
-              index.kernel,
-              group,
-              drifts[group] + (lookahead == null ? 0 : lookahead[group]),
-              thresholds,
-              batch.selectedRows);
+          bounds.selectRows(index.kernel, group, drifts[group], thresholds, batch.selectedRows);
       if (count > 0) {
         int endColumn = Math.min((group + 1) * groupSize, index.centroids.getCount());
         searchColumns(group * groupSize, endColumn, count, bounds, drifts);

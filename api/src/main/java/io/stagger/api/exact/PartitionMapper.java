@@ -37,12 +37,6 @@ public interface PartitionMapper<M> {
     return false;
   }
 
-  /**
-   * Uses idle time after {@link #combine} to make later maps cheaper. {@code model} is that of the
-   * last {@link #map}. Must not change the sums, and should cost about as much as that map.
-   */
-  default void refreshCache(M model) {}
-
   /** Encodes the cache and the combined sums for the next owner, if {@link #hasCache}. */
   default ByteBuffer encodeCache() {
     return ByteBuffer.allocate(0);
