@@ -14,6 +14,9 @@ final class PartitionBounds {
   /** Above this share of flagged rows, flagging costs more than loading the other rows. */
   private static final double MAX_FLAGGED_SHARE = 0.8;
 
+  /** If the previous search left more groups for each row, nearly every row would be flagged. */
+  private static final long MAX_FLAGGING_GROUPS_PER_ROW = 6;
+
   /** Lets an upper bound fall a little and still prune the groups just above it. */
   private static final int LEVELS_BELOW_BOUND = 8;
 
@@ -31,6 +34,7 @@ final class PartitionBounds {
   private final float relativeRange;
 
   private int searchCount;
+  private long previousPairCount;
 
   /** Creates bounds that prune nothing. */
   PartitionBounds(PointPartition partition, int groupCount) {
@@ -59,7 +63,8 @@ final class PartitionBounds {
     if (requantizes) {
       Arrays.fill(drifts, 0);
     }
-    boolean skipsRows = !requantizes;
+    boolean skipsRows =
+        !requantizes && previousPairCount < MAX_FLAGGING_GROUPS_PER_ROW * labels.length;
     long pairCount = 0;
     for (int tile = 0; tile < tiles.length; tile++) {
       search.beginTile(partition, tile * tileCapacity, index);
@@ -77,6 +82,7 @@ final class PartitionBounds {
       pairCount += searchFlaggedRows(tile, flags, thresholds, labels, search);
     }
     searchCount++;
+    previousPairCount = pairCount;
     return (double) pairCount / labels.length / drifts.length;
   }
 
@@ -97,7 +103,7 @@ final class PartitionBounds {
   }
 
   int getEncodedLength() {
-    return 1
+    return 3
         + upperBounds.length
         + drifts.length
         + Arrays.stream(tiles).mapToInt(TileBounds::getEncodedLength).sum();
@@ -105,6 +111,7 @@ final class PartitionBounds {
 
   void writeTo(WordBuffer buffer) {
     buffer.putInt(searchCount);
+    buffer.putLong(previousPairCount);
     buffer.putFloats(upperBounds);
     buffer.putFloats(drifts);
     for (TileBounds tile : tiles) {
@@ -114,6 +121,7 @@ final class PartitionBounds {
 
   void readFrom(WordBuffer buffer) {
     searchCount = buffer.getInt();
+    previousPairCount = buffer.getLong();
     buffer.getFloats(upperBounds);
     buffer.getFloats(drifts);
     for (TileBounds tile : tiles) {

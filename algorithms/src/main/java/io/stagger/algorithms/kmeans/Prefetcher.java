@@ -11,6 +11,7 @@ final class Prefetcher {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads.
   private long checksum;
 
+  /** Prefetches the centroids that the first {@code count} of {@code indexes} name. */
   void prefetchCentroids(Centroids centroids, int[] indexes, int count) {
     float[] values = centroids.getValues();
     int length = centroids.getDimensionCount();

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -84,6 +85,28 @@ class KMeansExactnessTest {
     Arrays.setAll(points, _ -> samplePoint(distribution, dimensionCount, random));
     assertMatchesReference(
         new KMeansFixture(points), createParameters(Arrays.copyOf(points, 520), 4), random);
+  }
+
+  /** Seeded runs start without bounds. A batch then holds up to 256 columns, and the last 16. */
+  @ParameterizedTest
+  @EnumSource
+  void matchesReferenceOnExtremeValuesWithSeveralPanels(Distribution distribution) {
+    Random random = new Random(distribution.name().hashCode());
+    float[][] points = new float[900][];
+    Arrays.setAll(points, _ -> samplePoint(distribution, 27, random));
+
+    assertMatchesReference(new KMeansFixture(points), createSeededParameters(520, 3, 1), random);
+  }
+
+  @Test
+  void matchesReferenceWhenGroupsSpanSeveralBatches() {
+    int clusterCount = 4400;
+    KMeansFixture fixture = KMeansFixture.generate(PointShape.TOPICS, 6000, 3);
+    assertThat(CentroidGroups.chooseGroupSize(clusterCount, 3))
+        .isGreaterThan(ScoreBatch.COLUMN_CAPACITY);
+
+    assertMatchesReference(
+        fixture, createParameters(Arrays.copyOf(fixture.points(), clusterCount), 3), new Random(1));
   }
 
   private static float[] samplePoint(Distribution distribution, int dimensionCount, Random random) {
