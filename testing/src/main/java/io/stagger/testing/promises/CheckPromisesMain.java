@@ -3,6 +3,7 @@ package io.stagger.testing.promises;
 import io.stagger.api.StaggerException;
 import io.stagger.cli.console.CommandRunner;
 import io.stagger.testing.process.ProcessCluster;
+import io.stagger.testing.process.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +52,8 @@ public final class CheckPromisesMain implements Callable<Integer> {
   @Option(
       names = "--clients",
       scope = ScopeType.INHERIT,
-      description = "The number of clients of PageRank and k-means. One more runs every algorithm.")
+      description =
+          "The number of clients of PageRank and k-means. Two more run the other workloads.")
   int clientCount = 4;
 
   @Option(names = "--faults", description = "The least number of faults.")
@@ -71,6 +73,9 @@ public final class CheckPromisesMain implements Callable<Integer> {
       description = "Inject only short faults, into coordinators, also while they recover.")
   boolean coordinatorsOnly;
 
+  @Option(names = "--s3", description = "Also use S3. Needs SeaweedFS's weed on the PATH.")
+  boolean usesS3;
+
   private CheckPromisesMain() {}
 
   public static void main(String[] arguments) {
@@ -80,13 +85,18 @@ public final class CheckPromisesMain implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     try (var cluster =
-        new ProcessCluster(directory.resolve("cluster"), coordinatorCount, workerCount)) {
+            new ProcessCluster(directory.resolve("cluster"), coordinatorCount, workerCount);
+        S3Server s3Server = usesS3 ? new S3Server(directory.resolve("s3")) : null) {
       cluster
           .getDirectory()
           .updateMachineSettings(Map.of("worker-threads", Integer.toString(workerThreadCount)));
       cluster.startNodes(cluster.listNodes());
       cluster.waitUntilHealthy();
       Recorder recorder = startRecording(cluster.getDirectory().path());
+      if (s3Server != null) {
+        s3Server.createBucket();
+        recorder.uploadInputs(s3Server);
+      }
       try (var load = new ClientLoad(recorder, seed, clientCount, true)) {
         new FaultSchedule(cluster, recorder, seed, coordinatorsOnly).injectFaults(faultCount, load);
       } catch (ExecutionException | TimeoutException e) {

@@ -7,6 +7,7 @@ import io.stagger.testing.process.ProcessCluster;
 import io.stagger.testing.promises.Event.Call;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -18,26 +19,33 @@ import java.util.random.RandomGenerator;
 /** Concurrent clients, each of which submits a job, follows it and reads results, until closed. */
 final class ClientLoad implements AutoCloseable {
   /** What one client does besides submitting and reading. */
-  private record Profile(List<Workload> workloads, boolean cancelsJobs, boolean exportsOnWorkers) {}
+  private record Profile(
+      List<Workload> workloads,
+      List<JobPlan.Source> sources,
+      boolean cancelsJobs,
+      boolean exportsOnWorkers) {}
 
   private final Recorder recorder;
   private final Set<String> activeKeys = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
   /**
-   * Starts {@code clientCount} clients of the nightly workloads, and one of all workloads and
-   * operations.
+   * Starts {@code clientCount} clients of the nightly workloads, one of all workloads and
+   * operations, and one of user jars and S3.
    *
    * @param sharesFileSystem whether the recorder can read what workers write to their own disks
    */
   ClientLoad(Recorder recorder, long seed, int clientCount, boolean sharesFileSystem) {
     this.recorder = recorder;
     var seeds = new SplittableRandom(seed);
-    for (int index = 0; index <= clientCount; index++) {
-      Profile profile =
-          index < clientCount
-              ? new Profile(Workload.NIGHTLY, false, false)
-              : new Profile(List.of(Workload.values()), true, sharesFileSystem);
+    List<JobPlan.Source> sources = JobPlan.Source.WITHOUT_S3;
+    List<Profile> profiles =
+        new ArrayList<>(
+            Collections.nCopies(clientCount, new Profile(Workload.NIGHTLY, sources, false, false)));
+    profiles.add(new Profile(List.of(Workload.values()), sources, true, sharesFileSystem));
+    profiles.add(new Profile(Workload.USER_JARS, recorder.listSources(), false, false));
+    for (int index = 0; index < profiles.size(); index++) {
+      Profile profile = profiles.get(index);
       String name = "seed%d-client%d".formatted(seed, index);
       RandomGenerator random = seeds.split();
       Thread.ofPlatform().daemon().name(name).start(() -> runClient(name, profile, random));
@@ -76,7 +84,7 @@ final class ClientLoad implements AutoCloseable {
               name + "-" + index,
               chooseElement(profile.workloads(), random),
               random.nextInt(3) == 0 ? Sync.BARRIER : Sync.PARTIAL,
-              chooseElement(List.of(JobPlan.Source.values()), random));
+              chooseElement(profile.sources(), random));
       activeKeys.add(plan.key());
       try {
         // A job draws a timing-dependent count of numbers, which must not change later plans.

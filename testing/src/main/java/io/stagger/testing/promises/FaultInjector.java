@@ -148,7 +148,7 @@ public record FaultInjector(ProcessCluster cluster, Recorder recorder, RandomGen
             "shortage-" + startMillis,
             Workload.PAGERANK_WEB,
             Sync.PARTIAL,
-            ClientLoad.chooseElement(List.of(JobPlan.Source.values()), random)));
+            ClientLoad.chooseElement(JobPlan.Source.WITHOUT_S3, random)));
     return () -> {
       recorder
           .getHistory()

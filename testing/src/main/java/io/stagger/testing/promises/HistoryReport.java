@@ -27,21 +27,27 @@ final class HistoryReport {
         calls.stream()
             .map(call ->
                 call.operation() + " " + (call.error() == null ? "OK" : call.error().code())));
+    List<JobPlan> completePlans = listPlans(calls, Call::showsCompletion);
+    List<JobPlan> reassignedPlans =
+        listPlans(calls, call -> call.job() != null && call.job().reassignedPartitions() > 0);
+    printCounts("Complete jobs", completePlans.stream().map(plan -> plan.workload().name()));
+    printCounts("Their sources", completePlans.stream().map(plan -> plan.source().name()));
+    printCounts(
+        "Jobs with reassignment", reassignedPlans.stream().map(plan -> plan.workload().name()));
     printCounts("Violations", violations.stream().map(violation -> violation.rule().name()));
-    long completeCount = countJobs(calls, Call::showsCompletion);
     System.out.printf(
         "%d faults, %d complete jobs (%d with reassignment), %d results and %d intermediate rounds read, %d violations%n",
         faults.size(),
-        completeCount,
-        countJobs(calls, call -> call.job() != null && call.job().reassignedPartitions() > 0),
+        completePlans.size(),
+        reassignedPlans.size(),
         calls.stream().filter(Call::hasFinalOutput).count(),
         calls.stream().filter(call -> call.output() != null && !call.showsCompletion()).count(),
         violations.size());
-    return violations.isEmpty() && completeCount > 0 ? 0 : 1;
+    return violations.isEmpty() && !completePlans.isEmpty() ? 0 : 1;
   }
 
-  private static long countJobs(List<Call> calls, Predicate<Call> condition) {
-    return calls.stream().filter(condition).map(Call::plan).distinct().count();
+  private static List<JobPlan> listPlans(List<Call> calls, Predicate<Call> condition) {
+    return calls.stream().filter(condition).map(Call::plan).distinct().toList();
   }
 
   private static void printCounts(String title, Stream<String> names) {

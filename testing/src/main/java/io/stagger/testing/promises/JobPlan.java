@@ -1,6 +1,7 @@
 package io.stagger.testing.promises;
 
 import io.stagger.client.model.Sync;
+import java.util.List;
 
 /** What a client submits under one idempotency key. */
 public record JobPlan(String key, Workload workload, Sync sync, Source source) {
@@ -9,6 +10,10 @@ public record JobPlan(String key, Workload workload, Sync sync, Source source) {
     /** Workers read the files. The client uploads them if the workers cannot. */
     FILES,
     UPLOAD,
-    DATASET
+    DATASET,
+    /** The input is on S3, and results are exported there. */
+    S3;
+
+    static final List<Source> WITHOUT_S3 = List.of(FILES, UPLOAD, DATASET);
   }
 }

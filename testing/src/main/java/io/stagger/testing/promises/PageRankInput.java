@@ -5,6 +5,7 @@ import io.stagger.client.JobRequest;
 import io.stagger.client.model.InputKind;
 import io.stagger.client.model.JobStatus;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.InputFile;
 import io.stagger.generator.graph.GraphGenerator;
 import io.stagger.generator.graph.GraphShape;
 import io.stagger.reference.pagerank.ExpectedRanks;
@@ -24,18 +25,26 @@ final class PageRankInput implements WorkloadInput {
 
   private static final int EDGE_COUNT = 200_000;
 
+  private final Workload workload;
   private final ExpectedRanks expectedRanks;
   private final @Nullable Path teleportFile;
 
   /** A copy that exists only until its job is accepted. One client at a time may use it. */
   private final Path submittedTeleportFile;
 
-  PageRankInput(Path directory, GraphShape shape, boolean hasTeleport, long seed)
-      throws IOException {
-    teleportFile = hasTeleport ? directory.resolveSibling("teleport.tsv") : null;
+  PageRankInput(Path directory, Workload workload, long seed) throws IOException {
+    this.workload = workload;
+    teleportFile =
+        workload == Workload.PAGERANK_TELEPORT ? directory.resolveSibling("teleport.tsv") : null;
     submittedTeleportFile = directory.resolveSibling("submitted-teleport.tsv");
     if (!Files.exists(directory)) {
+      GraphShape shape = workload == Workload.PAGERANK_HASHED ? GraphShape.HASHED : GraphShape.WEB;
       new GraphGenerator(shape, EDGE_COUNT, seed).writeShard(directory, PART_COUNT, 0, 1);
+      if (workload == Workload.PAGERANK_USER_JAR) {
+        for (InputFile file : WorkloadInput.listFiles(directory)) {
+          ParquetFiles.convertEdges(Path.of(file.name()));
+        }
+      }
       if (teleportFile != null) {
         Files.write(
             teleportFile,
@@ -54,11 +63,12 @@ final class PageRankInput implements WorkloadInput {
 
   @Override
   public JobRequest createRequest() {
-    // At the default interval, so short a job would commit only its final round.
     JobRequest request =
-        JobRequest.forAlgorithm("pagerank", InputKind.GRAPH)
-            .putParameter("tolerance", TOLERANCE)
-            .putTuning("checkpoint-interval-millis", 0);
+        JobRequest.forAlgorithm("pagerank", InputKind.GRAPH).putParameter("tolerance", TOLERANCE);
+    if (workload != Workload.PAGERANK_USER_JAR) {
+      // At the default interval, so short a job would commit only its final round.
+      request.putTuning("checkpoint-interval-millis", 0);
+    }
     if (teleportFile == null) {
       return request;
     }

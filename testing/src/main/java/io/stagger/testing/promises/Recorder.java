@@ -14,7 +14,9 @@ import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
 import io.stagger.client.model.Sync;
-import io.stagger.generator.graph.GraphShape;
+import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.file.InputFile;
+import io.stagger.testing.process.S3Server;
 import io.stagger.testing.promises.Event.Call;
 import io.stagger.testing.promises.Event.Operation;
 import java.io.IOException;
@@ -44,6 +46,7 @@ public final class Recorder {
   private final StaggerClient client;
   private final History history;
   private final Map<Workload, WorkloadInput> inputs = new ConcurrentHashMap<>();
+  private volatile @Nullable S3Server s3Server;
 
   /** Continues the history in {@code directory}, and generates missing inputs on first use. */
   public Recorder(Path clusterDirectory, Path directory, long seed, int centroidCount)
@@ -63,6 +66,21 @@ public final class Recorder {
 
   StaggerClient getClient() {
     return client;
+  }
+
+  /** Copies every input to {@code server}, for plans whose source is {@code S3}. */
+  void uploadInputs(S3Server server) throws IOException {
+    for (Workload workload : Workload.values()) {
+      getInput(workload);
+      for (InputFile file : WorkloadInput.listFiles(getInputDirectory(workload))) {
+        server.uploadFile(Path.of(file.name()), S3Server.BUCKET_URI + file.name());
+      }
+    }
+    s3Server = server;
+  }
+
+  List<JobPlan.Source> listSources() {
+    return s3Server == null ? JobPlan.Source.WITHOUT_S3 : List.of(JobPlan.Source.values());
   }
 
   /** Stores the input of each workload, for plans whose source is {@code DATASET}. */
@@ -106,6 +124,18 @@ public final class Recorder {
       case UPLOAD ->
           request.setInput(getJobInput(plan.workload())).setUploadMode(UploadMode.ALWAYS);
       case DATASET -> request.setDataset(getDatasetName(plan.workload()));
+      case S3 ->
+          request.setInput(
+              new JobInput(
+                  S3Server.BUCKET_URI + getInputDirectory(plan.workload()),
+                  plan.workload().getInputOptions()));
+    }
+    if (Workload.USER_JARS.contains(plan.workload())) {
+      request.putAttachment("jar", readUserJar());
+    }
+    if (plan.workload().inputKind == InputKind.GRAPH && plan.key().hashCode() % 2 == 0) {
+      // These jobs also cover rounds on stale inputs, which are off by default.
+      request.putTuning("max-staleness", 4);
     }
     if (plan.source() == JobPlan.Source.FILES && plan.workload().inputKind == InputKind.POINTS) {
       // These jobs also cover speculation, which is off by default.
@@ -143,7 +173,11 @@ public final class Recorder {
         plan,
         output ->
             client.exportResult(
-                jobId, new JobOutput(output.location(), Map.of("on-workers", "true"), false)));
+                jobId,
+                new JobOutput(
+                    output.location(),
+                    Map.of("on-workers", "true", "format", plan.workload().getOutputFormat()),
+                    false)));
   }
 
   Call cancelJob(JobPlan plan, String jobId) {
@@ -155,8 +189,16 @@ public final class Recorder {
       Operation operation, JobPlan plan, Function<JobOutput, JobStatus> export) throws IOException {
     Path parent = Files.createTempDirectory(directory, "output-" + plan.key() + "-");
     Path output = parent.resolve("output");
-    Response response =
-        makeCall(operation, plan, () -> export.apply(JobOutput.of(output.toString())));
+    boolean usesS3 = plan.source() == JobPlan.Source.S3;
+    var target =
+        new JobOutput(
+            (usesS3 ? S3Server.BUCKET_URI : "") + output,
+            Map.of("format", plan.workload().getOutputFormat()),
+            false);
+    Response response = makeCall(operation, plan, () -> export.apply(target));
+    if (usesS3) {
+      downloadOutput(target.location());
+    }
     Call call = response.call();
     OutputSummary summary = null;
     if (response.status() != null) {
@@ -195,6 +237,26 @@ public final class Recorder {
             call.error()));
   }
 
+  /** An output on S3 exists once its {@code job.json} does. */
+  private void downloadOutput(String uri) throws IOException {
+    FileAccess files = FileAccess.createUnrestricted();
+    if (files.isVisible(uri + "/job.json")) {
+      for (InputFile file : files.listFiles(uri)) {
+        Objects.requireNonNull(s3Server)
+            .downloadFile(
+                file.name(), Path.of(file.name().substring(S3Server.BUCKET_URI.length())));
+      }
+    }
+  }
+
+  private byte[] readUserJar() {
+    try {
+      return UserJar.readJar(directory.resolve("user-jar"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private record Response(Call call, @Nullable JobStatus status) {}
 
   private static Response makeCall(Operation operation, JobPlan plan, Supplier<JobStatus> request) {
@@ -225,10 +287,9 @@ public final class Recorder {
     Path path = getInputDirectory(workload);
     try {
       return switch (workload) {
-        case PAGERANK_WEB -> new PageRankInput(path, GraphShape.WEB, false, seed);
-        case PAGERANK_HASHED -> new PageRankInput(path, GraphShape.HASHED, false, seed);
-        case PAGERANK_TELEPORT -> new PageRankInput(path, GraphShape.WEB, true, seed);
-        case KMEANS_INIT -> new KMeansInput(path, false, seed, centroidCount);
+        case PAGERANK_WEB, PAGERANK_HASHED, PAGERANK_TELEPORT, PAGERANK_USER_JAR ->
+            new PageRankInput(path, workload, seed);
+        case KMEANS_INIT, KMEANS_USER_JAR -> new KMeansInput(path, false, seed, centroidCount);
         case KMEANS_SEEDED -> new KMeansInput(path, true, seed, centroidCount);
         case COMPONENTS, SHORTEST_PATHS, BREADTH_FIRST_SEARCH ->
             new TraversalInput(path, workload, seed);

@@ -17,7 +17,10 @@ record TableRows(List<String> lines) {
     List<String> lines = new ArrayList<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
       for (Path file : files) {
-        lines.addAll(Files.readAllLines(file));
+        lines.addAll(
+            file.toString().endsWith(".parquet")
+                ? ParquetFiles.readLines(file)
+                : Files.readAllLines(file));
       }
     }
     lines.sort(null);

@@ -16,15 +16,24 @@ public enum Workload {
   PAGERANK_TELEPORT(InputKind.GRAPH),
   COMPONENTS(InputKind.GRAPH),
   SHORTEST_PATHS(InputKind.GRAPH),
-  BREADTH_FIRST_SEARCH(InputKind.GRAPH);
+  BREADTH_FIRST_SEARCH(InputKind.GRAPH),
+  /** Reads and writes Parquet, and has the default checkpoint interval. */
+  PAGERANK_USER_JAR(InputKind.GRAPH),
+  KMEANS_USER_JAR(InputKind.POINTS);
 
   public static final List<Workload> NIGHTLY =
       List.of(PAGERANK_WEB, PAGERANK_HASHED, KMEANS_INIT, KMEANS_SEEDED);
+
+  static final List<Workload> USER_JARS = List.of(PAGERANK_USER_JAR, KMEANS_USER_JAR);
 
   final InputKind inputKind;
 
   Workload(InputKind inputKind) {
     this.inputKind = inputKind;
+  }
+
+  String getOutputFormat() {
+    return this == PAGERANK_USER_JAR ? "parquet" : "tsv";
   }
 
   Map<String, String> getInputOptions() {

@@ -6,37 +6,56 @@ import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.StageView;
+import io.stagger.formats.output.StagedOutput;
 import io.stagger.simulation.Simulator;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.ExportSpec;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.SyncMode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
  * One seeded history: PageRank and k-means run under random faults while a client reads their
  * committed rounds. Then every machine loses power, and the results must still be right.
+ *
+ * <p>The last 300 of each 1,000 seeds also have a {@link StragglerSchedule}, more faults, exports
+ * and a breadth-first search. The last 20 have a large cluster.
  */
 public final class ClusterSimulation {
+  private static final String JOB_JSON = "{\"%s\": 1}".formatted(StagedOutput.JOB_FILE_FIELD);
+
   private final Simulator simulator;
   private final RandomGenerator random;
   private final SimulatedCluster cluster;
   private final LogInvariants invariants;
   private final FaultInjector faults;
   private final SimulatedClient client;
+  private final boolean hasStragglers;
+  private final boolean hasExport;
 
   private ClusterSimulation(long seed) {
+    boolean isLarge = seed % 1000 >= 980;
+    hasExport = seed % 1000 >= 700;
+    hasStragglers = hasExport && !isLarge;
     simulator = new Simulator(seed);
     random = simulator.createRandom();
-    cluster = new SimulatedCluster(simulator, SimulatedCluster.Shape::drawShape, this::onLogEntry);
+    cluster =
+        new SimulatedCluster(
+            simulator,
+            isLarge ? SimulatedCluster.Shape::drawLargeShape : SimulatedCluster.Shape::drawShape,
+            this::onLogEntry);
     invariants = new LogInvariants(cluster);
     faults = new FaultInjector(simulator, cluster);
     client = new SimulatedClient(simulator, cluster);
@@ -64,18 +83,45 @@ public final class ClusterSimulation {
     if (random.nextBoolean()) {
       client.call(service -> service.submitJob(kMeansSpec));
     }
+    StragglerSchedule stragglers =
+        hasStragglers ? new StragglerSchedule(simulator, cluster, faults) : null;
     String pageRankId = runJob(pageRankSpec, pageRank);
     String kMeansId = runJob(kMeansSpec, kMeans);
+    if (stragglers != null) {
+      stragglers.stop();
+    }
 
     cluster.listNodes().forEach(NodeSlot::losePower);
     cluster.listNodes().forEach(NodeSlot::startIfStopped);
     faults.stop();
     pageRank.checkFinalResult(client.readRound(pageRankId, false));
     kMeans.checkFinalResult(client.readRound(kMeansId, false));
+    if (hasExport) {
+      Path output = directory.resolve("output");
+      exportResult(kMeansId, output);
+      faults.stop();
+      kMeans.checkExportedResult(output);
+      checkBreadthFirstSearch(new BreadthFirstWorkload(directory, random), output);
+    }
     if (random.nextInt(8) == 0) {
       checkGarbageCollection();
     }
     return new Outcome(simulator.getEventCount(), faults.getInjectedCount());
+  }
+
+  private void checkBreadthFirstSearch(BreadthFirstWorkload workload, Path earlierOutput)
+      throws IOException {
+    var stragglers = new StragglerSchedule(simulator, cluster, faults);
+    String jobId = runJob(randomizeSpec(workload.createSpec()), workload);
+    workload.checkFinalResult(client.readRound(jobId, false));
+    overwriteOnWorkers(jobId, earlierOutput);
+    stragglers.stop();
+    faults.stop();
+    workload.checkExportedResult(earlierOutput);
+    LogInvariants.require(
+        Files.notExists(earlierOutput.resolve("centroids.npy")),
+        "OverwriteLeavesNoOldFile",
+        "centroids.npy");
   }
 
   private JobSpec randomizeSpec(JobSpec.Builder spec) {
@@ -95,15 +141,13 @@ public final class ClusterSimulation {
   }
 
   private String runJob(JobSpec spec, Workload workload) {
+    faults.allowExtraFaults(4);
     JobView job = client.call(service -> service.submitJob(spec));
     JobSummary checkedRound = JobSummary.getDefaultInstance();
     while (job.getState() != JobState.JOB_STATE_COMPLETE) {
       JobView previous = job;
       if (job.hasFailure()) {
-        LogInvariants.require(
-            job.getFailure().getKind() == FailureKind.FAILURE_KIND_REFUSED,
-            "ValidJobsDoNotFail",
-            job.getFailure().getMessage() + "\n" + job.getFailure().getStackTrace());
+        requireRefusal(job);
       } else if (!job.getCommittedRound().equals(checkedRound)) {
         checkedRound = job.getCommittedRound();
         workload.checkCommittedRound(client.readRound(job.getId(), true));
@@ -116,6 +160,47 @@ public final class ClusterSimulation {
           job.getId());
     }
     return job.getId();
+  }
+
+  private void exportResult(String jobId, Path output) {
+    try (StagedOutput staged = StagedOutput.create(output.toString(), false)) {
+      runExport(
+          ExportSpec.newBuilder().setSourceJobId(jobId).setLocation(staged.getStagingLocation()));
+      staged.publish(JOB_JSON.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  private void overwriteOnWorkers(String jobId, Path output) {
+    runExport(
+        ExportSpec.newBuilder()
+            .setSourceJobId(jobId)
+            .setLocation(output.toString())
+            .putAllOptions(
+                Map.of("on-workers", "true", "overwrite", "true", "job-json", JOB_JSON)));
+  }
+
+  private void runExport(ExportSpec.Builder export) {
+    JobSpec spec =
+        JobSpec.newBuilder().setIdempotencyKey(export.getSourceJobId()).setExport(export).build();
+    JobView job = client.call(service -> service.submitJob(spec));
+    faults.allowExtraFaults(3);
+    for (int index = 0; index < 3; index++) {
+      faults.injectExtraFault();
+    }
+    while (job.getState() != JobState.JOB_STATE_COMPLETE) {
+      if (job.hasFailure()) {
+        requireRefusal(job);
+      }
+      client.sleep(Duration.ofMillis(100), job::toString);
+      job = client.call(service -> service.submitJob(spec));
+    }
+  }
+
+  private static void requireRefusal(JobView job) {
+    LogInvariants.require(
+        job.getFailure().getKind() == FailureKind.FAILURE_KIND_REFUSED,
+        "ValidJobsDoNotFail",
+        job.getFailure().getMessage() + "\n" + job.getFailure().getStackTrace());
   }
 
   private static String describeWait(JobView job) {

@@ -42,6 +42,7 @@ final class FaultInjector {
   private final List<WorkerSlot> damageableWorkers;
   private final List<Runnable> pendingEndings = new ArrayList<>();
   private int remainingCount;
+  private int remainingExtraCount;
   private int pendingCount;
   private int injectedCount;
 
@@ -64,8 +65,19 @@ final class FaultInjector {
   void onLogEntry() {
     if (remainingCount > 0 && random.nextInt(3) == 0) {
       remainingCount--;
-      pendingCount++;
-      simulator.schedule(drawDuration(0.3, 300), this::injectFault);
+      scheduleFault();
+    }
+  }
+
+  /** Sets how many of the next calls of {@link #injectExtraFault} have an effect. */
+  void allowExtraFaults(int count) {
+    remainingExtraCount = count;
+  }
+
+  void injectExtraFault() {
+    if (remainingExtraCount > 0) {
+      remainingExtraCount--;
+      scheduleFault();
     }
   }
 
@@ -86,6 +98,11 @@ final class FaultInjector {
 
   int getInjectedCount() {
     return injectedCount;
+  }
+
+  private void scheduleFault() {
+    pendingCount++;
+    simulator.schedule(drawDuration(0.3, 300), this::injectFault);
   }
 
   private void injectFault() {

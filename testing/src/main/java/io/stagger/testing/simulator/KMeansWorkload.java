@@ -78,6 +78,18 @@ final class KMeansWorkload implements Workload {
         labels.length + " labels");
   }
 
+  void checkExportedResult(Path directory) throws IOException {
+    LloydReference.Clustering expected =
+        LloydReference.computeClustering(points, initialCentroids, maxRounds);
+    int[] labels = NpyArray.read(directory.resolve("assignments.npy")).values().toIntArray();
+    float[] centroids = NpyArray.read(directory.resolve("centroids.npy")).values().toFloatArray();
+    require(
+        Arrays.equals(labels, expected.labels())
+            && Arrays.equals(centroids, flattenRows(expected.centroids())),
+        "ExportMatchesReference",
+        labels.length + " labels");
+  }
+
   private static void checkCentroids(Round round, LloydReference.Clustering expected) {
     float[][] slices =
         listSlices(round, "centroids").map(ResultValues::toFloatArray).toArray(float[][]::new);

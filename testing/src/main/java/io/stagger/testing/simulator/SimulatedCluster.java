@@ -57,6 +57,13 @@ final class SimulatedCluster {
           domainCount + (random.nextBoolean() ? 0 : random.nextInt(5)),
           3L << 30);
     }
+
+    /** Draws a shape with so many workers that an export uses relays. */
+    static Shape drawLargeShape(RandomGenerator random) {
+      Shape shape = drawShape(random);
+      return new Shape(
+          shape.settings, shape.domainCount, random.nextInt(36, 42), shape.workerMemoryBytes);
+    }
   }
 
   SimulatedCluster(

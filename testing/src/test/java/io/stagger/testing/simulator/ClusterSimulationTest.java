@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class ClusterSimulationTest {
   static LongStream listSeeds() {
-    return LongStream.range(0, 400);
+    return LongStream.concat(LongStream.range(0, 400), LongStream.rangeClosed(965, 980));
   }
 
   @ParameterizedTest(name = "bin/simulate {0} 1")

@@ -1,0 +1,96 @@
+package io.stagger.testing.process;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A SeaweedFS process that serves one bucket, without credentials, in a {@link VirtualNetwork}. */
+public final class S3Server implements AutoCloseable {
+  public static final String BUCKET_URI = "s3://bucket";
+
+  /** testing/isolated/bin/java gives the clients and the nodes the same URL. */
+  private static final String ENDPOINT_URL = "http://192.0.2.1:8333/";
+
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Process process;
+
+  /** Starts {@code weed} from the PATH. */
+  public S3Server(Path directory) throws IOException {
+    VirtualNetwork.checkIsolated();
+    Files.writeString(
+        Files.createDirectories(directory).resolve("s3.json"),
+        """
+        {"identities": [{"name": "anonymous", "actions": ["Admin", "Read", "List", "Write"]}]}
+        """);
+    process =
+        new ProcessBuilder(
+                "weed",
+                "server",
+                "-s3",
+                "-ip=" + VirtualNetwork.getClientAddress(),
+                "-dir=.",
+                "-s3.config=s3.json",
+                "-master.telemetry=false",
+                "-master.peers=none",
+                "-volume.minFreeSpace=0",
+                "-volume.max=32")
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("weed.log").toFile())
+            .start();
+  }
+
+  /** Waits until the server answers, and creates the bucket. */
+  public void createBucket() throws Exception {
+    Polling.waitUntil(
+        "the S3 server creates " + BUCKET_URI,
+        ProcessCluster.RECOVERY_TIMEOUT,
+        () -> {
+          try {
+            return sendRequest(BUCKET_URI, "PUT", BodyPublishers.noBody());
+          } catch (IOException e) {
+            return e;
+          }
+        },
+        byte[].class::isInstance);
+  }
+
+  public void uploadFile(Path file, String uri) throws IOException {
+    sendRequest(uri, "PUT", BodyPublishers.ofFile(file));
+  }
+
+  public void downloadFile(String uri, Path file) throws IOException {
+    Files.createDirectories(file.getParent());
+    Files.write(file, sendRequest(uri, "GET", BodyPublishers.noBody()));
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+    client.close();
+  }
+
+  private byte[] sendRequest(String uri, String method, HttpRequest.BodyPublisher body)
+      throws IOException {
+    URI url = URI.create(uri.replace("s3://", ENDPOINT_URL));
+    try {
+      HttpResponse<byte[]> response =
+          client.send(
+              HttpRequest.newBuilder(url).method(method, body).build(),
+              HttpResponse.BodyHandlers.ofByteArray());
+      if (response.statusCode() != 200) {
+        throw new IOException("the S3 server responded " + response);
+      }
+      return response.body();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("%s %s was interrupted".formatted(method, url), e);
+    }
+  }
+}
