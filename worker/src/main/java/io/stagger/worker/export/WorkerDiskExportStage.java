@@ -2,6 +2,7 @@ package io.stagger.worker.export;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.StaggerException;
+import io.stagger.api.result.ResultPart;
 import io.stagger.formats.file.FileAccess;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.formats.output.StagedOutput;
@@ -15,21 +16,22 @@ import io.stagger.worker.input.MemberTree;
 import io.stagger.worker.stage.AbsentHostsException;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.WorkQueue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes each part of a result to the output directory on the disk of a worker that holds it.
+ * Writes each part of a result to the output directory on the disk of a worker that holds it. The
+ * second holder of a block steals the parts that the first has not started.
  *
  * <p>The members on one file system share a staging directory, which the member that created it
  * publishes. None does so until all have written their parts and the root has committed a
@@ -51,10 +53,11 @@ final class WorkerDiskExportStage implements Stage {
   private final int member;
   private final MemberTree tree;
   private final DecodedBlocks blocks;
-  private final Deque<ExportTask> queue = new ArrayDeque<>();
+  private final List<ExportTask> tasks;
+  private @Nullable WorkQueue<ExportTask> queue;
   private @Nullable StagedOutput output;
 
-  /** The own writer threads and the children that have not finished writing. */
+  /** The own writer threads, their file commits and the children that have not finished writing. */
   private int writingCount;
 
   /** The directories of this member and of the children that have finished writing. */
@@ -72,6 +75,7 @@ final class WorkerDiskExportStage implements Stage {
     member = context.getMemberIndex();
     tree = new MemberTree(context.getGroups());
     blocks = new DecodedBlocks(context);
+    tasks = ExportTask.listTasks(context);
     writingCount = tree.listChildren(member).length + context.getThreadCount();
     publishingCount = tree.listChildren(member).length + 1;
   }
@@ -82,9 +86,7 @@ final class WorkerDiskExportStage implements Stage {
       throw StaggerException.invalidInput(
           "an output on the workers' disks must be an absolute path, but is " + spec.getLocation());
     }
-    ExportTask.listTasks(context).stream()
-        .filter(task -> task.candidates().getFirst() == member)
-        .forEach(queue::add);
+    queue = new TaskStealing(context).createQueue(tasks);
     context.runBlocking(
         this::createOutput,
         created -> {
@@ -107,6 +109,11 @@ final class WorkerDiskExportStage implements Stage {
         addDirectories(message.getDirectoryCount(), message.getReplacesOutput());
         onWritten();
       }
+      case KIND_STEAL_REQUEST -> getQueue().onRequest(sender);
+      case KIND_STEAL_GRANT ->
+          getQueue()
+              .onGrant(sender, message.getGrantedTasksList().stream().map(tasks::get).toList());
+      case KIND_DRAINED -> getQueue().onDrained(sender);
       case KIND_PUBLISH -> publishOutput();
       case KIND_PUBLISHED -> onPublished();
       default -> throw new InvalidProtocolBufferException("unexpected kind " + message.getKind());
@@ -150,26 +157,38 @@ final class WorkerDiskExportStage implements Stage {
     }
   }
 
+  private WorkQueue<ExportTask> getQueue() {
+    return Objects.requireNonNull(queue);
+  }
+
   private void runNextTask(ResultWriter writer) {
-    ExportTask task = queue.pollFirst();
-    if (task == null) {
-      onWritten();
-      return;
-    }
-    blocks.readParts(
-        task.block(),
-        parts ->
-            context.compute(
-                "write result",
-                () -> {
-                  writer.commitFiles(
-                      writer.writeTables(parts, task.index(), task.chunk(), task.chunkCount()));
-                  if (task.chunk() == 0) {
-                    writer.writeArrayParts(parts);
-                  }
-                  return task;
-                },
-                _ -> runNextTask(writer)));
+    getQueue()
+        .requestTask(next ->
+            next.ifPresentOrElse(
+                task -> blocks.readParts(task.block(), parts -> writeParts(writer, task, parts)),
+                this::onWritten));
+  }
+
+  private void writeParts(ResultWriter writer, ExportTask task, List<ResultPart> parts) {
+    // The commit must not retain the decoded tables, since commits may queue behind a slow disk.
+    List<ResultPart> arrays =
+        parts.stream()
+            .filter(part -> task.chunk() == 0 && part instanceof ResultPart.ArraySlice)
+            .toList();
+    context.compute(
+        "write result",
+        () -> writer.writeTables(parts, task.index(), task.chunk(), task.chunkCount()),
+        tables -> {
+          writingCount++;
+          context.runBlocking(
+              () -> {
+                writer.commitFiles(tables);
+                writer.writeArrayParts(arrays);
+                return task;
+              },
+              _ -> onWritten());
+          runNextTask(writer);
+        });
   }
 
   private void onWritten() {

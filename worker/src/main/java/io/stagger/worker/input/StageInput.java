@@ -10,6 +10,7 @@ import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.InputMessage;
 import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.WorkQueue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,10 +43,10 @@ public final class StageInput {
   private final ListingRules rules;
   private final SplitResolver resolver;
   private final List<Listing> partialListings = new ArrayList<>();
-  private final List<Consumer<SplitQueue>> earlyMessages = new ArrayList<>();
+  private final List<Consumer<WorkQueue<FileRange>>> earlyMessages = new ArrayList<>();
   private @Nullable Callbacks callbacks;
   private @Nullable Committed committed;
-  private @Nullable SplitQueue queue;
+  private @Nullable WorkQueue<FileRange> queue;
 
   /** {@code wrapper} embeds a message in the stage's own message type. */
   public StageInput(
@@ -81,9 +82,9 @@ public final class StageInput {
       }
       context.compute("plan splits", () -> planSplits(payload), this::onCommitted);
     } else if (queue == null) {
-      earlyMessages.add(created -> created.onMessage(sender, message));
+      earlyMessages.add(created -> SplitStealing.deliverMessage(created, sender, message));
     } else {
-      queue.onMessage(sender, message);
+      SplitStealing.deliverMessage(queue, sender, message);
     }
   }
 
@@ -95,7 +96,7 @@ public final class StageInput {
     if (queue == null) {
       queue = createQueue(Objects.requireNonNull(committed));
     }
-    queue.requestSplit(split ->
+    queue.requestTask(split ->
         split.ifPresentOrElse(
             range -> resolveRange(range, onSplit),
             () -> context.getEventLoop().execute(onExhausted)));
@@ -169,21 +170,20 @@ public final class StageInput {
     Objects.requireNonNull(callbacks).onListed().accept(result.plan());
   }
 
-  private SplitQueue createQueue(Committed result) {
+  private WorkQueue<FileRange> createQueue(Committed result) {
     long splitCount =
         Math.max(
             (long) SPLITS_PER_THREAD * context.getThreadCount(),
             result.plan().getAssignedBytes(member) / MAX_SPLIT_BYTES);
     InputListing plan = result.plan();
-    int[] peers = SplitQueue.listPeers(context.getGroups(), member);
-    SplitQueue created =
-        new SplitQueue(
+    int[] peers = SplitStealing.listPeers(context.getGroups(), member);
+    WorkQueue<FileRange> created =
+        new WorkQueue<>(
             plan.listRuns(member, splitCount).stream().flatMap(List::stream).toList(),
             IntStream.of(peers).filter(peer -> plan.canReadAnyRange(peer, member)).toArray(),
             IntStream.of(peers).filter(peer -> plan.canReadAnyRange(member, peer)).toArray(),
             context.getThreadCount(),
-            plan::canRead,
-            (peer, message) -> context.send(peer, wrapper.apply(message)));
+            new SplitStealing(plan, (peer, message) -> context.send(peer, wrapper.apply(message))));
     earlyMessages.forEach(message -> message.accept(created));
     earlyMessages.clear();
     return created;

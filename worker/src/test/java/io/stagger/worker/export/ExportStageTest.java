@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -109,6 +110,23 @@ class ExportStageTest {
     }
 
     assertThat(directory.resolve("shared/out/job.json")).content().contains("second");
+  }
+
+  @Test
+  void replicaHoldersWriteThePartsOfASlowMemberExactlyOnce() throws IOException {
+    harness.setTaskDuration(_ -> Duration.ofMillis(50));
+    harness.getProcess(2).setSlowdown(10);
+
+    startDiskExport("job", member -> "disk-" + member);
+    harness.awaitFinalCommit();
+
+    assertThat(directory.resolve("disk-2/out/ranks").toFile().list()).hasSize(1);
+    try (Stream<Path> files = Files.walk(directory)) {
+      assertThat(files.map(file -> file.getFileName().toString()))
+          .filteredOn(name -> name.startsWith("part-"))
+          .doesNotHaveDuplicates()
+          .hasSize(2 * BLOCK_COUNT);
+    }
   }
 
   private void assertJobOnEveryDisk(String jobId) {

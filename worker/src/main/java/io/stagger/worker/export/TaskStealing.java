@@ -1,0 +1,58 @@
+package io.stagger.worker.export;
+
+import io.stagger.worker.export.proto.ExportMessage;
+import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.WorkQueue;
+import java.util.List;
+
+/**
+ * The peers and messages of a {@link WorkQueue} in which a task's second candidate may steal it.
+ */
+record TaskStealing(StageContext context) implements WorkQueue.Peers<ExportTask> {
+  WorkQueue<ExportTask> createQueue(List<ExportTask> tasks) {
+    List<ExportTask> ownTasks = selectTasks(tasks, 0);
+    return new WorkQueue<>(
+        ownTasks,
+        listCandidates(ownTasks, 1),
+        listCandidates(selectTasks(tasks, 1), 0),
+        context.getThreadCount(),
+        this);
+  }
+
+  private List<ExportTask> selectTasks(List<ExportTask> tasks, int candidateIndex) {
+    return tasks.stream()
+        .filter(task -> task.candidates().get(candidateIndex) == context.getMemberIndex())
+        .toList();
+  }
+
+  private static int[] listCandidates(List<ExportTask> tasks, int candidateIndex) {
+    return tasks.stream()
+        .mapToInt(task -> task.candidates().get(candidateIndex))
+        .distinct()
+        .toArray();
+  }
+
+  @Override
+  public boolean canRunTask(int peer, ExportTask task) {
+    return task.candidates().contains(peer);
+  }
+
+  @Override
+  public void sendRequest(int peer) {
+    context.send(
+        peer, ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_STEAL_REQUEST).build());
+  }
+
+  @Override
+  public void sendGrant(int peer, List<ExportTask> tasks) {
+    ExportMessage.Builder grant =
+        ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_STEAL_GRANT);
+    tasks.forEach(task -> grant.addGrantedTasks(task.index()));
+    context.send(peer, grant.build());
+  }
+
+  @Override
+  public void sendDrained(int peer) {
+    context.send(peer, ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_DRAINED).build());
+  }
+}
