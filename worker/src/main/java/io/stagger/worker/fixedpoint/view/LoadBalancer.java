@@ -45,8 +45,6 @@ final class LoadBalancer {
   /** A return costs more, since one member loads all partitions that move. */
   private static final double MIN_SAVED_ROUNDS_FOR_RETURN = 2;
 
-  private static final int MAX_EXTRA_LOADS = 3;
-
   /** Partitions return to a recovered member only after a view has lasted this long. */
   private static final long MIN_NANOS_BEFORE_RETURN = 1_000_000_000;
 
@@ -55,13 +53,19 @@ final class LoadBalancer {
   private final long viewStartNanos;
   private final long[] busyNanos;
   private final double[] delayNanos;
+
+  private final double targetTime;
   private long updateNanos;
+  private long nextPlanNanos;
 
   LoadBalancer(View view, int memberCount, Duration minDelay, long nowNanos) {
     minDelayNanos = (double) minDelay.toNanos();
     this.view = view;
     viewStartNanos = nowNanos;
     updateNanos = nowNanos;
+    nextPlanNanos = nowNanos;
+    double meanPartitionCount = (double) view.getPartitionCount() / view.listActiveMembers().length;
+    targetTime = LoadPlan.predictRoundTime(meanPartitionCount, 1);
     busyNanos = new long[memberCount];
     delayNanos = new double[memberCount];
   }
@@ -70,21 +74,31 @@ final class LoadBalancer {
   Optional<LoadPolicy.Builder> revisePolicy(
       Map<Integer, MemberProgress> progress, LagMonitor.Forecast forecast, long nowNanos) {
     double[] slowdowns = estimateSlowdowns(progress.values());
-    double meanCount = (double) view.getPartitionCount() / view.listActiveMembers().length;
-    double targetTime = LoadPlan.predictRoundTime(meanCount, 1);
-    double maxDelayNanos =
-        addDelays(progress.values(), slowdowns, MIN_SLOWDOWN * targetTime, nowNanos);
-    double changeNanos = computeRequiredDelayNanos(forecast);
-    boolean lagging = maxDelayNanos >= changeNanos;
+    boolean lagging =
+        addDelays(progress.values(), slowdowns, MIN_SLOWDOWN * targetTime, nowNanos)
+            >= computeRequiredDelayNanos(forecast);
     // While a member sweeps, none can start the next round, so all end the view in the same one.
     boolean withinRound =
         forecast.round() == 0 || progress.values().stream().anyMatch(MemberProgress::getSweeping);
-    if (!withinRound || !(lagging || hasRecoveredMember(slowdowns, nowNanos))) {
+    if (!withinRound
+        || nowNanos - nextPlanNanos < 0
+        || !(lagging || hasRecoveredMember(slowdowns, nowNanos))) {
       return Optional.empty();
     }
-    double[] measuredSlowdowns = slowdowns.clone();
+    // A plan visits every partition, which is too slow for each tick of a large cluster.
+    nextPlanNanos = nowNanos + (long) (minDelayNanos / 4);
+    return planPolicy(progress, forecast, slowdowns, lagging);
+  }
+
+  private Optional<LoadPolicy.Builder> planPolicy(
+      Map<Integer, MemberProgress> progress,
+      LagMonitor.Forecast forecast,
+      double[] measuredSlowdowns,
+      boolean lagging) {
+    double minDonorDelayNanos = computeRequiredDelayNanos(forecast) / 4;
+    double[] slowdowns = measuredSlowdowns.clone();
     for (int member = 0; member < slowdowns.length; member++) {
-      if (view.getCapacity(member) == 1 && delayNanos[member] < changeNanos / 4) {
+      if (view.getCapacity(member) == 1 && delayNanos[member] < minDonorDelayNanos) {
         // With so little evidence, the member keeps its partitions.
         double fittingSlowdown =
             targetTime / LoadPlan.predictRoundTime(view.listPartitions(member).length, 1);
@@ -95,9 +109,7 @@ final class LoadBalancer {
     LoadPlan plan = new LoadPlan(view, slowdowns, index -> listReceivers(index, progress));
     double currentTime = plan.predictRoundTime(measuredSlowdowns);
     // All members wait while a receiver loads its partitions, so none gets far more than its share.
-    plan.balanceLoad(
-        targetTime,
-        lagging ? MAX_EXTRA_LOADS + (int) (meanCount / slowdowns.length) : Integer.MAX_VALUE);
+    plan.balanceLoad(targetTime, lagging ? plan.computeEvenShare() + 1 : Integer.MAX_VALUE);
     double saving = 1 - plan.predictRoundTime(measuredSlowdowns) / currentTime;
     boolean worthwhile =
         saving > (lagging ? MIN_SAVING : 0)

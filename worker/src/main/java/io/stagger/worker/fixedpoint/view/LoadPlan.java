@@ -3,6 +3,7 @@ package io.stagger.worker.fixedpoint.view;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,16 @@ final class LoadPlan {
             member -> predictRoundTime(partitions.get(member).size(), actualSlowdowns[member]))
         .max()
         .orElseThrow();
+  }
+
+  /** Returns the partitions of slow members in excess of their speed, for each other member. */
+  int computeEvenShare() {
+    double excessCount =
+        IntStream.range(0, slowdowns.length)
+            .mapToDouble(member -> partitions.get(member).size() * (1 - 1 / slowdowns[member]))
+            .sum();
+    long healthyCount = Arrays.stream(slowdowns).filter(slowdown -> slowdown == 1).count();
+    return Math.max(1, (int) Math.round(excessCount / (double) Math.max(1, healthyCount)));
   }
 
   /** Returns the new owner of each partition that the plan has moved. */

@@ -31,7 +31,7 @@ public final class SpeedMeter {
   public float getSpeed() {
     float[] sorted = Arrays.copyOf(samples, (int) Math.min(sampleCount, SAMPLE_COUNT));
     Arrays.sort(sorted);
-    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+    return sorted.length < 2 ? 0 : sorted[sorted.length / 2];
   }
 
   /** Returns the work that a task should do before it is recorded. */
