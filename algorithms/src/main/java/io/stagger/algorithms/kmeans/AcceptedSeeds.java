@@ -1,42 +1,66 @@
 package io.stagger.algorithms.kmeans;
 
 import io.stagger.api.points.PointPartition;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * The seeds during one replay of {@link SeedSelector}, and each candidate's distance to those that
- * the replay has accepted. All candidates are compared with each full batch of seeds by a blocked
- * search. A candidate is compared with the seeds after the last batch on demand.
+ * the replay has accepted. A <em>chunk</em> of consecutive candidates is compared with each full
+ * batch of seeds by a blocked search, once one of them is needed; about half never are. A candidate
+ * is compared with the seeds after the last batch on its own.
  */
 final class AcceptedSeeds {
   private static final int BATCH_SIZE = 256;
+  private static final int CHUNK_SIZE = 2 * ScoreBatch.ROW_CAPACITY;
 
   private final JobContext context;
-  private final PointPartition candidates;
-  private final PartitionLabels labels;
+  private final List<long[]> encodedCandidates;
+  private final IdentityHashMap<long[], Integer> indexByCandidate;
+  private final List<CentroidIndex> batches = new ArrayList<>();
+  private final Map<Integer, Chunk> chunks = new HashMap<>();
   private final int dimensionCount;
   private final float[] seeds;
-
-  /** Each candidate's scaled squared distance to the nearest seed of the full batches. */
-  private final float[] batchDistances;
-
   private final NearestCentroids intervals;
   private final float[] point;
+  private final int previousSeedCount;
   private int seedCount;
-  private int firstUnbatchedSeed;
 
-  AcceptedSeeds(Centroids previous, PointPartition candidates, JobContext context) {
+  private static final class Chunk {
+    final PointPartition points;
+
+    /** Each candidate's scaled squared distance to the nearest seed of the searched batches. */
+    final float[] distances;
+
+    int searchedBatchCount;
+
+    Chunk(PointPartition points) {
+      this.points = points;
+      distances = new float[points.rowCount()];
+      Arrays.fill(distances, Float.POSITIVE_INFINITY);
+    }
+  }
+
+  /** {@code encodedCandidates} should be in the order of their first use. */
+  AcceptedSeeds(Centroids previous, List<long[]> encodedCandidates, JobContext context) {
     this.context = context;
-    this.candidates = candidates;
-    labels = new PartitionLabels(candidates, context);
-    dimensionCount = candidates.dimensionCount();
+    this.encodedCandidates = encodedCandidates;
+    indexByCandidate = new IdentityHashMap<>(encodedCandidates.size());
+    for (long[] encoded : encodedCandidates) {
+      indexByCandidate.put(encoded, indexByCandidate.size());
+    }
+    dimensionCount = previous.getDimensionCount();
     seeds = Arrays.copyOf(previous.getValues(), context.settings.clusterCount() * dimensionCount);
-    batchDistances = new float[candidates.rowCount()];
-    Arrays.fill(batchDistances, Float.POSITIVE_INFINITY);
     intervals = new NearestCentroids(0, dimensionCount);
     point = new float[dimensionCount];
-    seedCount = previous.getCount();
-    firstUnbatchedSeed = seedCount;
+    previousSeedCount = previous.getCount();
+    seedCount = previousSeedCount;
   }
 
   boolean isComplete() {
@@ -47,19 +71,28 @@ final class AcceptedSeeds {
     return copySeeds(0);
   }
 
-  void acceptCandidate(int candidate) {
-    candidates.copyRow(candidate, seeds, seedCount * dimensionCount);
+  void acceptCandidate(long[] encoded) {
+    int candidate = getIndex(encoded);
+    getChunk(candidate).points.copyRow(candidate % CHUNK_SIZE, seeds, seedCount * dimensionCount);
     seedCount++;
   }
 
   /** Returns the squared distance to the nearest accepted seed, or infinity. */
-  double computeMinDistance(int candidate) {
-    if (seedCount - firstUnbatchedSeed == BATCH_SIZE) {
-      searchBatch();
+  double computeMinDistance(long[] encoded) {
+    int candidate = getIndex(encoded);
+    if (seedCount == getFirstSeed(batches.size() + 1)) {
+      Centroids batch = copySeeds(seedCount - BATCH_SIZE);
+      batches.add(
+          new CentroidIndex(
+              batch, CentroidGroups.groupInIndexOrder(batch), context.scale, context.kernel));
     }
-    candidates.copyRow(candidate, point, 0);
-    float minimum = batchDistances[candidate];
-    for (int seed = firstUnbatchedSeed; seed < seedCount; seed++) {
+    Chunk chunk = getChunk(candidate);
+    while (chunk.searchedBatchCount < batches.size()) {
+      searchBatch(chunk, chunk.searchedBatchCount++);
+    }
+    chunk.points.copyRow(candidate % CHUNK_SIZE, point, 0);
+    float minimum = chunk.distances[candidate % CHUNK_SIZE];
+    for (int seed = getFirstSeed(batches.size()); seed < seedCount; seed++) {
       float estimate =
           context.kernel.computeSquaredDistance(
               point, 0, seeds, seed, dimensionCount, context.scale);
@@ -71,17 +104,37 @@ final class AcceptedSeeds {
     return (double) minimum / context.scale / context.scale;
   }
 
-  private void searchBatch() {
-    Centroids batch = copySeeds(firstUnbatchedSeed);
-    labels.updateWithoutPruning(
-        new CentroidIndex(
-            batch, CentroidGroups.groupInIndexOrder(batch), context.scale, context.kernel));
-    for (int candidate = 0; candidate < batchDistances.length; candidate++) {
-      candidates.copyRow(candidate, point, 0);
-      float distance = computePortableDistance(firstUnbatchedSeed + labels.getLabels()[candidate]);
-      batchDistances[candidate] = Math.min(batchDistances[candidate], distance);
+  private int getIndex(long[] encoded) {
+    return Objects.requireNonNull(indexByCandidate.get(encoded));
+  }
+
+  private int getFirstSeed(int batch) {
+    return previousSeedCount + batch * BATCH_SIZE;
+  }
+
+  private Chunk getChunk(int candidate) {
+    return chunks.computeIfAbsent(candidate / CHUNK_SIZE, this::decodeChunk);
+  }
+
+  private Chunk decodeChunk(int index) {
+    int rowCount = Math.min(CHUNK_SIZE, encodedCandidates.size() - index * CHUNK_SIZE);
+    MemorySegment values = MemorySegment.ofArray(new float[rowCount * dimensionCount]);
+    long rowBytes = (long) dimensionCount * Float.BYTES;
+    for (int row = 0; row < rowCount; row++) {
+      MemorySegment pairs = MemorySegment.ofArray(encodedCandidates.get(index * CHUNK_SIZE + row));
+      MemorySegment.copy(pairs, 0, values, row * rowBytes, rowBytes);
     }
-    firstUnbatchedSeed = seedCount;
+    return new Chunk(new PointPartition(0, rowCount, dimensionCount, values));
+  }
+
+  private void searchBatch(Chunk chunk, int batch) {
+    PartitionLabels labels = new PartitionLabels(chunk.points, context);
+    labels.updateWithoutPruning(batches.get(batch));
+    for (int row = 0; row < chunk.distances.length; row++) {
+      chunk.points.copyRow(row, point, 0);
+      float distance = computePortableDistance(getFirstSeed(batch) + labels.getLabels()[row]);
+      chunk.distances[row] = Math.min(chunk.distances[row], distance);
+    }
   }
 
   /** Uses plain float32 arithmetic in a fixed order, which is the same on every CPU. */

@@ -45,9 +45,10 @@ final class SeedSampler {
       return;
     }
     double horizon = SeedSelector.computeHorizon(model, context);
+    long roundSeed = SeedSelector.computeRoundSeed(context, seedCount);
     for (int row = 0; row < weights.length; row++) {
       long rowIndex = partition.firstRow() + row;
-      if (SeedSelector.createRandom(context, seedCount, rowIndex).nextExponential()
+      if (SeedSelector.createRandom(roundSeed, rowIndex).nextExponential()
           < horizon * weights[row]) {
         addCandidate(row, weights[row]);
       }

@@ -1,8 +1,6 @@
 package io.stagger.algorithms.kmeans;
 
 import io.stagger.api.exact.RowTable;
-import io.stagger.api.points.PointPartition;
-import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -22,8 +20,9 @@ import java.util.SplittableRandom;
 final class SeedSelector {
   private static final int OVERSAMPLING = 3;
   private static final int MIN_CANDIDATE_COUNT = 64;
+  private static final Comparator<Event> BY_TIME = Comparator.comparingDouble(Event::time);
 
-  private record Event(double time, double weight, int candidate, SplittableRandom random) {}
+  private record Event(double time, double weight, long[] candidate, SplittableRandom random) {}
 
   private SeedSelector() {}
 
@@ -31,8 +30,11 @@ final class SeedSelector {
     return new SplittableRandom(context.settings.seed()).nextLong(context.dataset.pointCount());
   }
 
-  static SplittableRandom createRandom(JobContext context, int seedCount, long row) {
-    long roundSeed = mixBits(mixBits(context.settings.seed()) + seedCount);
+  static long computeRoundSeed(JobContext context, int seedCount) {
+    return mixBits(mixBits(context.settings.seed()) + seedCount);
+  }
+
+  static SplittableRandom createRandom(long roundSeed, long row) {
     return new SplittableRandom(mixBits(roundSeed + row));
   }
 
@@ -54,33 +56,22 @@ final class SeedSelector {
   /** Returns the centroids of {@code model}, followed by the accepted {@code candidates}. */
   static Centroids extendSeeds(KMeansModel.Seeding model, RowTable candidates, JobContext context) {
     Centroids previous = model.index().centroids;
-    int dimensionCount = previous.getDimensionCount();
-    long[] rows = candidates.listKeys();
-    float[] points = new float[rows.length * dimensionCount];
-    PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingDouble(Event::time));
-    for (int candidate = 0; candidate < rows.length; candidate++) {
-      long[] encoded = Objects.requireNonNull(candidates.findRow(rows[candidate]));
-      decodePoint(encoded, points, candidate * dimensionCount, dimensionCount);
+    long roundSeed = computeRoundSeed(context, previous.getCount());
+    PriorityQueue<Event> events = new PriorityQueue<>(BY_TIME);
+    for (long row : candidates.listKeys()) {
+      long[] encoded = Objects.requireNonNull(candidates.findRow(row));
       double weight = Double.longBitsToDouble(encoded[encoded.length - 1]);
-      SplittableRandom random = createRandom(context, previous.getCount(), rows[candidate]);
-      events.add(new Event(random.nextExponential() / weight, weight, candidate, random));
+      SplittableRandom random = createRandom(roundSeed, row);
+      events.add(new Event(random.nextExponential() / weight, weight, encoded, random));
     }
     AcceptedSeeds seeds =
         new AcceptedSeeds(
-            previous,
-            new PointPartition(0, rows.length, dimensionCount, MemorySegment.ofArray(points)),
-            context);
+            previous, events.stream().sorted(BY_TIME).map(Event::candidate).toList(), context);
     double horizon = computeHorizon(model, context);
     while (!seeds.isComplete() && !events.isEmpty()) {
       replayNextEvent(events, horizon, seeds);
     }
     return seeds.toCentroids();
-  }
-
-  private static void decodePoint(long[] encoded, float[] points, int offset, int dimensionCount) {
-    for (int dimension = 0; dimension < dimensionCount; dimension++) {
-      points[offset + dimension] = FloatPairs.getValue(encoded, dimension);
-    }
   }
 
   private static void replayNextEvent(
