@@ -28,13 +28,15 @@ final class DeletionQueue {
   /** A longer queue has no pauses, so that deletion keeps up with the creation of files. */
   private static final int MAX_PAUSING_FILE_COUNT = 128;
 
+  private record Deletion(String name, long byteCount) {}
+
   private final EventLoop eventLoop;
   private final TaskPool ioPool;
   private final Disk disk;
   private final LongConsumer onFreeBytes;
 
-  /** The first name stays until the pause after its deletion has ended. */
-  private final Deque<String> fileNames = new ArrayDeque<>();
+  /** The first entry stays until the pause after its deletion has ended. */
+  private final Deque<Deletion> deletions = new ArrayDeque<>();
 
   DeletionQueue(EventLoop eventLoop, TaskPool ioPool, Disk disk, LongConsumer onFreeBytes) {
     this.eventLoop = eventLoop;
@@ -43,15 +45,21 @@ final class DeletionQueue {
     this.onFreeBytes = onFreeBytes;
   }
 
-  void addFile(String name) {
-    fileNames.add(name);
-    if (fileNames.size() == 1) {
+  /** Returns the space that the remaining deletions will free, apart from the running one. */
+  long getQueuedBytes() {
+    return deletions.stream().skip(1).mapToLong(Deletion::byteCount).sum();
+  }
+
+  /** Queues a file that has at least {@code byteCount} bytes. */
+  void addFile(String name, long byteCount) {
+    deletions.add(new Deletion(name, byteCount));
+    if (deletions.size() == 1) {
       deleteFirstFile();
     }
   }
 
   private void deleteFirstFile() {
-    String name = fileNames.getFirst();
+    String name = deletions.getFirst().name();
     long startNanos = eventLoop.nanoTime();
     ioPool.submit(
         () -> {
@@ -71,12 +79,12 @@ final class DeletionQueue {
   private void scheduleNextFile(long startNanos) {
     long pauseNanos = PAUSE_TO_DURATION_RATIO * (eventLoop.nanoTime() - startNanos);
     eventLoop.schedule(
-        fileNames.size() > MAX_PAUSING_FILE_COUNT
+        deletions.size() > MAX_PAUSING_FILE_COUNT
             ? Duration.ZERO
             : Duration.ofNanos(Math.min(pauseNanos, MAX_PAUSE_NANOS)),
         () -> {
-          fileNames.removeFirst();
-          if (!fileNames.isEmpty()) {
+          deletions.removeFirst();
+          if (!deletions.isEmpty()) {
             deleteFirstFile();
           }
         });

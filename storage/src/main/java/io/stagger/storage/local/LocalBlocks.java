@@ -77,13 +77,13 @@ public final class LocalBlocks {
     return diskId;
   }
 
-  /** Returns the last measurement, and starts a new one if that is old. */
+  /** Returns the last measurement plus the queued deletions, and renews an old measurement. */
   public long getFreeBytes() {
     if (eventLoop.nanoTime() - freeBytesNanos >= FREE_BYTES_MAX_AGE_NANOS) {
       freeBytesNanos = eventLoop.nanoTime();
       ioPool.submit(disk::getFreeBytes, bytes -> freeBytes = bytes, _ -> freeBytes = 0);
     }
-    return freeBytes;
+    return freeBytes + deletions.getQueuedBytes();
   }
 
   public List<BlockId> listBlocks() {
@@ -143,13 +143,13 @@ public final class LocalBlocks {
   /** Deletes a file that is not in the index and that no task is writing. */
   public void discardFile(BlockFile file) {
     unsyncedFiles.remove(file.block().getId(), file);
-    deletions.addFile(file.name());
+    deletions.addFile(file.name(), /* byteCount= */ 0);
   }
 
   public void deleteBlock(BlockId id) {
     BlockFile file = files.remove(id);
     if (file != null) {
-      discardFile(file);
+      deletions.addFile(file.name(), file.block().getLength());
     }
   }
 

@@ -95,7 +95,9 @@ class BlockHedgingTest {
     startScatteredWrites(30, 1000).forEach(cluster::awaitResult);
     StorageNode node = cluster.getNode(0);
     node.taskDuration = Duration.ofSeconds(1);
+    long freeBytes = node.store.getFreeBytes();
     node.store.listBlocks().forEach(node.store::deleteBlock);
+    assertThat(node.store.getFreeBytes()).isEqualTo(freeBytes + 29 * 1000);
     node.taskDuration = Duration.ofMillis(1);
     assertHoldersWithin(Duration.ofMillis(20), 0, 1);
     cluster.simulator.runFor(Duration.ofSeconds(3));

@@ -16,6 +16,7 @@ import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.SyncMode;
 import io.stagger.transport.proto.UploadedFile;
 import io.stagger.worker.node.StageHarness;
+import io.stagger.worker.stage.StageContext;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
@@ -23,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -114,6 +116,26 @@ class PointImportStageTest {
         manifest.getEntriesList().stream().map(entry -> entry.getBlock().getHolders(0)).toList();
     assertThat(owners.stream().filter(owners.getFirst()::equals).count())
         .isBetween(minOwnedCount, maxOwnedCount);
+  }
+
+  @Test
+  void replicationWaitsForTheFirstIterationRound() throws IOException {
+    writeNpy("points.npy", 0, ROW_COUNT);
+    StageAssignment.Builder assignment = createAssignment(createInput());
+    assignment.getSpecBuilder().setAlgorithm("kmeans");
+    List<StageContext> contexts = new ArrayList<>();
+    harness.startAttempt(
+        assignment,
+        context -> {
+          contexts.add(context);
+          return new PointImportStage(context);
+        });
+    harness.getSimulator().runFor(Duration.ofSeconds(2));
+    assertThat(harness.listCommits()).hasSize(2);
+
+    contexts.forEach(context -> context.getIterationStart().complete(null));
+    harness.getSimulator().runFor(Duration.ofSeconds(1));
+    assertThat(harness.listCommits()).hasSize(3);
   }
 
   @Test
