@@ -51,3 +51,31 @@ run of 1,000 workers was not repeated. All label bytes still cross the collector
 | The same as Parquet, first use | 5 workers | 0.80 |
 | 434,000 ranks to SeaweedFS | 5 workers | 0.34 |
 | 2 million labels | 4 workers on one core each | 0.21-0.36 |
+
+## Replacing an output on the machines' own disks
+
+A machine that was down during `--output-on-workers --overwrite` kept its old parts, so the union of the directories mixed two results.
+
+| Option | Outcome |
+|---|---|
+| A tombstone in the replicated state, which makes the returning worker delete the old parts | Not built. They stay visible from the machine's boot until its worker starts, and a user's files would be deleted long after the command. |
+| Fail every `--overwrite` while a machine is down | Not built. A nightly that always passes the option would fail on a new path too. |
+| Publish over an existing output only when every machine has a member | Chosen (4c7e864). The job waits [as for input shards](paused-members.md). |
+
+Members report whether they created a staging directory. One creator among several hosts proves that they share it, and then no host is needed.
+An old output that exists only on the absent machine is not detected.
+
+## A slow worker in `--output-on-workers` (3063cb0)
+
+This mode cannot hedge, but it can steal: the first holder grants unstarted parts to the second, so each is written once. The same commit moved
+the file syncs off the compute thread; the two changes were not timed separately. `seconds.export` for 3.3 million ranks on 12 pinned workers,
+three alternating runs:
+
+| Stragglers | Before | After |
+|---|---|---|
+| None | 0.29 (0.26-0.35) | 0.27 (0.26-0.28) |
+| Two 3x slow | 0.54 (0.45-0.56) | 0.31 (0.27-0.34) |
+| One 10x slow | 0.96 (0.63-1.05) | 0.38 (0.28-0.41) |
+
+An earlier series of the new code, while other programs saturated the disk, had runs of up to 7.0 s, and up to 4.6 s for the unchanged export to a
+shared location. On a quiet disk that export needed no change: 0.17-0.22 s without stragglers, and 0.21-0.35 s with one 10x slow.
