@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs nightlies on a cluster of separate processes, which it replaces after a crash. */
 final class ClusterExecutor implements JobExecutor {
-  private static final long MIN_SAMPLED_POINT_COUNT = 4_000_000;
-
   private final Workload workload;
   private final Map<String, String> settings;
   private final int warmupCount;
@@ -66,9 +64,7 @@ final class ClusterExecutor implements JobExecutor {
       System.err.println("Largest idle worker: " + readLargestMemory(listProcesses(cluster)));
       for (int warmup = 0; warmup < warmupCount; warmup++) {
         System.err.println("Warming up");
-        deleteJobs(
-            cluster,
-            runJobs(cluster, selectWarmupInputs(inputs), Configuration.DEFAULT, outputDirectory));
+        deleteJobs(cluster, runJobs(cluster, inputs, Configuration.DEFAULT, outputDirectory));
       }
     }
     SequencedMap<String, TimedJob> jobs = runJobs(cluster, inputs, configuration, outputDirectory);
@@ -185,16 +181,6 @@ final class ClusterExecutor implements JobExecutor {
         .map(setting -> setting.split("=", 2))
         .forEach(pair -> request.putTuning(pair[0], pair[1]));
     return request;
-  }
-
-  /** One of the generated part files gives k-means enough work for the JIT compiler. */
-  private SequencedMap<String, Path> selectWarmupInputs(SequencedMap<String, Path> inputs) {
-    SequencedMap<String, Path> selected = new LinkedHashMap<>(inputs);
-    if (workload.pointInput == null && workload.getPointCount() >= MIN_SAMPLED_POINT_COUNT) {
-      selected.computeIfPresent(
-          "kmeans", (_, points) -> Path.of(Workload.listFiles(points).getFirst().name()));
-    }
-    return selected;
   }
 
   private static List<Node> listWorkers(TemporaryCluster cluster) throws IOException {
