@@ -123,7 +123,7 @@ public final class FileAccess {
       List<InputFile> sorted =
           files.stream().sorted(Comparator.comparing(InputFile::name)).toList();
       if (!sorted.isEmpty() && !sorted.getFirst().name().equals(location)) {
-        TransactionLogs.checkFiles(store, sorted);
+        TransactionLogs.checkFiles(store, location, sorted);
       }
       return sorted;
     } catch (IOException | IllegalArgumentException e) {

@@ -3,11 +3,13 @@ package io.stagger.formats.file;
 import io.stagger.api.StaggerException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 
 /**
  * Refuses the files of a table whose log, and not its directory, says which files are current. The
@@ -26,6 +28,12 @@ final class TransactionLogs {
   private static final Pattern PARTITIONS_AND_FILE_NAME =
       Pattern.compile("(/[^/=]*=[^/]*)*/[^/]*$");
 
+  private static final int MAX_CONCURRENT_CHECKS = 32;
+
+  private interface Check {
+    void run() throws IOException;
+  }
+
   private TransactionLogs() {}
 
   /** Throws if the last name of {@code path} is that of a log directory. */
@@ -38,33 +46,69 @@ final class TransactionLogs {
   /**
    * Throws if {@code files} belong to a table, as when the input is one partition. It examines the
    * first file of each directory, where all partitions of a directory count as one.
+   *
+   * @param location the path or glob whose listing gave {@code files}
    */
-  static void checkFiles(FileStore store, List<InputFile> files) throws IOException {
+  static void checkFiles(FileStore store, String location, List<InputFile> files)
+      throws IOException {
     Set<String> sampledDirectories = new HashSet<>();
     Set<String> checkedAncestors = new HashSet<>();
+    List<Check> checks = new ArrayList<>();
     for (InputFile file : files) {
       if (DATA_FILE_NAME.matcher(file.name()).matches()
           && sampledDirectories.add(
               PARTITIONS_AND_FILE_NAME.matcher(file.name()).replaceFirst(""))) {
         for (String directory : store.listAncestors(file.name())) {
           if (checkedAncestors.add(directory)) {
-            checkDirectory(store, directory);
+            // The listing of a whole directory has already refused any log below it.
+            if (!directory.startsWith(location)) {
+              checks.add(() -> checkLogs(store, directory));
+            }
+            checks.add(() -> checkIcebergMetadata(store, directory));
           }
         }
-        Optional<String> format = TableFooter.findTableFormat(file);
-        if (format.isPresent()) {
-          throw createError("%s wrote %s".formatted(format.get(), file.name()));
-        }
+        checks.add(() -> checkFooter(file));
       }
+    }
+    runConcurrently(checks);
+  }
+
+  private static void runConcurrently(List<Check> checks) throws IOException {
+    Optional<IOException> failure =
+        checks.stream()
+            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_CHECKS, TransactionLogs::runCheck))
+            .flatMap(Optional::stream)
+            .findFirst();
+    if (failure.isPresent()) {
+      throw failure.get();
     }
   }
 
-  private static void checkDirectory(FileStore store, String directory) throws IOException {
+  private static Optional<IOException> runCheck(Check check) {
+    try {
+      check.run();
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(e);
+    }
+  }
+
+  private static void checkFooter(InputFile file) throws IOException {
+    Optional<String> format = TableFooter.findTableFormat(file);
+    if (format.isPresent()) {
+      throw createError("%s wrote %s".formatted(format.get(), file.name()));
+    }
+  }
+
+  private static void checkLogs(FileStore store, String directory) throws IOException {
     for (String name : LOG_NAMES) {
       if (store.hasDirectory(directory + "/" + name)) {
         throw createError(directory + "/" + name);
       }
     }
+  }
+
+  private static void checkIcebergMetadata(FileStore store, String directory) throws IOException {
     if (directory.endsWith("/data")) {
       String metadata = directory.replaceFirst("data$", "metadata");
       if (store.hasDirectory(metadata)
