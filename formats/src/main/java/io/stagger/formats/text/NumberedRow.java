@@ -39,16 +39,16 @@ final class NumberedRow {
   static Role classifyRow(Fields first, List<Fields> others, int idCount, boolean followsComment) {
     Delimiter delimiter = first.getDelimiter();
     int columnCount = first.getTrimmedCount();
+    boolean hasPandasLayout = !followsComment && (columnCount == 1 || delimiter != Delimiter.SPACE);
     if (idCount > 0 && others.stream().allMatch(row -> hasOnlyStringIds(row, idCount))) {
-      return others.size() > 1 ? Role.HEADER : Role.AMBIGUOUS;
+      return others.size() > 1 && hasPandasLayout ? Role.HEADER : Role.AMBIGUOUS;
     }
     if (columnCount > MAX_DATA_COLUMN_COUNT
         || (columnCount > 1 && others.stream().allMatch(row -> isFloat(row, 0)))) {
       return Role.AMBIGUOUS;
     }
     if (columnCount == 1
-        || followsComment
-        || delimiter == Delimiter.SPACE
+        || !hasPandasLayout
         || others.size() < (delimiter == Delimiter.TAB ? MIN_TAB_ROW_COUNT : 2)) {
       return Role.DATA;
     }

@@ -160,6 +160,7 @@ class TextEdgeReaderTest {
     return Stream.of(
         "0,1\n0,1\n0,2\n",
         "0,1\n57,12\n33,0\n",
+        "0 1\na b\nb c\n",
         "0,1\n1000,1001\n1000,1002\n",
         "0\t1\n" + "57\t12\n33\t0\n".repeat(8));
   }
