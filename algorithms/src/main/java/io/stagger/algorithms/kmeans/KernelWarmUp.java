@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class KernelWarmUp {
   /** With longer loops, the JIT would also compile each method for on-stack replacement. */
-  private static final int DIMENSION_COUNT = 27;
+  private static final int DIMENSION_COUNT = 43;
 
   private static final int POINT_COUNT = 128;
   private static final int SEARCH_COUNT = 20;
