@@ -19,3 +19,13 @@ k-means|| has two steps, then weighted k-means++ and ten Lloyd rounds on the can
 | 40,000 generated points, k = 200 | 5 | 0.994 (0.001) | 1 (0.002) | 0.993 (0.000) |
 
 k-means++ is as good in high dimensions. On the two-dimensional set it is 4.6% worse, which is 1.7 standard errors.
+
+## A shorter replay
+
+No other worker can take over a straggler's replay. The last seed is chosen before about half of the candidates have an event, so
+candidates are now decoded and searched in chunks, on first use. The seeds are unchanged. The replay took 62 ms against 81 in a warm JVM,
+and 190 and 74 against 271 and 109 in a worker's second and third jobs (one run each). All serial work of a job fell from 513 to 372 ms at 768 dimensions,
+and rose from 59 to 78 ms at 3.
+
+In a cold one-thread worker, the replay mostly waits for C2, which needs about 1.3 s for the kernel and its callers. A compilation for on-stack replacement
+is 0.3 s of that. A warm-up with 27 dimensions instead of 43 (commit e7cdb38) avoided it, but the compiled code then mapped 2 to 5% slower.
