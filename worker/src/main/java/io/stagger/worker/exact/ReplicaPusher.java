@@ -85,6 +85,7 @@ final class ReplicaPusher {
             services.context().getAssignment().getJobId(),
             holder);
         loader.pushPartition(partition, holder);
+        scheduler.getQueue().recordPush(partition);
       }
     }
   }

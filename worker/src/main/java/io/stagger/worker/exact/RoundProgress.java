@@ -62,7 +62,7 @@ final class RoundProgress {
     peerSliceNanos = Long.MAX_VALUE;
   }
 
-  void recordTaskStart(int cacheAge) {
+  void recordTaskSubmission(int cacheAge) {
     if (submittedCacheAges.isEmpty()) {
       lastTaskEventNanos = services.getNanoTime();
     }

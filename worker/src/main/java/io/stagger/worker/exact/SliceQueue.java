@@ -3,6 +3,8 @@ package io.stagger.worker.exact;
 import io.stagger.worker.exact.proto.Thief;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ final class SliceQueue<M> {
    */
   private static final int SLICE_SPREAD = 12;
 
+  /** A slow thief's slices run at most this many turns of that interleaving earlier. */
   private static final int MAX_SLOW_THIEF_STEPS = 4;
 
   /** The finish time of a slice that nobody could steal. Leaves room for additions. */
@@ -43,6 +46,9 @@ final class SliceQueue<M> {
   private final Map<Integer, Forecast> forecastsByMember = new TreeMap<>();
   private final Int2ObjectMap<PartitionQueue<M>> queuesByPartition =
       new Int2ObjectLinkedOpenHashMap<>();
+
+  /** The partitions that are on their way to a thief, in the order of their pushes. */
+  private final IntList pushedPartitions = new IntArrayList();
 
   private int sliceCount;
   private long totalExtraNanos;
@@ -93,6 +99,12 @@ final class SliceQueue<M> {
   void recordForecast(Forecast forecast) {
     forecastsByMember.merge(
         forecast.member(), forecast, (old, next) -> old.round() > next.round() ? old : next);
+    pushedPartitions.removeAll(forecast.thief().getPartitionsList());
+  }
+
+  /** Keeps the slices of {@code partition} until after those of later pushes. */
+  void recordPush(int partition) {
+    pushedPartitions.add(partition);
   }
 
   /** Lists each member's latest forecast for this round. */
@@ -172,6 +184,12 @@ final class SliceQueue<M> {
           isGrantable(queue.entries.getFirst().slice())
               ? NEVER + queue.entries.size()
               : Long.MAX_VALUE;
+    }
+    for (int index = 0; index < pushedPartitions.size(); index++) {
+      PartitionQueue<M> queue = queuesByPartition.get(pushedPartitions.getInt(index));
+      if (queue != null) {
+        queue.stolenFinishNanos = NEVER - pushedPartitions.size() + index;
+      }
     }
     for (Forecast forecast : listForecasts()) {
       Thief thief = forecast.thief();

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
  * round when no exact work is left.
  */
 final class SliceScheduler<M> {
+  /** With no more slices than this left, a task is submitted only to a free thread. */
   private static final int MIN_GRANTABLE_SLICES_PER_THREAD = 24;
 
   private final StageServices services;
@@ -212,7 +213,7 @@ final class SliceScheduler<M> {
     busySlices.set(id);
     batch.slices().set(id);
     runningCount++;
-    progress.recordTaskStart(cacheAge);
+    progress.recordTaskSubmission(cacheAge);
     services
         .lanes()
         .runMap(

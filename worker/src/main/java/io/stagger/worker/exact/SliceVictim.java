@@ -21,8 +21,9 @@ import java.util.function.Consumer;
  * otherwise wait for this one. A granted slice stays with its new owner in later rounds, and
  * returns by the same protocol.
  *
- * <p>A thief's forecast leads to an offer, the offer to a request with a newer forecast, and the
- * request to a grant, which may be empty. The thief may then get another offer.
+ * <p>A thief's forecast leads to an offer, the offer to a request with a newer forecast, and a
+ * request that does not decline to a grant, which may be empty. The thief may then get another
+ * offer.
  */
 final class SliceVictim<M> {
   private final StageServices services;

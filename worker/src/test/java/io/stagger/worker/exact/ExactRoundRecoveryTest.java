@@ -73,6 +73,41 @@ class ExactRoundRecoveryTest {
     assertThat(killedMembers).hasSize(1);
   }
 
+  /** Until the grant, both members count the offered work as the thief's. */
+  @ParameterizedTest
+  @CsvSource({
+    "OFFER,true,true",
+    "OFFER,true,false",
+    "OFFER,false,true",
+    "OFFER,false,false",
+    "STEAL_REQUEST,true,true",
+    "STEAL_REQUEST,true,false",
+    "STEAL_REQUEST,false,true",
+    "STEAL_REQUEST,false,false"
+  })
+  void finishesWhenMemberStopsBeforeGrant(BodyCase body, boolean stopsSender, boolean isCrash) {
+    ExactScenario scenario = new ExactScenario(7, 8, LAST_ROUND);
+    Set<Integer> stoppedMembers = new HashSet<>();
+    scenario.setDeliveryFilter(delivery -> {
+      if (stoppedMembers.isEmpty() && delivery.message().getBodyCase() == body) {
+        int member = stopsSender ? delivery.sender() : delivery.receiver();
+        stoppedMembers.add(member);
+        if (isCrash) {
+          scenario.harness.killMember(member);
+        } else {
+          scenario.harness.getProcess(member).pause();
+        }
+        return stopsSender;
+      }
+      return true;
+    });
+    scenario.startAttempt();
+    scenario.runUntilRound(4);
+    scenario.harness.getProcess(3).setSlowdown(3);
+    assertThat(scenario.finishAndVerify()).isLessThan(Duration.ofSeconds(8));
+    assertThat(stoppedMembers).hasSize(1);
+  }
+
   /** Member 0 is the first root and commits the result. Member 8 commits the checkpoints. */
   @ParameterizedTest
   @CsvSource({"direct,0", "direct,8", "grid,0", "grid,8"})

@@ -7,6 +7,8 @@ import io.stagger.worker.exact.ExactScenario.Delivery;
 import io.stagger.worker.node.StageHarness;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +80,36 @@ class ExactRoundStageTest {
 
     assertThat(countGrantedSlices(scenario, 5, true)).isBetween(6, 16);
     assertThat(countGrantedSlices(scenario, 5, false)).isLessThan(3);
+  }
+
+  /** Each member is at full speed or 1.6x slow, drawn again every 100 ms: 1.23x on average. */
+  @Test
+  void changingSpeedsCostLittleMoreThanTheirLostCapacity() {
+    ExactScenario scenario = new ExactScenario(3, MEMBER_COUNT, 10);
+    scenario.spec.putTuning("cache-transfer", "move");
+    RandomGenerator random = new SplittableRandom(14);
+    scenario.startAttempt();
+    while (!scenario.harness.isFinished()) {
+      for (int member = 0; member < MEMBER_COUNT; member++) {
+        scenario.harness.getProcess(member).setSlowdown(random.nextBoolean() ? 1 : 1.6);
+      }
+      scenario.harness.getSimulator().runFor(Duration.ofMillis(100));
+    }
+    Duration healthy = runWithStragglers("direct", SyncMode.SYNC_MODE_BARRIER, 1);
+    assertThat(scenario.finishAndVerify()).isLessThan(healthy.multipliedBy(133).dividedBy(100));
+  }
+
+  @Test
+  void recoveredMemberGetsNoMoreSlicesThanItLost() {
+    ExactScenario scenario = new ExactScenario(15, MEMBER_COUNT, 8);
+    scenario.harness.getProcess(5).setSlowdown(6);
+    scenario.startAttempt();
+    scenario.runUntilRound(6);
+    scenario.deliveries.clear();
+    scenario.harness.getProcess(5).setSlowdown(1);
+    scenario.finishAndVerify();
+
+    assertThat(countGrantedSlices(scenario, 5, false)).isBetween(45, 60);
   }
 
   @Test
