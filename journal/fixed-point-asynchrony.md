@@ -45,3 +45,4 @@ wait fraction from 0.32 to 0.27. The barrier took 1.09 s.
 Eager sweeps are off. The grace is 50% in the grid and 10% on direct links. It is 100% for up to four
 workers, where that was 2% to 7% faster in simulation. A lower wait fraction is easy to obtain and buys no
 time. Without stragglers, partial mode at best equals the barrier.
+Direct links [later dropped staleness altogether](fixed-point-handover.md).

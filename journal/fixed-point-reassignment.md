@@ -54,7 +54,7 @@ keeps its targets and values when its inputs change, and sends only added target
 Messages of earlier views are still decoded, in order, and a cancelled batch's messages are still sent.
 On 104 workers, a job that moved 47 partitions and took 3 more rounds sent 8% more than one that moved none.
 
-A view change still waits for every worker. Prepared replicas and a change that does not block were not built.
+A view change still waits for every worker. Prepared replicas and a change that does not block were not built. [A later design](fixed-point-handover.md) replaced the detection rules below.
 
 Detection then went from 200 ms or two load times to 30 ms or half a load time. These failed:
 
