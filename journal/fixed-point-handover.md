@@ -96,5 +96,8 @@ explains most of the last row. The grid was not run again. It keeps a staleness 
 One job iterated for 17.7 s, with rounds that were several times slower after the crash. The likely cause is the residual estimate from before
 it, against which nearly every output was tracked as a cycle. Discarding the estimates took three simulated jobs from 2.2-3.4 to 1.7-2.2 CPU seconds.
 
+That workload has 150 million edges on 12 workers, on a loaded host and nearly cold JVMs. After d806b64, two verified runs each took 8.3 and 7.0 s
+under `crash`, 4.6 and 3.4 s under `pause`, and 4.1 and 3.1 s under `rotating`.
+
 Partitions that are lost before the first checkpoint still start from their initial values, and the job takes 23 to 33 rounds instead of 17. An
 earlier standby copy was not built: by estimate it costs every job the bytes of several rounds, and saves the rare failed one at most its own length.
