@@ -60,3 +60,34 @@ Beside point replication, the seeding rounds of k-means took seconds, because th
 The runs with 8 chunks came first, so warm-up may explain a part. Shrinking the window itself failed three cases of `BlockHedgingTest`: every chunk then
 waits for a disk write, and remote copies look slow beside local ones. So the window is unchanged, and a second limit of 4 chunks for each receiver applies
 to those that are requested but not received. That form was not timed alone.
+
+## Deleting a dataset
+
+Some jobs ended 2.5 s after their last task. The suspect was the deletion of the previous job's blocks, on ext4 mounted with `discard`.
+A script deleted 96 files of 20 MB while it created and synced small files:
+
+| Concurrent deletions | Seconds for all | Slowest small fsync, ms |
+|--:|---|---|
+| 96 | 0.41, 0.44 | 218, 347 |
+| 24 | 0.43 | 135 |
+| 3 | 0.45 | 21 |
+
+The device frees 4.5 GB/s at any concurrency. So the 15 GB of `box` take 3.3 s, during which deletions held all 12 disk threads of every worker.
+Since 8e50b7f a worker deletes one file at a time, and then pauses for four times as long, up to 0.1 s. The gain for whole jobs was not timed alone.
+The first version reported queued files as used space, which could make admission refuse the next job on a nearly full disk.
+
+## The CPU time of encrypted replication
+
+`ReplicationBenchmark`, changed to use TLS and to repeat: two stores on one core, with a one-thread worker's JVM options but no AOT cache.
+CPU ms for 320 MB of blocks, as the median of three runs:
+
+| Variant | First time | Second | Fourth |
+|---|--:|--:|--:|
+| No TLS | 2030 | 940 | 1010 |
+| TLS | 3060 | 1450 | 1220 |
+| And no leak detection | 2590 | 1380 | 1320 |
+| And also Netty's pooled allocator | 2520 | 1390 | 1230 |
+| TLS, and compile thresholds 20 times lower for Netty | 3080 | 1200 | 990 |
+| TLS, thresholds 50 times lower, and no C2 for Netty, Protocol Buffers, `transport` and `storage` | 2440 | 1120 | 1070 |
+
+The cipher took 3% of a cold profile, and the Java part was flat. The best variant would save a warm worker 0.3 s a job at most, so none is applied.

@@ -18,8 +18,8 @@ A central dispatcher would need a connection to every member, and would stop all
 contiguous run, which keeps the locality of a sorted edge list, and steals from the tails of the members in its row and column of the grid.
 In the simulator a member that is ten times slower reads less than a third of its share.
 
-Points are not stolen. A stolen partition either stays with the thief and unbalances the rounds, or goes to the slow owner, which spends about as long
-receiving it as reading it. This is reasoning, and a stealing variant was not built. The measured cost of not stealing is in the table below:
+At first points were not stolen. A stolen partition either stays with the thief and unbalances the rounds, or goes to the slow owner, which spends about as long
+receiving it as reading it. That was reasoning; the [handover](#handing-over-unread-slices) came later. The cost of not stealing is in the table below:
 a member that is three times slower delays the first round by about 0.4 s. A paused member delays the import until it resumes or is declared lost.
 
 A member that reads more than its share, as the reader of one compressed file does, sends the surplus to the members with a deficit.
@@ -51,3 +51,30 @@ replication, and it does not apply to `dataset import`.
 
 At 400 warm workers with stragglers, reading then took 1.8 s on average and 5.4 s on the slowest, and iteration started at 5.8 s. The slowest is three times
 the mean, as a straggler should be. But the warm mean was 1.7 s before, and no cold trace was kept, so **the gain of the delay has not been shown**.
+
+[Early replicas](early-replicas.md) extends the delay to the end of seeding.
+
+## Handing over unread slices
+
+All members wait for the slowest reader, and again for it in each seeding round, where no slice can move. Since 4f03041 a slow reader hands its unread
+slices to its neighbors, which keep them. A 3x straggler then starts with about 6 of its 16 partitions. The reader decides, from one message of each neighbor,
+so no request or denial is needed. Waiting for seven eighths of the neighbors makes it late, but bounds how many readers can hand slices to one member.
+
+Alternating runs with 625,000 points a worker, on a busy machine. Seconds:
+
+| Cluster and schedule | | With the handover | Without |
+|---|---|---|---|
+| 12 workers, `persistent`, 2 rounds | Seeding ends | 1.5, 1.0, 0.8 | 4.4, 1.7, 1.4 |
+| | Job | 14.8, 12.3, 12.6 | 18.0, 14.6, 13.2 |
+| 12 workers, `rotating`, 30 rounds | Seeding ends | 1.1, 1.9, 1.6 | 2.2, 1.6 |
+| | Job | 46.3, 45.0, 45.9 | 42.5, 44.2 |
+| | Job minus a worker's maps | 7.7, 6.9, 6.6 | 6.3, 6.1 |
+| 6 machines with 4 workers, `persistent`, 2 rounds | Job | 29.6 | 28.7 |
+
+**It is a trade-off.** It gains about 1 s if the reader stays slow. Under `rotating` it lost about 0.7 s outside the maps, whose time varies with the
+machine's load. The likely cause is that the recovered reader has too little work until replicas reach it. That loss should shrink with the stragglers'
+share of the workers, which is 17% here and 1% at full size, while the wait for the slowest reader grows (5.4 s against a mean of 1.8 s at 400 workers).
+It was kept for that reason, **which no run at full size has confirmed**. With 4 workers a machine, only three neighbors see the shard, and no gain showed.
+
+Barrier mode has no handover, because it is a reassignment of work, and that mode could not undo it when the reader recovers. Under `persistent`
+alone, a barrier with these uneven shares would probably get much of partial mode's gain. That was not measured.
