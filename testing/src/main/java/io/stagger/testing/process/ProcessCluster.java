@@ -185,6 +185,8 @@ public final class ProcessCluster implements AutoCloseable {
                     7402))
             .toList();
     return ClusterDirectory.create(
-        path, addresses, Map.of("local", "true", "host", "127.0.0.1", "allowed-root", "/"));
+        path,
+        addresses,
+        Map.of("local", "true", "host", "127.0.0.1", "allowed-root", "/\n" + S3Server.BUCKET_URI));
   }
 }
