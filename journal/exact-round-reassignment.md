@@ -7,7 +7,8 @@ virtual machines below).
 **Choice.** Work stealing between a partition's holders, with ownership that persists across rounds. It needs no global view, acts
 within the round in which a member slows down, and returns slices by the same protocol.
 
-The next three sections describe the first design, up to `f899434`. [The second](#second-design-forecasts) replaced it.
+The next three sections describe the first design, up to `f899434`. [The second](#second-design-forecasts) replaced it, and
+[the third](exact-round-balancing.md) replaced the second's policy.
 
 ## Each mechanism, simulated
 
