@@ -58,6 +58,7 @@ class ReplicaPushSimulationTest {
             .createSpec()
             .setIdempotencyKey("key")
             .putAttachments("init", init)
+            .putTuning("cross-host-push", "true")
             .putTuning("partitions-per-worker", "12")
             // With the smaller splits, the straggler also hands over its unread slices.
             .putTuning("split-bytes", random.nextBoolean() ? "1" : "20")

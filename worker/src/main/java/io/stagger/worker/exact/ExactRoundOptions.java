@@ -14,6 +14,7 @@ import java.util.Locale;
 record ExactRoundOptions(
     boolean speculates,
     boolean reassigns,
+    boolean pushesAcrossHosts,
     CacheTransfer cacheTransfer,
     boolean usesGrid,
     int lagPercent,
@@ -39,6 +40,13 @@ record ExactRoundOptions(
    */
   private static final int DEFAULT_MAX_STALENESS = 0;
 
+  /**
+   * Pushes to other hosts can end the first round about 2 s sooner. They are off because they made
+   * replication three times slower where 8 workers shared a link. Set {@code cross-host-push=true}
+   * on links that replication does not saturate. See journal/early-replicas.md.
+   */
+  private static final boolean DEFAULT_CROSS_HOST_PUSH = false;
+
   private static final int MAX_DIRECT_MEMBER_COUNT = 32;
 
   static ExactRoundOptions parse(StageAssignment assignment) {
@@ -50,6 +58,7 @@ record ExactRoundOptions(
     return new ExactRoundOptions(
         isPartial && tuning.getInt("max-staleness", DEFAULT_MAX_STALENESS) > 0,
         isPartial && tuning.getBoolean("reassignment", true),
+        tuning.getBoolean("cross-host-push", DEFAULT_CROSS_HOST_PUSH),
         CacheTransfer.valueOf(cacheTransfer.toUpperCase(Locale.ROOT)),
         topology.equals("auto")
             ? assignment.getMembersCount() > MAX_DIRECT_MEMBER_COUNT

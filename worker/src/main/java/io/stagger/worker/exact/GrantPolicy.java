@@ -1,6 +1,5 @@
 package io.stagger.worker.exact;
 
-import io.stagger.transport.proto.StageAssignment;
 import java.util.List;
 
 /**
@@ -136,10 +135,8 @@ final class GrantPolicy<M> {
 
   private boolean prefersMove(RoundProjection projection, Forecast forecast, Slice<M> slice) {
     long rebuildNanos = estimateStolenNanos(forecast, slice, false);
-    StageAssignment assignment = services.context().getAssignment();
-    String host = assignment.getMembers(services.context().getMemberIndex()).getHost();
     boolean isMoveCheaper =
-        assignment.getMembers(forecast.member()).getHost().equals(host)
+        services.isOnThisHost(forecast.member())
             || cacheBytes < rebuildNanos / MIN_SAVED_NANOS_PER_BYTE;
     // A very slow member would still be sending caches when its thieves could have rebuilt them.
     boolean canSendInTime =

@@ -46,6 +46,8 @@ final class ReplicaPusher {
       loader
           .streamAssignedPartitions()
           .filter(partition -> getHome(partition) != services.context().getMemberIndex())
+          .filter(partition ->
+              services.options().pushesAcrossHosts() || services.isOnThisHost(getHome(partition)))
           .forEach(missingPartitions::add);
     }
   }

@@ -1,5 +1,6 @@
 package io.stagger.worker.exact;
 
+import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.stage.StageContext;
 
 /** The collaborators that all state machines of one member share. */
@@ -23,6 +24,14 @@ record StageServices(
         new TaskLanes(context),
         monitor,
         new RoleRouter(context, monitor));
+  }
+
+  boolean isOnThisHost(int member) {
+    StageAssignment assignment = context.getAssignment();
+    return assignment
+        .getMembers(member)
+        .getHost()
+        .equals(assignment.getMembers(context.getMemberIndex()).getHost());
   }
 
   long getNanoTime() {

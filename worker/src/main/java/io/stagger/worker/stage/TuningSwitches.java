@@ -13,6 +13,7 @@ public final class TuningSwitches {
       List.of(
           "cache-transfer",
           "checkpoint-interval-millis",
+          "cross-host-push",
           "eager-sweeps",
           "exchange",
           "grace-percent",
