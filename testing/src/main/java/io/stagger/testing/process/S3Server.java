@@ -30,6 +30,12 @@ public final class S3Server implements AutoCloseable {
         """);
     process =
         new ProcessBuilder(
+                "unshare",
+                "--mount",
+                "sh",
+                "-c",
+                // SeaweedFS reaches its services through sockets with fixed names in /tmp.
+                "mount --bind . /tmp && cd /tmp && exec setpriv --pdeathsig KILL $0 \"$@\"",
                 "weed",
                 "server",
                 "-s3",

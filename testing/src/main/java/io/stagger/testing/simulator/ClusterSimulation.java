@@ -44,11 +44,13 @@ public final class ClusterSimulation {
   private final SimulatedClient client;
   private final boolean hasStragglers;
   private final boolean hasExport;
+  private final boolean hasTinySplits;
 
   private ClusterSimulation(long seed) {
     boolean isLarge = seed % 1000 >= 980;
     hasExport = seed % 1000 >= 700;
     hasStragglers = hasExport && !isLarge;
+    hasTinySplits = hasStragglers && seed % 3 == 0;
     simulator = new Simulator(seed);
     random = simulator.createRandom();
     cluster =
@@ -79,7 +81,14 @@ public final class ClusterSimulation {
     BlockRef init =
         client.call(service -> service.uploadBlock(uploadId, kMeans.encodeInitialCentroids()));
     JobSpec pageRankSpec = randomizeSpec(pageRank.createSpec());
-    JobSpec kMeansSpec = randomizeSpec(kMeans.createSpec().putAttachments("init", init));
+    // A slow reader hands over its unread points only if it has thousands of splits.
+    JobSpec kMeansSpec =
+        randomizeSpec(kMeans.createSpec().putAttachments("init", init)).toBuilder()
+            .putAllTuning(
+                hasTinySplits
+                    ? Map.of("split-bytes", "1", "partitions-per-worker", "16")
+                    : Map.of())
+            .build();
     if (random.nextBoolean()) {
       client.call(service -> service.submitJob(kMeansSpec));
     }
