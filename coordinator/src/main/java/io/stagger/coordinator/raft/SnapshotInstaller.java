@@ -38,10 +38,26 @@ final class SnapshotInstaller {
           "expected the snapshot chunk %s, but got %s".formatted(expectedChunk, id));
     }
     expectedChunk = null;
-    truncateConflictingEntries(division.getRaftLog(), TermIndex.valueOf(chunk.getTermIndex()));
+    TermIndex lastIncluded = TermIndex.valueOf(chunk.getTermIndex());
+    truncateConflictingEntries(division.getRaftLog(), lastIncluded);
+    commitMatchingEntries(division.getRaftLog(), lastIncluded);
     InstallSnapshotReplyProto reply = server.installSnapshot(request);
     expectedChunk = new ChunkId(id.transferId(), id.index() + 1);
     return reply;
+  }
+
+  /**
+   * Makes Ratis skip a snapshot whose entries are all in the log. It would otherwise move its log
+   * writer back to the snapshot's index, and fail at the next append.
+   */
+  private static void commitMatchingEntries(RaftLog log, TermIndex lastIncluded)
+      throws IOException {
+    if (log.contains(lastIncluded)) {
+      log.updateCommitIndex(lastIncluded.getIndex(), lastIncluded.getTerm(), false);
+      if (log.getLastCommittedIndex() < lastIncluded.getIndex()) {
+        throw new IOException("the entry %s is not synced yet".formatted(lastIncluded));
+      }
+    }
   }
 
   /**

@@ -31,16 +31,22 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One real Ratis follower, which gets the requests of two leaders at once. */
 class PeerRequestFilterTest {
   private static final int RACE_COUNT = 100;
+  private static final TermIndex SNAPSHOT = TermIndex.valueOf(1, 39);
   private static final RaftPeer FOLLOWER = RaftPeer.newBuilder().setId("follower").build();
   private static final RaftPeer LEADER = RaftPeer.newBuilder().setId("leader").build();
   private static final RaftRpcRequestProto HEADER =
@@ -56,6 +62,26 @@ class PeerRequestFilterTest {
   @TempDir Path root;
   @AutoClose private RaftServer server;
   private RaftServer.Division division;
+
+  /** Loads a snapshot without files, at {@link #SNAPSHOT}. */
+  private static final class EmptyStateMachine extends BaseStateMachine {
+    private volatile @Nullable SnapshotInfo snapshot;
+
+    @Override
+    public void pause() {
+      snapshot = new FileListSnapshotInfo(List.of(), SNAPSHOT);
+    }
+
+    @Override
+    public LifeCycle.State getLifeCycleState() {
+      return LifeCycle.State.PAUSED;
+    }
+
+    @Override
+    public @Nullable SnapshotInfo getLatestSnapshot() {
+      return snapshot;
+    }
+  }
 
   @BeforeEach
   void startFollower() throws IOException {
@@ -93,7 +119,7 @@ class PeerRequestFilterTest {
                 .setGroup(RaftGroup.valueOf(RatisProperties.GROUP_ID, FOLLOWER, LEADER))
                 .setProperties(properties)
                 .setParameters(FilteredRpcType.createParameters(settings, filter))
-                .setStateMachine(new BaseStateMachine())
+                .setStateMachine(new EmptyStateMachine())
                 .build());
     server.start();
     division = server.getDivision(RatisProperties.GROUP_ID);
@@ -173,6 +199,17 @@ class PeerRequestFilterTest {
     request.getSnapshotChunkBuilder().setTermIndex(TermIndex.valueOf(2, 31).toProto());
     server.installSnapshot(request.build());
     assertThat(division.getRaftLog().getLastEntryTermIndex().getIndex()).isEqualTo(30);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void appendSucceedsAfterASnapshotThatEndsWithinTheLog() throws IOException {
+    assertThat(appendEntries(1, TermIndex.valueOf(1, 0), 40)).isTrue();
+    var request =
+        InstallSnapshotRequestProto.newBuilder().setServerRequest(HEADER).setLeaderTerm(1);
+    request.getSnapshotChunkBuilder().setTermIndex(SNAPSHOT.toProto()).setDone(true);
+    server.installSnapshot(request.build());
+    assertThat(appendEntries(1, TermIndex.valueOf(1, 40), 1)).isTrue();
   }
 
   @Test
