@@ -61,18 +61,18 @@ Untried: a straggler that maps nothing until its pushes are done, no ordinary re
 
 ## Pushes stay within a host
 
-With 8 workers on each of 3 machines under `rotating`, pushes made replication far slower. All runs used the same machines, in this order:
+With 8 workers on each of 3 machines under `rotating`, pushes made replication far slower. All runs used the same machines, in this order; the last two rows alternated.
 
 | Version | Rounds | Job | Import with replication |
 |---|--:|---|---|
 | 12f8ae8, with pushes | 30 | 111.6 (cold), 110.5, 95.9 | 86.7, 70.5, 79.6 |
 | eda69d3, before them | 30 | 84.3 (cold), 68.1 | 34.8, 28.9 |
-| 12f8ae8, pushes disabled | 6 | 45.7 (cold) | 38.7 |
-| 12f8ae8, with pushes | 6 | 120.1 | 119.6 |
+| 12f8ae8, pushes disabled | 6 | 45.7 (cold), 36.1 | 38.7, 31.7 |
+| 12f8ae8, with pushes | 6 | 120.1, 93.3 | 119.6, 92.9 |
 
 The wrong guess was that a needless push is harmless. Most workers push, and each push keeps 2 MiB in the network, which probably overloads a shared link;
 that mechanism was not isolated. With one worker a machine, replication was slow in one of six runs under `one-10x` (42 s against 11 to 16 s).
-`cross-host-push` is therefore off. The simulator turns it on, because each of its failure domains is a host.
+`cross-host-push` is therefore off since dc7e032, which took 68.5 (cold), 61.6 and 58.7 s on three other machines. The simulator turns it on, because each of its failure domains is a host.
 
 ## Faults before replication ends
 

@@ -69,3 +69,12 @@ Those answers were not compared with a reference.
 | PageRank reassigned on brief lags | A longer lag | 4.4-4.6 s of iteration instead of 5.4-11.4 s, with other changes |
 
 A stolen slice is rebuilt from its labels, which costs about 6 s a worker at every size, beside 45 s of maps.
+
+## The third series
+
+The full-size nightly took 92.9 s (87.4-119.6) at fceffb7 and 80.0 s (76.5-108.1) at dc7e032. The two series used different machines, and barrier
+k-means also went from 137.2 to 128.5 s, so each change's share is unknown. The weak-scaling points at 104 and 400 workers (75.3 and 85.0 s at 3669d20)
+and the graph with 495 million vertices (14.4 s at fceffb7) were not repeated.
+
+The 24-worker rehearsal found that [pushes between hosts](early-replicas.md#pushes-stay-within-a-host) tripled the replication time. Runs on one
+machine, and on machines with one or four workers, had not shown that.
