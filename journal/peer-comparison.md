@@ -41,3 +41,24 @@ Seed 2001, 16 AVX2 vCPUs. The driver now prints its BLAS class, which confirms t
 
 The first row ran on a new virtual machine, where first accesses to memory run at about 2 GB/s, which probably explains it. The final comparisons
 therefore wrote and deleted 64 GiB in `/dev/shm` beforehand. Their first run was still the slowest.
+
+## At 12f8ae8
+
+Seed 3001, the same type of machine, and the same preparation of memory. Seconds, in the order of the runs; every Stagger and baseline result verified.
+
+| Run | PageRank | k-means | Baseline PageRank | Baseline k-means | NetworKit | scikit-learn | GraphX | MLlib |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 5.30 | 18.79 | 9.02 | 22.33 | 20.6 | 43.5 | | |
+| 2 | 3.96 | 15.08 | 10.43 | 26.59 | 21.6 | 46.2 | | |
+| 3 | 5.11 | 16.45 | 10.33 | 18.41 | 17.4 | 36.4 | | |
+| 4 | 4.12 | 18.95 | | | | | 114.4 | 216.4 |
+
+The nightly's paired speedups over the baseline are 1.30, 1.94 and 1.33, and the ratio of the medians is 1.46. At 3669d20, with seed 2001, both medians
+were 1.52. So these runs show no gain on `peer` between the two commits, which were not alternated with each other. They also cannot resolve the 8% that
+[the map gained](kmeans-map-overhead.md): the baseline's k-means alone varied by 44%.
+
+The host was contended at first. The vCPUs waited for it for 4% of their CPU time during runs 1 to 3, 7% during the `web` and `hashed` shapes, 1% during run 4,
+and at most 0.1% during the point shapes after `topics`. No run was repeated.
+
+The sweep reached 37% of memory bandwidth, against 44% at 3669d20. Seed, host and code all differ, and the cause was not isolated.
+The time limit ended the series before `far-from-origin` at 1 million points.
