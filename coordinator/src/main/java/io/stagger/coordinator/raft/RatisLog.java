@@ -13,7 +13,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,6 +41,19 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   /** Undoes the partial load of a damaged log. */
   private final CompletableFuture<byte[]> initialState = new CompletableFuture<>();
+
+  /**
+   * Submits requests in order, on a thread that ends when idle. A submission waits for a Ratis
+   * thread, so on the event loop a burst of them would keep entries from being applied.
+   */
+  private final Executor submitter =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("raft-submitter").factory());
 
   private volatile @Nullable RaftMember member;
 
@@ -134,13 +150,21 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       Consumer<byte[]> onReply,
       Consumer<Throwable> onFailure) {
     RaftMember current = member;
-    if (current == null || announcedTerm == 0 || getLeaderTerm() != announcedTerm) {
+    long term = announcedTerm;
+    if (current == null || term == 0 || getLeaderTerm() != term) {
       rejectRequest("coordinator %s is not the leader".formatted(settings.nodeId()), onFailure);
       return;
     }
+    // A request that waited in the queue must not enter the log in a later term.
     var _ =
-        current
-            .submitRequest(type, content)
+        CompletableFuture.completedFuture(current)
+            .thenComposeAsync(
+                leader ->
+                    getLeaderTerm() == term
+                        ? leader.submitRequest(type, content)
+                        : CompletableFuture.failedFuture(
+                            new IOException("term %d has ended".formatted(term))),
+                submitter)
             .orTimeout(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
             .whenComplete((reply, failure) -> {
               if (failure == null && reply.isSuccess()) {
