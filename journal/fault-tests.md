@@ -58,9 +58,23 @@ Three coordinators, six workers and four clients, on a shared 32-core machine. F
 | 72, commit fceffb7, four workers with two threads, four clients | 62 | 380 | 158 | 497 | 781 | None |
 | 73, commit fceffb7, like seed 41 | 87 | 313 | 109 | 424 | 343 | None |
 | 74, commit fceffb7, 34 workers so that exports use relays, four clients | 5 | 19 | 7 | 36 | 54 | None |
+| 650 and 652 to 655 together, commits before 12f8ae8; from 652 on, with user jars and Parquet | 93 | 811 | 347 | 1,148 | 1,401 | None |
+| 700, commit 12f8ae8, S3 | 71 | 558 | 292 | 724 | 1,627 | None |
+| 701, commit 12f8ae8, S3, four workers with two threads, stopped | 7 | | | | | L |
+| 701, with L fixed | 70 | 656 | 295 | 864 | 1,054 | None |
+| 702, commit 12f8ae8, five coordinators, coordinator faults, three workers | 91 | 431 | 156 | 568 | 382 | M |
+| 702 to 704 together, commit b997735, stopped | 143 | | | | | No hang or exit; the histories were not checked |
+| 702, commit 8f9121b, with `--faults 41` instead of 60, which includes the restart before M | 65 | 322 | 107 | 426 | 251 | None |
+| 705 and 712 together, commit 8f9121b, like seed 700 | 46 | 466 | 268 | 627 | 981 | None |
+| 706 and 713 together, commit 8f9121b, like seed 701 | 45 | 415 | 169 | 570 | 604 | None |
+| 707, commit 8f9121b, four workers with three threads | 31 | 167 | 76 | 229 | 227 | None |
+| 708 and 714 together, commit 8f9121b, coordinator faults on three and five coordinators | 67 | 323 | 123 | 471 | 256 | None |
 
 Seeds 51 to 73 ran three at a time on six cores. The stopped ones gave way to a newer commit, so they lack the final phase, and their
 unread results and running jobs are unchecked. Pruning was on in every run; the history does not record how much it skipped.
+
+From seed 650 on, cluster directories were on a tmpfs, where a sync takes no time. Seed 651 recorded no fault, because its S3 server
+had no anonymous identity yet.
 
 The first start of seed 8 recorded nothing: its client was a newer build than the cluster, which rejected it. Nor did that of seed 41, whose
 recorder did not pass `weighted` to an import.
@@ -78,9 +92,20 @@ recorder did not pass `weighted` to an import.
 | I | A job was accepted within 0.5 s of the pause of 9 of 10 workers, at a load average near 100. | A harness bug (ca08553), inferred and not reproduced: admission counts only answers to a fresh probe, and `kill -STOP` returns before the threads stop. A pause now waits until they have. |
 | J | An accepted job with `--teleport` failed, and a retry replaced it with a second job. | Acceptance did not wait for the join stage (9edd471). Real machines showed it first, because local workers see every file. |
 | K | An export on the workers was refused while three of four workers were down. The result was read later. | The client exited with code 3, "certainly not accepted", for a complete job. It now waits out the shortage. The first guess was a checker bug, since that export is a job; review rejected the exemption (43a2296). |
+| L | A job on S3 failed every retry with status 500. | A harness bug: two concurrent SeaweedFS servers shared Unix sockets in `/tmp`, so one created its volumes in the other. Each now has its own `/tmp`. |
+| M | A follower exited 2 s after it had caught up, with `lastWrittenIndex == 6307` at entry 6309. | Ratis moves its log writer back to the index of an installed snapshot, even if the log is longer. The follower now commits the matching entries, so Ratis skips the snapshot (b997735). The log level hid the installation itself; `PeerRequestFilterTest` gives the same exception without the fix. Truncating the log was rejected, because it could drop acknowledged entries. |
 
 A model that had not written them reviewed the corrections of D, H and I, and found each as strict as before. For D, a seeded round must
 now descend from the fault-free job's initial centroids. Those must be input points, and are part of the digest that all final results share.
+
+## Which paths the runs reach
+
+| Path | Evidence |
+|---|---|
+| Reassignment | At 8f9121b, 528 k-means and 186 PageRank jobs reported it; 778 and 777 completed. Workers logged 349 reassignments for speed in graph jobs. |
+| Pruning, and moved caches | Flight Recorder's method timing on one worker for 15 s: 1,645 calls of `updateLabels`, 1,081 of `flagUnconfirmedRows` and 156 of `restoreCache` |
+| Pushes, graph handovers, handovers of unread points, export relays | JaCoCo on the simulator's straggler seeds, up to 12f8ae8: every line of `ReplicaPusher`, `LoadBalancer`, `UnreadSlices` and `ExportCollector` ran. |
+| S3 | 32 complete jobs at 8f9121b. Seeds 652 to 654 passed although no worker touched S3: the bucket was outside the allowed roots, so the client uploaded and downloaded. Only the node logs showed that. |
 
 ## Fuzzing the replicated log
 
@@ -97,6 +122,13 @@ timeout, so their seeds do not carry over. [raft-recovery.md](raft-recovery.md) 
 | 7faa179 | 1 | 2 | A member with one flipped bit in its member list exited after 54 s. |
 | b07dc48 | 2 | 268 | Passed, with the seeds of the third and fourth row. |
 | cd58575 | 2 | 217 | Passed, one with the seed of the fifth row. |
+| b997735 | 1 | 2 | Seed 700, on saturated cores: the leader applied only 19 entries in 80 s, while its followers applied 2,855. |
+| 8f9121b | 2 | 407 | Passed, with seed 700 on the same cores under a similar load, and seed 701. |
+
+The last two rows ran `RaftFuzzTest` itself. The first guess for the stall was a deadlock at the first snapshot. In fact Ratis's
+`submitClientRequestAsync` waits for its client thread, so each append blocked the event loop, and each applied entry needs a turn of that loop.
+The loop managed 44 appends a second against up to 83 proposed, so its queue kept growing. Thread dumps of a second run showed both waits.
+A dedicated thread now submits the requests (8f9121b).
 
 The worst bug was found by reading Ratis, not by any random run: an installed snapshot left stale entries in the log. A directed test
 replaced committed entries in the one trial of four in which the affected member led (75de9fb), and in none of three such trials after 1cd5725.
@@ -130,6 +162,22 @@ of a coordinator's machine. Neither had a violation. The machines had no shared 
 | 506 | 3669d20 | 10 | 3 | 0.1 to 0.8 s | 246 | 98 | 329 | 590 |
 | 607 | fceffb7 | 35 | 2 | 2.0 to 2.7 s | 113 | 34 | 161 | 408 |
 
+The next three runs had 10 workers with one or two threads, and machine-local shards as the input files of PageRank and k-means. Each had
+rotating stragglers, three pauses, three partitions (one one-way, one total), and power loss twice on one machine and twice on all. Then came
+the large jobs below, the destruction of a coordinator's machine, and a second final phase. None had a violation.
+
+| Seed | Commit | Complete jobs | With reassignment | Results | Intermediate rounds | Pushes before the power loss |
+|--:|---|--:|--:|--:|--:|--:|
+| 710 | 12f8ae8 | 106 | 63 | 176 | 440 | 90 |
+| 711 | b997735 | 92 | 53 | 151 | 322 | 60 |
+| 720 | 8f9121b | 94 | 53 | 166 | 441 | 74 |
+
+The recorder's rounds are too short for pushes, so two k-means jobs on 3 million points ran with persistent stragglers. One had cross-host pushes,
+and a machine lost power before its acceptance. All machines lost power just after the other's acceptance, and its input was then moved away.
+Both gave the same bytes as a fault-free barrier job without pruning.
+
+At 8440ba1, `--output-on-workers --overwrite` waited for a machine that was down for 16 s. All five machines then had the new output alone.
+
 ## Runs of the real-process tests
 
 | Run | Outcome |
@@ -150,5 +198,8 @@ as a copy. The file is now exempt only once it has been seen synced.
 ## Not covered
 
 - Overflow of the 256 MiB send queue: these workloads send a few megabytes.
-- More than 35 workers, user jars, Parquet, S3 and machine-local shards under faults.
+- More than 41 simulated or 35 real workers. At 8f9121b, only the simulator had more than 10, and so export relays.
+- Faults of the S3 server, Amazon S3, and points in Parquet.
+- Outside the simulator: pushes within a host, and the handover of unread points.
+- User algorithms with logic of their own: the jar delegates to PageRank and k-means.
 - Loss of unsynced writes, which only the simulator and real machines inject.
