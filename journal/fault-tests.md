@@ -203,3 +203,10 @@ as a copy. The file is now exempt only once it has been seen synced.
 - Outside the simulator: pushes within a host, and the handover of unread points.
 - User algorithms with logic of their own: the jar delegates to PageRank and k-means.
 - Loss of unsynced writes, which only the simulator and real machines inject.
+
+## Open: `PartialPublishTest` under overload
+
+At 8f9121b, with a load average above 100 on 32 vCPUs, both cases timed out before their kill was triggered. The logs show that PageRank moved all
+partitions away from member 0, which the debugger slows, by round 3. Probably that member then never fed five others, while the harness kept discarding
+its messages to the remaining two, so the job did not end either. The k-means case ran with that trigger still active. A hang in the product is not excluded.
+The unchanged test passed four of four runs on the idle machine. Neither the test nor the product has been changed for this.
