@@ -1,8 +1,8 @@
 package io.stagger.worker.exact;
 
 import io.stagger.api.JobParameters;
+import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.StageAssignment;
-import io.stagger.transport.proto.SyncMode;
 import io.stagger.worker.stage.TuningSwitches;
 import java.util.Locale;
 
@@ -50,19 +50,18 @@ record ExactRoundOptions(
   private static final int MAX_DIRECT_MEMBER_COUNT = 32;
 
   static ExactRoundOptions parse(StageAssignment assignment) {
-    JobParameters tuning = TuningSwitches.parse(assignment.getSpec());
-    boolean isPartial = assignment.getSpec().getSyncMode() != SyncMode.SYNC_MODE_BARRIER;
-    String topology = tuning.findChoice("topology", "auto", "grid", "direct").orElse("auto");
+    JobSpec spec = assignment.getSpec();
+    JobParameters tuning = TuningSwitches.parse(spec);
+
     String cacheTransfer =
         tuning.findChoice("cache-transfer", "auto", "move", "rebuild").orElse("auto");
     return new ExactRoundOptions(
-        isPartial && tuning.getInt("max-staleness", DEFAULT_MAX_STALENESS) > 0,
-        isPartial && tuning.getBoolean("reassignment", true),
+        !TuningSwitches.usesBarrier(spec)
+            && tuning.getInt("max-staleness", DEFAULT_MAX_STALENESS) > 0,
+        TuningSwitches.allowsReassignment(spec),
         tuning.getBoolean("cross-host-push", DEFAULT_CROSS_HOST_PUSH),
         CacheTransfer.valueOf(cacheTransfer.toUpperCase(Locale.ROOT)),
-        topology.equals("auto")
-            ? assignment.getMembersCount() > MAX_DIRECT_MEMBER_COUNT
-            : topology.equals("grid"),
+        TuningSwitches.usesGrid(assignment, MAX_DIRECT_MEMBER_COUNT),
         Math.max(0, tuning.getInt("lag-percent", 10)),
         Math.max(1, tuning.getInt("slices-per-thread", 128)),
         Math.max(1, tuning.getInt("min-slice-rows", 2000)));

@@ -25,12 +25,8 @@ final class PartitionLoader {
     return context.getBlocks().isLocal(points.getBlock(partition).getId());
   }
 
-  /** Lists the partitions whose blocks name this member as a holder. */
   IntStream streamAssignedPartitions() {
-    long incarnation =
-        context.getAssignment().getMembers(context.getMemberIndex()).getIncarnation();
-    return IntStream.range(0, points.getPartitionCount())
-        .filter(partition -> points.getBlock(partition).getHoldersList().contains(incarnation));
+    return context.getBlocks().streamAssignedPartitions(points::getBlock);
   }
 
   /** Sends {@code partition} to {@code member}, if it is loaded. */

@@ -22,7 +22,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Builds partitions from the job cache or from blocks, and reads their checkpointed values. */
 final class PartitionLoader {
@@ -41,10 +40,9 @@ final class PartitionLoader {
   PartitionLoader(StageContext context, Kernel kernel) {
     this.context = context;
     this.kernel = kernel;
-    long incarnation =
-        context.getAssignment().getMembers(context.getMemberIndex()).getIncarnation();
-    IntStream.range(0, context.getPlacement().getPartitionCount())
-        .filter(partition -> getGraphBlock(partition).getHoldersList().contains(incarnation))
+    context
+        .getBlocks()
+        .streamAssignedPartitions(this::getGraphBlock)
         .forEach(missingPartitions::add);
   }
 

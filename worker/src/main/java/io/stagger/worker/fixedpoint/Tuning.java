@@ -4,7 +4,6 @@ import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.transport.proto.StageAssignment;
-import io.stagger.transport.proto.SyncMode;
 import io.stagger.worker.stage.TuningSwitches;
 import java.time.Duration;
 
@@ -57,12 +56,11 @@ record Tuning(
   static Tuning of(StageAssignment assignment, FixedPointJob job) {
     JobParameters switches = TuningSwitches.parse(assignment.getSpec());
     boolean barrier =
-        assignment.getSpec().getSyncMode() == SyncMode.SYNC_MODE_BARRIER
-            || job.getFixedRoundCount() > 0;
+        TuningSwitches.usesBarrier(assignment.getSpec()) || job.getFixedRoundCount() > 0;
     boolean grid = TuningSwitches.usesGrid(assignment, MAX_DIRECT_MEMBERS);
     int maxStaleness =
         parseCount(switches, "max-staleness", grid ? GRID_MAX_STALENESS : DIRECT_MAX_STALENESS, 64);
-    boolean reassignment = switches.getBoolean("reassignment", true);
+    boolean reassignment = TuningSwitches.allowsReassignment(assignment.getSpec());
 
     boolean eagerSweeps = switches.getBoolean("eager-sweeps", DEFAULT_EAGER_SWEEPS);
 

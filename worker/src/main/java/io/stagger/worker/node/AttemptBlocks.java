@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -182,6 +183,14 @@ final class AttemptBlocks implements StageBlocks {
         .mapToInt(incarnation -> membersByIncarnation.getOrDefault(incarnation, -1))
         .filter(member -> member >= 0)
         .toArray();
+  }
+
+  @Override
+  public IntStream streamAssignedPartitions(IntFunction<BlockRef> blockOfPartition) {
+    long incarnation = members.get(context.getMemberIndex()).getIncarnation();
+    return IntStream.range(0, context.getPlacement().getPartitionCount())
+        .filter(
+            partition -> blockOfPartition.apply(partition).getHoldersList().contains(incarnation));
   }
 
   private List<WorkerInfo> listLiveWorkers(IntStream memberIndexes) {

@@ -1,7 +1,6 @@
 package io.stagger.worker.pointimport;
 
 import io.stagger.transport.proto.JobSpec;
-import io.stagger.transport.proto.SyncMode;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.proto.FileRange;
@@ -129,8 +128,7 @@ final class UnreadSlices {
             * context.getAssignment().getMembersCount();
     return !spec.getAlgorithm().isEmpty()
         && spec.getDatasetName().isEmpty()
-        && spec.getSyncMode() != SyncMode.SYNC_MODE_BARRIER
-        && TuningSwitches.parse(spec).getBoolean("reassignment", true)
+        && TuningSwitches.allowsReassignment(spec)
         && listing.getEstimate().getMemoryBytes() <= memoryBytes / MEMORY_DIVISOR
         && !listing.hasUnevenSplits()
         && listing.computeMaxThreadBytes() / listing.getMinSplitBytes() >= MIN_SPLITS_PER_THREAD;

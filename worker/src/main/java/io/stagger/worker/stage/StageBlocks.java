@@ -5,6 +5,8 @@ import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.runtime.Cancellable;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** A stage's access to replicated blocks. Operations retry until they succeed or the stage ends. */
 public interface StageBlocks {
@@ -39,4 +41,9 @@ public interface StageBlocks {
 
   /** Returns the members among the holders that {@code block} names, in the same order. */
   int[] listHolderMembers(BlockRef block);
+
+  /**
+   * Returns the partitions whose blocks name this member as a holder. Some may not be local yet.
+   */
+  IntStream streamAssignedPartitions(IntFunction<BlockRef> blockOfPartition);
 }

@@ -4,6 +4,7 @@ import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.SyncMode;
 import java.util.List;
 import java.util.Map;
 
@@ -40,6 +41,16 @@ public final class TuningSwitches {
       }
     }
     return new JobParameters(spec.getTuningMap(), Map.of());
+  }
+
+  /** Returns whether the job runs with {@code --sync barrier}, which overrides the switches. */
+  public static boolean usesBarrier(JobSpec spec) {
+    return spec.getSyncMode() == SyncMode.SYNC_MODE_BARRIER;
+  }
+
+  /** Returns whether work may move from a slow member to another one. */
+  public static boolean allowsReassignment(JobSpec spec) {
+    return parse(spec).getBoolean("reassignment", true) && !usesBarrier(spec);
   }
 
   /**

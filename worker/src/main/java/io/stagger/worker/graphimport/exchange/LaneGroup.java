@@ -2,7 +2,6 @@ package io.stagger.worker.graphimport.exchange;
 
 import com.google.protobuf.MessageLite;
 import io.stagger.transport.proto.JobSpec;
-import io.stagger.transport.proto.SyncMode;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.graphimport.proto.ExchangeHeader;
 import io.stagger.worker.stage.StageContext;
@@ -40,9 +39,7 @@ public final class LaneGroup {
     memberIndex = context.getMemberIndex();
     scheduler = new LinkScheduler(context, wrapper);
     JobSpec spec = context.getAssignment().getSpec();
-    reassignsWork =
-        spec.getSyncMode() != SyncMode.SYNC_MODE_BARRIER
-            && TuningSwitches.parse(spec).getBoolean("reassignment", true);
+    reassignsWork = TuningSwitches.allowsReassignment(spec);
     memberSpeeds = new double[memberCount];
     Arrays.fill(memberSpeeds, 1);
     // The switch predates topology, and remains for existing job files.
