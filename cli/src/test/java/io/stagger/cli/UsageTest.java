@@ -3,8 +3,8 @@ package io.stagger.cli;
 import static io.stagger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stagger.formats.file.FileAccess;
 import io.stagger.formats.file.InputFile;
+import io.stagger.formats.location.FileAccess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashSet;

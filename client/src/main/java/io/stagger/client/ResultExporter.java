@@ -10,7 +10,7 @@ import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
 import io.stagger.client.model.OpenResult;
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.formats.output.StagedOutput;

@@ -5,7 +5,6 @@ import io.stagger.client.model.JobSubmission.UploadedFile;
 import io.stagger.client.model.UploadLease;
 import io.stagger.client.model.UploadedBlock;
 import io.stagger.formats.file.ByteSource;
-import io.stagger.formats.file.FileAccess;
 import io.stagger.formats.file.InputFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -88,7 +87,7 @@ final class Upload implements AutoCloseable {
     try (ByteSource source = block.file().opener().open()) {
       source.read(block.offset(), ByteBuffer.wrap(content));
     } catch (IOException e) {
-      throw FileAccess.createReadError(block.file().name(), e);
+      throw InputFile.createReadError(block.file().name(), e);
     }
     return content;
   }

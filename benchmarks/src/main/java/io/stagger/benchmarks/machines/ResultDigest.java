@@ -1,7 +1,7 @@
 package io.stagger.benchmarks.machines;
 
-import io.stagger.formats.file.FileAccess;
 import io.stagger.formats.file.InputFile;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.npy.NpyArray;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;

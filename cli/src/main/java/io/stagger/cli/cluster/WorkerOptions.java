@@ -1,7 +1,7 @@
 package io.stagger.cli.cluster;
 
 import io.stagger.cli.console.NamedOptions;
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

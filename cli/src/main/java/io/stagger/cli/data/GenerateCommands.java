@@ -3,7 +3,7 @@ package io.stagger.cli.data;
 import io.stagger.api.StaggerException;
 import io.stagger.cli.console.BaseCommand;
 import io.stagger.cli.console.CountConverter;
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.generator.graph.GraphGenerator;
 import io.stagger.generator.graph.GraphShape;
 import io.stagger.generator.points.PointGenerator;

@@ -7,7 +7,7 @@ import io.stagger.client.JobRequest;
 import io.stagger.client.StaggerClient;
 import io.stagger.client.model.Sync;
 import io.stagger.formats.ReadOptions;
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;

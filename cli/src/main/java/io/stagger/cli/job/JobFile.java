@@ -3,7 +3,7 @@ package io.stagger.cli.job;
 import io.stagger.client.JobOutput;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.StagedOutput;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -30,21 +30,21 @@ public final class EdgeBatch {
 
   private int textIdCount;
 
-  void clear() {
+  public void clear() {
     count = 0;
     textIdCount = 0;
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return count == CAPACITY || textOffsets[textIdCount] >= TARGET_TEXT_BYTES;
   }
 
   /** Sets id {@code idIndex} of the row at index {@link #count}. */
-  void setId(int idIndex, long id) {
+  public void setId(int idIndex, long id) {
     (idIndex == 0 ? sources : targets)[count] = id;
   }
 
-  void appendTextId(byte[] bytes, int start, int length) {
+  public void appendTextId(byte[] bytes, int start, int length) {
     int offset = textOffsets[textIdCount];
     if (offset + length > text.length) {
       text = Arrays.copyOf(text, 2 * (offset + length));

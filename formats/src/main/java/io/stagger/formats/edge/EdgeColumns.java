@@ -8,14 +8,14 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Maps the columns of a {@link RowShape} to those of a file. */
-final class EdgeColumns {
-  static final String VALID_INTEGER_ID =
+public final class EdgeColumns {
+  public static final String VALID_INTEGER_ID =
       "an integer from 0 to " + Long.MAX_VALUE + " (pass --ids string for other ids)";
 
   private EdgeColumns() {}
 
   /** Returns the file's column index for each id of {@code shape}, and then for its value. */
-  static int[] resolveIndexes(
+  public static int[] resolveIndexes(
       OpenSplit file, RowShape shape, ReadOptions options, List<String> names, int columnCount) {
     int[] positions = IntStream.range(0, shape.getColumnCount()).toArray();
     if (columnCount == 0) {

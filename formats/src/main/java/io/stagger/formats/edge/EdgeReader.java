@@ -16,15 +16,13 @@ public interface EdgeReader extends AutoCloseable {
   static EdgeReader open(FileSplit split, RowShape shape, IdType idType, ReadOptions options) {
     return OpenSplit.openReader(
         split,
-        content ->
-            switch (content.getFormat()) {
-              case TEXT -> new TextEdgeReader(content, shape, idType, options);
-              case PARQUET -> ParquetEdgeReader.create(content, shape, idType, options);
-              case NPY, FVECS ->
-                  throw content.createError(
-                      "a graph input must be delimited text or Parquet, but the format is "
-                          + content.getFormat());
-            });
+        content -> {
+          if (content.detectFormat() instanceof EdgeFormat format) {
+            return format.createEdgeReader(content, shape, idType, options);
+          }
+          throw content.createError(
+              "the file's format holds only points; write a graph input as delimited text or Parquet");
+        });
   }
 
   /** Returns the id type in {@code options}, or else that of the first file that has rows. */

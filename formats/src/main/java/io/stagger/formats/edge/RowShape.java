@@ -25,19 +25,19 @@ public enum RowShape {
     return hasValue;
   }
 
-  int getColumnCount() {
+  public int getColumnCount() {
     return hasValue ? idCount + 1 : idCount;
   }
 
-  boolean isValidValue(double value) {
+  public boolean isValidValue(double value) {
     return this == WEIGHTED_EDGE ? value >= 0 && Double.isFinite(value) : !Double.isNaN(value);
   }
 
-  String describeValidValue() {
+  public String describeValidValue() {
     return this == WEIGHTED_EDGE ? "a finite, non-negative weight" : "a number";
   }
 
-  String getExtraColumnAdvice() {
+  public String getExtraColumnAdvice() {
     return this == EDGE
         ? "; pass --weighted if the third column is a weight, or select columns with --columns 1,2"
         : "; select columns with --columns";

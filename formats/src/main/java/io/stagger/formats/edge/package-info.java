@@ -1,2 +1,5 @@
-/** Reads edge lists, vertex lists and {@code id value} files as batches of primitive arrays. */
+/**
+ * Reads edge lists, vertex lists and {@code id value} files as batches of primitive arrays. Knows
+ * no format.
+ */
 package io.stagger.formats.edge;

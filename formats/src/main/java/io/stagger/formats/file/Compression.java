@@ -1,8 +1,7 @@
 package io.stagger.formats.file;
 
 import com.github.luben.zstd.ZstdInputStream;
-import java.io.IOException;
-import java.io.InputStream;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 
 /** The compression of a whole file. */
@@ -11,6 +10,7 @@ enum Compression {
   GZIP,
   ZSTD;
 
+  private static final Pattern SUFFIX = Pattern.compile("(?i)\\.(gz|gzip|zst|zstd)$");
   private static final int ZSTD_MAGIC = 0xFD2FB528;
 
   /** Parallel zstd compressors start with a skippable frame, whose low four bits are arbitrary. */
@@ -24,21 +24,16 @@ enum Compression {
     return magic == ZSTD_MAGIC || (magic & ~0xF) == ZSTD_SKIPPABLE_MAGIC ? ZSTD : NONE;
   }
 
-  /** Returns the decompressed content of {@code stored}. */
-  ByteSource decompress(ByteSource stored) {
-    return this == NONE ? stored : new StreamSource(position -> openStream(stored, position));
+  static String removeSuffix(String fileName) {
+    return SUFFIX.matcher(fileName).replaceFirst("");
   }
 
-  private InputStream openStream(ByteSource stored, long position) throws IOException {
-    SourceInputStream compressed = new SourceInputStream(stored);
-    InputStream stream =
-        this == GZIP ? new StrictGzipStream(compressed) : new ZstdInputStream(compressed);
-    try {
-      stream.skipNBytes(position);
-    } catch (IOException e) {
-      stream.close();
-      throw e;
-    }
-    return stream;
+  /** Returns the decompressed content of {@code stored}. */
+  ByteSource decompress(ByteSource stored) {
+    return switch (this) {
+      case NONE -> stored;
+      case GZIP -> new DecompressedSource(stored, StrictGzipStream::new);
+      case ZSTD -> new DecompressedSource(stored, ZstdInputStream::new);
+    };
   }
 }

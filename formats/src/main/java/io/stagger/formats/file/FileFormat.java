@@ -1,60 +1,57 @@
 package io.stagger.formats.file;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Locale;
-import java.util.regex.Pattern;
 
-/** The format of a file's decompressed content. */
-public enum FileFormat {
-  TEXT,
-  NPY,
-  FVECS,
-  PARQUET;
+/**
+ * The format of a file's decompressed content. A format is a service provider that implements
+ * {@code EdgeFormat}, {@code PointFormat} or both.
+ */
+public interface FileFormat {
+  /** The number of bytes that {@link #readsOutsideSplit} gets. */
+  int HEAD_BYTES = 128;
 
-  private static final int HEAD_BYTES = 128;
-  private static final int NPY_MAGIC = 0x4D554E93;
-  private static final int PARQUET_MAGIC = 0x31524150;
-  private static final Pattern COMPRESSION_SUFFIX = Pattern.compile("\\.(gz|gzip|zst|zstd)$");
+  /**
+   * Returns whether a file has this format.
+   *
+   * @param fileName in lower case, without the suffix of a compression
+   * @param magic the first four bytes, as a little-endian int
+   */
+  boolean matchesFile(String fileName, int magic);
 
-  /** Detects the format from the first four bytes. An fvecs file has only its name to go by. */
-  static FileFormat detect(String fileName, int magic) {
-    return switch (magic) {
-      case NPY_MAGIC -> NPY;
-      case PARQUET_MAGIC -> PARQUET;
-      default -> removeCompressionSuffix(fileName).endsWith(".fvecs") ? FVECS : TEXT;
-    };
+  /** Returns whether {@code fileName} suggests this format, and the format compresses its rows. */
+  default boolean predictsCompressedRows(String fileName) {
+    return false;
+  }
+
+  /** Returns whether a reader of the file that starts with {@code head} may read any part of it. */
+  default boolean readsOutsideSplit(ByteBuffer head) {
+    return false;
   }
 
   /** Predicts from {@code fileName} that one split gets all rows. Only balance depends on it. */
-  public static boolean hasCompressionSuffix(String fileName) {
-    return COMPRESSION_SUFFIX.matcher(fileName.toLowerCase(Locale.ROOT)).find();
+  static boolean hasCompressionSuffix(String fileName) {
+    return !Compression.removeSuffix(fileName).equals(fileName);
   }
 
   /** Predicts from {@code fileName} that a byte range says little about its number of rows. */
-  public static boolean isEncoded(String fileName) {
-    return hasCompressionSuffix(fileName) || fileName.endsWith(".parquet");
+  static boolean isEncoded(String fileName) {
+    return hasCompressionSuffix(fileName)
+        || FormatRegistry.FORMATS.stream()
+            .anyMatch(format -> format.predictsCompressedRows(fileName));
   }
 
   /** Returns whether the reader of a split of {@code file} may read far outside that split. */
-  public static boolean needsWholeFile(InputFile file) {
+  static boolean needsWholeFile(InputFile file) {
     ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     try (ByteSource source = file.opener().open()) {
       source.read(0, head);
     } catch (IOException e) {
-      throw FileAccess.createReadError(file.name(), e);
+      throw InputFile.createReadError(file.name(), e);
     }
     int magic = head.getInt(0);
-    // The only boolean in a .npy header is fortran_order.
-    boolean isColumnMajor =
-        magic == NPY_MAGIC && ISO_8859_1.decode(head.flip()).toString().contains("True");
-    return isColumnMajor || magic == PARQUET_MAGIC || Compression.detect(magic) != Compression.NONE;
-  }
-
-  private static String removeCompressionSuffix(String fileName) {
-    return COMPRESSION_SUFFIX.matcher(fileName.toLowerCase(Locale.ROOT)).replaceFirst("");
+    return Compression.detect(magic) != Compression.NONE
+        || FormatRegistry.detectFormat(file.name(), magic).readsOutsideSplit(head.flip());
   }
 }

@@ -6,6 +6,9 @@ package io.stagger.formats.file;
  * of a compressed file belong to its first split.
  */
 public record FileSplit(InputFile file, long start, long end) {
+  /** The limit of a line of text, and thus of a string id. */
+  public static final int MAX_ROW_BYTES = 1 << 20;
+
   /** Returns the split that covers all of {@code file}. */
   public static FileSplit of(InputFile file) {
     return new FileSplit(file, 0, file.size());

@@ -1,5 +1,7 @@
 package io.stagger.formats.file;
 
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
 import java.io.IOException;
 
 /**
@@ -12,5 +14,14 @@ public record InputFile(String name, long size, int fingerprint, Opener opener) 
   @FunctionalInterface
   public interface Opener {
     ByteSource open() throws IOException;
+  }
+
+  /** Returns the error that users see when {@code cause} prevents reading {@code location}. */
+  public static StaggerException createReadError(String location, Exception cause) {
+    return new StaggerException(
+        ErrorCode.INVALID_INPUT,
+        "cannot read %s: %s (%s)"
+            .formatted(location, cause.getMessage(), cause.getClass().getSimpleName()),
+        cause);
   }
 }

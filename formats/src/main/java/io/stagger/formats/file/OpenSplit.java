@@ -12,14 +12,13 @@ public final class OpenSplit implements ByteSource {
   private final ByteSource stored;
   private Compression compression = Compression.NONE;
   private ByteSource content;
-  private FileFormat format = FileFormat.TEXT;
 
   private OpenSplit(FileSplit split) {
     this.split = split;
     try {
       stored = split.file().opener().open();
     } catch (IOException e) {
-      throw FileAccess.createReadError(split.file().name(), e);
+      throw InputFile.createReadError(split.file().name(), e);
     }
     content = stored;
   }
@@ -30,7 +29,7 @@ public final class OpenSplit implements ByteSource {
   public static <R> R openReader(FileSplit split, Function<OpenSplit, R> readerFactory) {
     OpenSplit open = new OpenSplit(split);
     try {
-      open.detectFormat();
+      open.detectCompression();
       return readerFactory.apply(open);
     } catch (RuntimeException e) {
       open.close();
@@ -38,16 +37,14 @@ public final class OpenSplit implements ByteSource {
     }
   }
 
-  private void detectFormat() {
-    int magic = readMagic();
-    compression = Compression.detect(magic);
-    if (isCompressed()) {
-      // Later splits of a compressed file have no rows, so they read as an empty text file.
-      content = split.start() == 0 ? compression.decompress(stored) : (position, target) -> {};
-      format = split.start() == 0 ? FileFormat.detect(getName(), readMagic()) : FileFormat.TEXT;
-    } else {
-      format = FileFormat.detect(getName(), magic);
-    }
+  private void detectCompression() {
+    compression = Compression.detect(readMagic());
+    content = isLaterCompressedSplit() ? (_, _) -> {} : compression.decompress(stored);
+  }
+
+  /** Such a split has no rows, so it reads as an empty file without a name, which is text. */
+  private boolean isLaterCompressedSplit() {
+    return isCompressed() && split.start() > 0;
   }
 
   private int readMagic() {
@@ -60,8 +57,8 @@ public final class OpenSplit implements ByteSource {
     return split.file().name();
   }
 
-  public FileFormat getFormat() {
-    return format;
+  public FileFormat detectFormat() {
+    return FormatRegistry.detectFormat(isLaterCompressedSplit() ? "" : getName(), readMagic());
   }
 
   public boolean isCompressed() {
@@ -86,7 +83,7 @@ public final class OpenSplit implements ByteSource {
     try {
       content.read(position, target);
     } catch (IOException e) {
-      throw FileAccess.createReadError(getName(), e);
+      throw InputFile.createReadError(getName(), e);
     }
   }
 
@@ -100,7 +97,7 @@ public final class OpenSplit implements ByteSource {
     try (stored) {
       content.close();
     } catch (IOException e) {
-      throw FileAccess.createReadError(getName(), e);
+      throw InputFile.createReadError(getName(), e);
     }
   }
 }

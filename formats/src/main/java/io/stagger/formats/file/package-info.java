@@ -1,2 +1,4 @@
-/** Lists, reads and writes local files and S3 objects. Knows no row format. */
+/**
+ * The bytes of a listed file: splits, decompression and format detection. Knows no store or format.
+ */
 package io.stagger.formats.file;

@@ -2,10 +2,10 @@ package io.stagger.formats.npy;
 
 import io.stagger.api.result.ElementType;
 import io.stagger.api.result.ResultValues;
-import io.stagger.formats.file.FileAccess;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.location.FileAccess;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;

@@ -2,8 +2,8 @@ package io.stagger.formats.output;
 
 import io.stagger.api.result.ElementType;
 import io.stagger.api.result.ResultPart;
-import io.stagger.formats.file.PendingFile;
 import io.stagger.formats.npy.NpyHeader;
+import io.stagger.formats.store.PendingFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.api.StaggerException;
 import io.stagger.formats.file.ByteSource;
-import io.stagger.formats.file.FileAccess;
 import io.stagger.formats.file.InputFile;
-import io.stagger.formats.file.PendingFile;
 import io.stagger.formats.file.SourceInputStream;
-import io.stagger.formats.file.StagingArea;
+import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.store.PendingFile;
+import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

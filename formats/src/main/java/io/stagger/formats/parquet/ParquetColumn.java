@@ -15,9 +15,9 @@ import org.apache.parquet.schema.PrimitiveType;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor over the values of one primitive column, or over the elements of a list column. */
-public final class ParquetColumn {
+final class ParquetColumn {
   /** What a column's values can be read as. */
-  public enum Kind {
+  enum Kind {
     INTEGER,
     REAL,
     TEXT,
@@ -64,38 +64,38 @@ public final class ParquetColumn {
             descriptor, pages.getPageReader(descriptor), new PrimitiveConverter() {}, null);
   }
 
-  public String getName() {
+  String getName() {
     return descriptor.getPath()[0];
   }
 
-  public String describeType() {
+  String describeType() {
     return (isList() ? "list of " : "") + Objects.requireNonNullElse(logicalType, physicalType);
   }
 
-  public Kind getKind() {
+  Kind getKind() {
     return kind;
   }
 
-  public boolean isNumeric() {
+  boolean isNumeric() {
     return kind == Kind.INTEGER || kind == Kind.REAL;
   }
 
-  public boolean isList() {
+  boolean isList() {
     return descriptor.getMaxRepetitionLevel() > 0;
   }
 
   /** Returns whether the current value is null, or stands for a list that is null or empty. */
-  public boolean isNull() {
+  boolean isNull() {
     return getReader().getCurrentDefinitionLevel() < descriptor.getMaxDefinitionLevel();
   }
 
   /** Returns whether the current value is in the same row as the previous one. */
-  public boolean continuesRow() {
+  boolean continuesRow() {
     return getReader().getCurrentRepetitionLevel() > 0;
   }
 
   /** Returns the current value. An unsigned 64-bit value above the range of a long is negative. */
-  public long getLong() {
+  long getLong() {
     if (physicalType == PrimitiveType.PrimitiveTypeName.INT64) {
       return getReader().getLong();
     }
@@ -103,7 +103,7 @@ public final class ParquetColumn {
     return isUnsigned() ? Integer.toUnsignedLong(value) : value;
   }
 
-  public String formatInteger() {
+  String formatInteger() {
     return isUnsigned() ? Long.toUnsignedString(getLong()) : Long.toString(getLong());
   }
 
@@ -111,7 +111,7 @@ public final class ParquetColumn {
     return logicalType instanceof IntLogicalTypeAnnotation type && !type.isSigned();
   }
 
-  public double getDouble() {
+  double getDouble() {
     if (logicalType instanceof DecimalLogicalTypeAnnotation decimal) {
       BigInteger unscaled =
           physicalType.javaType.isPrimitive()
@@ -129,12 +129,12 @@ public final class ParquetColumn {
   }
 
   /** Returns the current value, which the caller must not modify. */
-  public byte[] getBytes() {
+  byte[] getBytes() {
     return getReader().getBinary().getBytesUnsafe();
   }
 
   /** Moves to the next value. The current one must have been read. */
-  public void consumeValue() {
+  void consumeValue() {
     getReader().consume();
   }
 

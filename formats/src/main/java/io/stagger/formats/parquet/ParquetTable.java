@@ -22,7 +22,7 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 
 /** The row groups of a Parquet file whose midpoints lie in a split. */
-public final class ParquetTable {
+final class ParquetTable {
   private static final List<String> SPARK_VECTOR_FIELDS =
       List.of("type", "size", "indices", "values");
   private static final String SPARK_DENSE_TYPE = "1";
@@ -40,7 +40,7 @@ public final class ParquetTable {
   private long remainingGroupRowCount;
 
   /** Reads the footer. Call this and every other method inside {@link #translateErrors}. */
-  public ParquetTable(OpenSplit split) {
+  ParquetTable(OpenSplit split) {
     if (split.isCompressed()) {
       throw split.createError("a Parquet file must not be compressed as a whole");
     }
@@ -66,7 +66,7 @@ public final class ParquetTable {
   /**
    * Reports the many exception types that a corrupt file causes in parquet-java as input errors.
    */
-  public static <T> T translateErrors(OpenSplit split, Supplier<T> action) {
+  static <T> T translateErrors(OpenSplit split, Supplier<T> action) {
     try {
       return action.get();
     } catch (StaggerException e) {
@@ -84,12 +84,12 @@ public final class ParquetTable {
     }
   }
 
-  public List<String> listColumnNames() {
+  List<String> listColumnNames() {
     return schema.getFields().stream().map(Type::getName).toList();
   }
 
   /** Returns the column names without the unnamed row index that pandas appends. */
-  public List<String> listDataColumnNames() {
+  List<String> listDataColumnNames() {
     return listColumnNames().reversed().stream()
         .dropWhile(name -> name.matches("__index_level_\\d+__"))
         .toList()
@@ -97,19 +97,19 @@ public final class ParquetTable {
   }
 
   /** Returns whether pandas stored the row labels of a data frame in the column {@code name}. */
-  public boolean isPandasIndex(String name) {
+  boolean isPandasIndex(String name) {
     String metadata = file.getFileMetaData().getKeyValueMetaData().get("pandas");
     Matcher matcher = PANDAS_INDEX_NAMES.matcher(metadata == null ? "" : metadata);
     return matcher.find() && matcher.group(1).contains('"' + name + '"');
   }
 
   /** Returns the number of rows in the split. */
-  public long getRowCount() {
+  long getRowCount() {
     return file.getRecordCount();
   }
 
   /** Returns the cursors of the top-level columns at {@code indexes}. No other column is read. */
-  public List<ParquetColumn> selectColumns(int[] indexes) {
+  List<ParquetColumn> selectColumns(int[] indexes) {
     columns = IntStream.of(indexes).mapToObj(index -> new ParquetColumn(findLeaf(index))).toList();
     List<Type> fields = IntStream.of(indexes).distinct().mapToObj(schema::getType).toList();
     // Two cursors on one column would share its page reader, and each would skip the other's pages.
@@ -151,7 +151,7 @@ public final class ParquetTable {
   }
 
   /** Returns the rounded mean number of values that a row of the split has in {@code column}. */
-  public long getValuesPerRow(ParquetColumn column) {
+  long getValuesPerRow(ParquetColumn column) {
     if (!column.isList()) {
       return 1;
     }
@@ -163,7 +163,7 @@ public final class ParquetTable {
   }
 
   /** Starts the next row, once all values of the previous one have been consumed. */
-  public boolean startRow() {
+  boolean startRow() {
     if (remainingGroupRowCount == 0 && !startRowGroup()) {
       return false;
     }
@@ -193,14 +193,14 @@ public final class ParquetTable {
   }
 
   /** Returns an input error for a value of the current row that is not {@code expected}. */
-  public StaggerException createValueError(ParquetColumn column, Object value, String expected) {
+  StaggerException createValueError(ParquetColumn column, Object value, String expected) {
     return split.createError(
         "row index %d, column '%s' is %s, but must be %s"
             .formatted(rowIndex, column.getName(), value, expected));
   }
 
   /** Returns an input error for a column whose type is not {@code expected}. */
-  public StaggerException createTypeError(ParquetColumn column, String expected) {
+  StaggerException createTypeError(ParquetColumn column, String expected) {
     return split.createError(
         "column '%s' has type %s, but must hold %s; select columns of %s with --columns"
             .formatted(

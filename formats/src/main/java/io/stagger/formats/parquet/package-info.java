@@ -1,2 +1,5 @@
-/** Reads Parquet columns with parquet-java, without Hadoop. Uses the file package. */
+/**
+ * Parquet as a format of edges and points. Uses the file, edge and point packages, and parquet-java
+ * without Hadoop.
+ */
 package io.stagger.formats.parquet;

@@ -18,12 +18,10 @@ public final class PointReader implements AutoCloseable {
 
   private PointReader(OpenSplit split, ReadOptions options) {
     this.split = split;
-    decoder =
-        switch (split.getFormat()) {
-          case TEXT -> new TextRowDecoder(split, options);
-          case NPY, FVECS -> new BinaryRowDecoder(split, options);
-          case PARQUET -> ParquetRowDecoder.create(split, options);
-        };
+    if (!(split.detectFormat() instanceof PointFormat format)) {
+      throw split.createError("the file's format cannot hold points");
+    }
+    decoder = format.createRowDecoder(split, options);
     schema = PointSchema.of(decoder.getDimensionCount(), decoder.listColumnNames());
   }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** Converts the rows of a split of one format to float32. */
-interface RowDecoder {
+public interface RowDecoder {
   /** Returns the length of a row, or 0 if the file has no rows. */
   int getDimensionCount();
 

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * <p>Blanks around a field are dropped. A field may be in double quotes, inside which two quotes
  * stand for one. Quotes never span lines, because a split must be able to start at any line.
  */
-public final class Fields {
+final class Fields {
   private static final int MAX_QUOTED_LENGTH = 60;
   private static final Pattern FLOAT_ID =
       Pattern.compile("(?!\\d{1,3}\\.000$)\\d{1,16}(\\.\\d{1,20})?([eE]\\+?\\d{1,2})?");
@@ -27,7 +27,7 @@ public final class Fields {
   private int[] ends = new int[4];
   private int count;
 
-  public Fields(Delimiter delimiter) {
+  Fields(Delimiter delimiter) {
     this.delimiter = delimiter;
     separator = delimiter.getCharacter();
   }
@@ -42,7 +42,7 @@ public final class Fields {
    *
    * @return the index after the terminator, or -1 if the quotes are malformed
    */
-  public int splitLine(byte[] line, int position) {
+  int splitLine(byte[] line, int position) {
     bytes = line;
     count = 0;
     position = skipBlanks(position);
@@ -118,12 +118,12 @@ public final class Fields {
     return character == ' ' || (character == '\t' && separator != '\t');
   }
 
-  public int getCount() {
+  int getCount() {
     return count;
   }
 
   /** Returns the number of fields without the empty ones that trailing delimiters produce. */
-  public int getTrimmedCount() {
+  int getTrimmedCount() {
     int trimmedCount = count;
     while (trimmedCount > 0 && getLength(trimmedCount - 1) == 0) {
       trimmedCount--;
@@ -131,24 +131,24 @@ public final class Fields {
     return trimmedCount;
   }
 
-  public byte[] getBytes() {
+  byte[] getBytes() {
     return bytes;
   }
 
-  public int getStart(int field) {
+  int getStart(int field) {
     return starts[field];
   }
 
-  public int getLength(int field) {
+  int getLength(int field) {
     return ends[field] - starts[field];
   }
 
-  public String getText(int field) {
+  String getText(int field) {
     return new String(bytes, starts[field], getLength(field), UTF_8);
   }
 
   /** Returns the field for an error message: in quotes, short, and free of control characters. */
-  public String quoteField(int field) {
+  String quoteField(int field) {
     String text = getText(field).replaceAll("\\p{Cc}", "?");
     return text.length() > MAX_QUOTED_LENGTH
         ? "'" + text.substring(0, MAX_QUOTED_LENGTH) + "...'"
@@ -156,7 +156,7 @@ public final class Fields {
   }
 
   /** Returns the value of a field of decimal digits, or -1 if it is no non-negative long. */
-  public long parseId(int field) {
+  long parseId(int field) {
     long value = getLength(field) == 0 ? -1 : 0;
     for (int index = starts[field]; index < ends[field] && value >= 0; index++) {
       int digit = bytes[index] - '0';
@@ -170,7 +170,7 @@ public final class Fields {
    * be lost, as in {@code 1.23457E+11}, or if the point may separate thousands, as in {@code
    * 45.000}.
    */
-  public long parseFloatId(int field) {
+  long parseFloatId(int field) {
     String text = getText(field);
     if (!FLOAT_ID.matcher(text).matches()) {
       return -1;
@@ -184,7 +184,7 @@ public final class Fields {
   }
 
   /** Returns the field's value, or NaN if it is no decimal number. */
-  public double parseDouble(int field) {
+  double parseDouble(int field) {
     int last = getLength(field) == 0 ? 0 : bytes[ends[field] - 1];
     // Java's syntax also allows a suffix, which would make a number of the id "12f".
     if ((last < '0' || last > '9') && last != '.') {
@@ -202,7 +202,7 @@ public final class Fields {
   }
 
   /** Returns whether the field is meant as a number, even one that a reader rejects. */
-  public boolean isNumeric(int field) {
+  boolean isNumeric(int field) {
     return parseId(field) >= 0
         || !Double.isNaN(parseDouble(field))
         || getText(field).equalsIgnoreCase("nan");

@@ -1,6 +1,7 @@
 package io.stagger.formats.text;
 
 import io.stagger.api.StaggerException;
+import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.OpenSplit;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -12,10 +13,8 @@ import java.util.Arrays;
  * #getPosition} and {@link #getLimit} has its terminator, and {@link #PADDING_BYTES} readable bytes
  * follow the limit, so parsers need no bounds checks of their own.
  */
-public final class LineBuffer {
-  public static final int MAX_LINE_BYTES = 1 << 20;
-  public static final int PADDING_BYTES = 64;
-
+final class LineBuffer {
+  private static final int PADDING_BYTES = 64;
   private static final int WINDOW_BYTES = 64 * 1024;
   private static final long MAX_LINE_COUNT_BYTES = 4L << 30;
 
@@ -37,7 +36,7 @@ public final class LineBuffer {
   /**
    * Covers the lines that start from {@code start} to {@code end}, none before {@code dataStart}.
    */
-  public LineBuffer(OpenSplit file, long dataStart, long start, long end) {
+  LineBuffer(OpenSplit file, long dataStart, long start, long end) {
     this.file = file;
     this.end = end;
     skipsFirstLine = start > dataStart;
@@ -45,35 +44,35 @@ public final class LineBuffer {
     isExhausted = Math.max(start, dataStart) >= end;
   }
 
-  public static boolean isTerminator(int character) {
+  static boolean isTerminator(int character) {
     return character == '\n' || character == '\r';
   }
 
   /** Returns the window, which {@link #hasLine} may replace. */
-  public byte[] getBytes() {
+  byte[] getBytes() {
     return bytes;
   }
 
-  public int getPosition() {
+  int getPosition() {
     return position;
   }
 
   /** Consumes the lines before the index {@code position}. */
-  public void setPosition(int position) {
+  void setPosition(int position) {
     this.position = position;
   }
 
-  public int getLimit() {
+  int getLimit() {
     return limit;
   }
 
   /** Returns the file position of the next line. */
-  public long getFilePosition() {
+  long getFilePosition() {
     return origin + position;
   }
 
   /** Returns whether a line starts at the position, after moving the window if necessary. */
-  public boolean hasLine() {
+  boolean hasLine() {
     while (position == limit && !isExhausted) {
       moveWindow();
     }
@@ -85,11 +84,14 @@ public final class LineBuffer {
     filledLength -= position;
     System.arraycopy(bytes, position, bytes, 0, filledLength);
     position = 0;
-    if (filledLength > MAX_LINE_BYTES) {
-      throw createError(origin, "the line exceeds the limit of %d bytes".formatted(MAX_LINE_BYTES));
+    if (filledLength > FileSplit.MAX_ROW_BYTES) {
+      throw createError(
+          origin, "the line exceeds the limit of %d bytes".formatted(FileSplit.MAX_ROW_BYTES));
     }
     if (filledLength == bytes.length - PADDING_BYTES) {
-      bytes = Arrays.copyOf(bytes, Math.min(4 * filledLength, MAX_LINE_BYTES + 1) + PADDING_BYTES);
+      bytes =
+          Arrays.copyOf(
+              bytes, Math.min(4 * filledLength, FileSplit.MAX_ROW_BYTES + 1) + PADDING_BYTES);
     }
     ByteBuffer target =
         ByteBuffer.wrap(bytes, filledLength, bytes.length - PADDING_BYTES - filledLength);
@@ -114,7 +116,7 @@ public final class LineBuffer {
   }
 
   /** Returns the index after the first terminator at or after {@code index}. */
-  public int findNextLine(int index) {
+  int findNextLine(int index) {
     while (!isTerminator(bytes[index])) {
       index++;
     }
@@ -122,7 +124,7 @@ public final class LineBuffer {
   }
 
   /** Returns an input error for the line that contains {@code filePosition}. */
-  public StaggerException createError(long filePosition, String problem) {
+  StaggerException createError(long filePosition, String problem) {
     return StaggerException.invalidInput(
         "%s, %s: %s".formatted(file.getName(), describeLocation(filePosition), problem));
   }

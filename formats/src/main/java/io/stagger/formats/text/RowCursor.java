@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Iterates over the rows of a split of delimited text, and checks their column count. */
-public final class RowCursor {
+final class RowCursor {
   private static final Pattern SPREADSHEET_ERROR = Pattern.compile("\\s*(#N/A|#[A-Z]+(/0)?[!?])");
   private static final Pattern HASHTAG = Pattern.compile("\\s*(#[^\\s#=,;-]{1,60})");
 
@@ -25,7 +25,7 @@ public final class RowCursor {
   private long rowPosition;
 
   /** {@code extraColumnAdvice} ends the message for a row with too many columns. */
-  public RowCursor(
+  RowCursor(
       OpenSplit split,
       long dataStart,
       Delimiter delimiter,
@@ -41,17 +41,17 @@ public final class RowCursor {
   }
 
   /** Returns the underlying lines, which a specialized parser may consume between rows. */
-  public LineBuffer getLines() {
+  LineBuffer getLines() {
     return lines;
   }
 
   /** Returns the fields of the current row. */
-  public Fields getFields() {
+  Fields getFields() {
     return fields;
   }
 
   /** Consumes the next line, which must exist. Returns false if it is blank or a comment. */
-  public boolean readLine() {
+  boolean readLine() {
     rowPosition = lines.getFilePosition();
     int start = lines.getPosition();
     int next = fields.splitLine(lines.getBytes(), start);
@@ -88,7 +88,7 @@ public final class RowCursor {
   }
 
   /** Returns an input error for a value of the current row that is not {@code expected}. */
-  public StaggerException createFieldError(int column, String expected) {
+  StaggerException createFieldError(int column, String expected) {
     return createError(
         "column %d is %s, but must be %s"
             .formatted(column + 1, fields.quoteField(column), expected));

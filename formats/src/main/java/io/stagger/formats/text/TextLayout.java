@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * @param columnCount the number of columns of the first line; 0 if the file has no line
  * @param sampleRows the first rows after the header
  */
-public record TextLayout(
+record TextLayout(
     Delimiter delimiter,
     long dataStart,
     List<String> columnNames,
@@ -26,8 +26,7 @@ public record TextLayout(
    * Detects what {@code options} leave open, for rows that start with {@code idCount} ids and
    * probably have {@code minColumnCount} or more columns.
    */
-  public static TextLayout detect(
-      OpenSplit file, ReadOptions options, int idCount, int minColumnCount) {
+  static TextLayout detect(OpenSplit file, ReadOptions options, int idCount, int minColumnCount) {
     TextSample sample = new TextSample(file);
     Delimiter delimiter =
         options.delimiter() != null ? options.delimiter() : sample.detectDelimiter(minColumnCount);
@@ -46,12 +45,12 @@ public record TextLayout(
   }
 
   /** Returns whether the first column is the unnamed row index that pandas and R write. */
-  public boolean hasIndexColumn() {
+  boolean hasIndexColumn() {
     return columnNames.size() > 1 && columnNames.getFirst().matches("(Unnamed: 0)?");
   }
 
   /** Returns the indexes of the columns that {@code --columns} names. */
-  public int[] selectColumns(OpenSplit file, ReadOptions options) {
+  int[] selectColumns(OpenSplit file, ReadOptions options) {
     return ColumnSelection.resolveIndexes(
         options.columns(), file.getName(), columnNames, columnCount);
   }

@@ -1,2 +1,2 @@
-/** Lines, fields, numbers and headers of delimited text. Uses the file package. */
+/** Delimited text as a format of edges and points. Uses the file, edge and point packages. */
 package io.stagger.formats.text;

@@ -2,8 +2,8 @@ package io.stagger.testing.promises;
 
 import io.stagger.client.JobRequest;
 import io.stagger.client.model.JobStatus;
-import io.stagger.formats.file.FileAccess;
 import io.stagger.formats.file.InputFile;
+import io.stagger.formats.location.FileAccess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;

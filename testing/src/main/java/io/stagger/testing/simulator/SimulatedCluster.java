@@ -3,7 +3,7 @@ package io.stagger.testing.simulator;
 import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.core.Coordinator;
 import io.stagger.coordinator.core.CoordinatorSettings;
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.simulation.SimulatedNetwork;
 import io.stagger.simulation.SimulatedProcess;
 import io.stagger.simulation.Simulator;

@@ -4,7 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.api.result.ResultPart;
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.transport.proto.ExportSpec;

@@ -3,7 +3,7 @@ package io.stagger.worker.export;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.StaggerException;
 import io.stagger.api.result.ResultPart;
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.transport.proto.CommitKind;

@@ -3,7 +3,6 @@ package io.stagger.worker.input;
 import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
-import io.stagger.formats.text.LineBuffer;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.InputSpec;
@@ -66,7 +65,7 @@ final class SplitResolver {
               FileFormat.needsWholeFile(content.toFile())
                   ? content.listBlocks(0, Long.MAX_VALUE)
                   : content.listBlocks(
-                      range.getStart() - 1, range.getEnd() + 2L * LineBuffer.MAX_LINE_BYTES);
+                      range.getStart() - 1, range.getEnd() + 2L * FileSplit.MAX_ROW_BYTES);
           fetchBlocks(file, content, indexes, 0, onFetched);
         });
   }

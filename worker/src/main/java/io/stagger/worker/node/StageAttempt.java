@@ -5,7 +5,7 @@ import com.google.protobuf.MessageLite;
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.BlockId;

@@ -1,6 +1,6 @@
 package io.stagger.worker.node;
 
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.storage.BlockStore;
 import io.stagger.transport.Network;
 import io.stagger.transport.runtime.EventLoop;

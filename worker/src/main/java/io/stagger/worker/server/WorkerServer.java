@@ -1,6 +1,6 @@
 package io.stagger.worker.server;
 
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.storage.disk.FileDisk;
 import io.stagger.storage.replication.ReplicatedBlockStore;
 import io.stagger.transport.Peer;

@@ -3,7 +3,7 @@ package io.stagger.worker.stage;
 import com.google.protobuf.MessageLite;
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.Manifest;

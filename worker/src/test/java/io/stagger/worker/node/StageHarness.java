@@ -2,7 +2,7 @@ package io.stagger.worker.node;
 
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
-import io.stagger.formats.file.FileAccess;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.simulation.SimulatedNetwork;
 import io.stagger.simulation.SimulatedProcess;
 import io.stagger.simulation.Simulator;

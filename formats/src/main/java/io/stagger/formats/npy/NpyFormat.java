@@ -1,0 +1,40 @@
+package io.stagger.formats.npy;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.point.PointFormat;
+import io.stagger.formats.point.RowDecoder;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A 2-D NumPy array with one point a row. */
+public final class NpyFormat implements PointFormat {
+  private static final int MAGIC = 0x4D554E93;
+
+  @Override
+  public boolean matchesFile(String fileName, int magic) {
+    return magic == MAGIC;
+  }
+
+  @Override
+  public boolean readsOutsideSplit(ByteBuffer head) {
+    // The only boolean in a header is fortran_order.
+    return ISO_8859_1.decode(head).toString().contains("True");
+  }
+
+  @Override
+  public RowDecoder createRowDecoder(OpenSplit split, ReadOptions options) {
+    NpyHeader header = NpyHeader.read(split);
+    if (header.shape().length != 2) {
+      throw split.createError(
+          "expected a 2-D array of points, but the shape is " + Arrays.toString(header.shape()));
+    }
+    RowDecoder.checkDimensionCount(split, header.shape()[1]);
+    if (header.isFortranOrder() && split.isCompressed()) {
+      throw split.createError("an array with fortran_order must not be compressed");
+    }
+    return new BinaryRowDecoder(split, new BinaryLayout(header, 0), options);
+  }
+}

@@ -1,0 +1,44 @@
+package io.stagger.formats.parquet;
+
+import io.stagger.formats.IdType;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.edge.EdgeFormat;
+import io.stagger.formats.edge.EdgeReader;
+import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.point.PointFormat;
+import io.stagger.formats.point.RowDecoder;
+import java.nio.ByteBuffer;
+
+/** Apache Parquet. */
+public final class ParquetFormat implements EdgeFormat, PointFormat {
+  /** The first and the last four bytes of a file, as a little-endian int. */
+  public static final int MAGIC = 0x31524150;
+
+  @Override
+  public boolean matchesFile(String fileName, int magic) {
+    return magic == MAGIC;
+  }
+
+  @Override
+  public boolean predictsCompressedRows(String fileName) {
+    return fileName.endsWith(".parquet");
+  }
+
+  @Override
+  public boolean readsOutsideSplit(ByteBuffer head) {
+    return true;
+  }
+
+  @Override
+  public EdgeReader createEdgeReader(
+      OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
+    return ParquetTable.translateErrors(
+        split, () -> new ParquetEdgeReader(split, shape, idType, options));
+  }
+
+  @Override
+  public RowDecoder createRowDecoder(OpenSplit split, ReadOptions options) {
+    return ParquetTable.translateErrors(split, () -> new ParquetRowDecoder(split, options));
+  }
+}

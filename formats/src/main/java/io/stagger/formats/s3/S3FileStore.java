@@ -1,0 +1,176 @@
+package io.stagger.formats.s3;
+
+import io.stagger.api.StaggerException;
+import io.stagger.formats.file.ByteSource;
+import io.stagger.formats.file.InputFile;
+import io.stagger.formats.store.FileStore;
+import io.stagger.formats.store.NameFilter;
+import io.stagger.formats.store.PendingFile;
+import io.stagger.formats.store.StagingArea;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** An S3-compatible object store. Connects on first use. */
+public final class S3FileStore implements FileStore {
+  private static final int MIN_REQUEST_BYTES = 256 * 1024;
+  private static final int MAX_READ_AHEAD_BYTES = 4 << 20;
+
+  private final List<S3Location> allowedRoots;
+  private final Map<String, String> environment;
+  private @Nullable S3Objects objects;
+
+  public S3FileStore(List<S3Location> allowedRoots, Map<String, String> environment) {
+    this.allowedRoots = allowedRoots;
+    this.environment = environment;
+  }
+
+  @Override
+  public boolean isVisible(String location) throws IOException {
+    S3Location parsed = S3Location.parse(location);
+    return isAllowed(parsed)
+        && (getObjects().hasObjectsBelow(parsed) || getObjects().findObject(parsed).isPresent());
+  }
+
+  @Override
+  public boolean hasDirectory(String location) throws IOException {
+    S3Location parsed = S3Location.parse(location);
+    try {
+      return !parsed.key().isEmpty() && getObjects().hasObjectsBelow(parsed);
+    } catch (AccessDeniedException e) {
+      // A bucket policy can limit listing to the input's own prefix.
+      return false;
+    }
+  }
+
+  @Override
+  public List<String> listAncestors(String location) {
+    return IntStream.range(S3Location.SCHEME.length(), location.length())
+        .filter(index -> location.charAt(index) == '/')
+        .mapToObj(index -> location.substring(0, index))
+        .takeWhile(directory -> !directory.matches(".*/\\.{0,2}"))
+        .toList()
+        .reversed();
+  }
+
+  @Override
+  public List<InputFile> listFiles(String location, NameFilter filter) throws IOException {
+    S3Location parsed = parseAllowed(location);
+    List<S3Objects.Entry> entries = getObjects().listObjectsBelow(parsed);
+    if (entries.isEmpty()) {
+      Optional<S3Objects.Entry> file = getObjects().findObject(parsed);
+      return file.map(this::describeFile).stream().toList();
+    }
+    int prefixLength = parsed.getPrefix().length();
+    return entries.stream()
+        .filter(
+            entry -> filter.acceptsFile(Path.of(entry.location().key().substring(prefixLength))))
+        .map(this::describeFile)
+        .toList();
+  }
+
+  private InputFile describeFile(S3Objects.Entry entry) {
+    return new InputFile(
+        entry.location().toString(),
+        entry.size(),
+        entry.fingerprint(),
+        () -> new ObjectSource(entry));
+  }
+
+  @Override
+  public ByteSource openFile(String location, long size, int fingerprint) {
+    return new ObjectSource(new S3Objects.Entry(parseAllowed(location), size, fingerprint));
+  }
+
+  @Override
+  public boolean isWritable(String stagingLocation) throws IOException {
+    return isVisible(stagingLocation);
+  }
+
+  @Override
+  public PendingFile createFile(String stagingLocation, String name) throws IOException {
+    S3Location target =
+        parseAllowed(stagingLocation).resolveName(StagingArea.CONTENT_DIRECTORY).resolveName(name);
+    Path temporaryPath = Files.createTempFile("stagger-upload-", "");
+    return new PendingFile() {
+      @Override
+      public Path getTemporaryPath() {
+        return temporaryPath;
+      }
+
+      @Override
+      public void commit() throws IOException {
+        try {
+          getObjects().putObject(target, temporaryPath);
+        } finally {
+          Files.delete(temporaryPath);
+        }
+      }
+    };
+  }
+
+  @Override
+  public StagingArea getStagingArea(String targetLocation, String token) {
+    return new S3StagingArea(getObjects(), parseAllowed(targetLocation), token);
+  }
+
+  private S3Location parseAllowed(String location) {
+    S3Location parsed = S3Location.parse(location);
+    if (!isAllowed(parsed)) {
+      throw StaggerException.invalidInput(
+          "%s is not in a bucket of the allowed roots %s".formatted(location, allowedRoots));
+    }
+    return parsed;
+  }
+
+  private boolean isAllowed(S3Location location) {
+    return !location.bucket().isEmpty()
+        && allowedRoots.stream().anyMatch(root -> root.containsLocation(location));
+  }
+
+  private synchronized S3Objects getObjects() {
+    if (objects == null) {
+      objects = new S3Objects(environment);
+    }
+    return objects;
+  }
+
+  /** Reads through range requests, which grow while the reads are sequential. */
+  private final class ObjectSource implements ByteSource {
+    private final S3Objects.Entry object;
+    private ByteBuffer window = ByteBuffer.allocate(0);
+    private long windowStart;
+
+    ObjectSource(S3Objects.Entry object) {
+      this.object = object;
+    }
+
+    @Override
+    public void read(long position, ByteBuffer target) throws IOException {
+      while (target.hasRemaining() && position < object.size()) {
+        long windowEnd = windowStart + window.limit();
+        if (position < windowStart || position >= windowEnd) {
+          long readAheadBytes = position == windowEnd ? 4L * window.limit() : 0;
+          int length =
+              Math.max(
+                  target.remaining(),
+                  Math.clamp(readAheadBytes, MIN_REQUEST_BYTES, MAX_READ_AHEAD_BYTES));
+          window =
+              getObjects().readRange(object, position, Math.min(object.size(), position + length));
+          windowStart = position;
+        }
+        int offset = (int) (position - windowStart);
+        int length = Math.min(target.remaining(), window.limit() - offset);
+        target.put(window.slice(offset, length));
+        position += length;
+      }
+    }
+  }
+}

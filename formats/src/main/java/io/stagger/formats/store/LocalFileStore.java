@@ -1,0 +1,224 @@
+package io.stagger.formats.store;
+
+import io.stagger.api.StaggerException;
+import io.stagger.files.FileOperations;
+import io.stagger.formats.file.ByteSource;
+import io.stagger.formats.file.InputFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/** The machine's file system. Checks the allowed roots after it has resolved symbolic links. */
+public final class LocalFileStore implements FileStore {
+  private static final int FINGERPRINT_SAMPLE_BYTES = 4096;
+
+  private final List<Path> allowedRoots;
+
+  private final List<Path> protectedDirectories;
+
+  public LocalFileStore(List<Path> allowedRoots, List<Path> protectedDirectories) {
+    this.protectedDirectories = protectedDirectories;
+    this.allowedRoots = allowedRoots;
+  }
+
+  @Override
+  public boolean isVisible(String location) throws IOException {
+    Path path = Path.of(location);
+    return Files.isReadable(path) && isAllowed(path.toRealPath());
+  }
+
+  @Override
+  public boolean hasDirectory(String location) {
+    return Files.isDirectory(Path.of(location));
+  }
+
+  @Override
+  public List<String> listAncestors(String location) throws IOException {
+    Path parent = Path.of(location).resolveSibling(".").toRealPath();
+    return Stream.iterate(parent, path -> path.getNameCount() > 0, Path::getParent)
+        .map(Path::toString)
+        .toList();
+  }
+
+  @Override
+  public List<InputFile> listFiles(String location, NameFilter filter) throws IOException {
+    Path path = Path.of(location);
+    if (!Files.isDirectory(path)) {
+      return List.of(describeFile(path));
+    }
+    List<InputFile> files = new ArrayList<>();
+    collectFiles(path, Path.of(""), filter, files);
+    return List.copyOf(files);
+  }
+
+  private void collectFiles(
+      Path directory, Path relativePath, NameFilter filter, List<InputFile> files)
+      throws IOException {
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(resolveAllowedPath(directory))) {
+      for (Path entry : entries) {
+        Path child = directory.resolve(entry.getFileName());
+        Path relativeChild = relativePath.resolve(entry.getFileName());
+        if (!Files.isDirectory(child)) {
+          if (filter.acceptsFile(relativeChild)) {
+            files.add(describeFile(child));
+          }
+        } else if (filter.acceptsDirectory(relativeChild)) {
+          collectFiles(child, relativeChild, filter, files);
+        }
+      }
+    }
+  }
+
+  private InputFile describeFile(Path path) throws IOException {
+    if (!Files.isRegularFile(resolveAllowedPath(path))) {
+      throw StaggerException.invalidInput(path + " is not a regular file");
+    }
+    String name = path.toString();
+    long size = Files.size(path);
+    try (ByteSource source = openChannel(name, size)) {
+      int fingerprint = computeFingerprint(source, size);
+      return new InputFile(name, size, fingerprint, () -> openFile(name, size, fingerprint));
+    }
+  }
+
+  private static int computeFingerprint(ByteSource source, long size) throws IOException {
+    CRC32C checksum = new CRC32C();
+    ByteBuffer sample = ByteBuffer.allocate(FINGERPRINT_SAMPLE_BYTES);
+    for (long position : new long[] {0, size / 2, Math.max(0, size - sample.capacity())}) {
+      source.read(position, sample.clear());
+      checksum.update(sample.flip());
+    }
+    return (int) checksum.getValue();
+  }
+
+  @Override
+  public ByteSource openFile(String location, long size, int fingerprint) throws IOException {
+    ByteSource source = openChannel(location, size);
+    try {
+      if (computeFingerprint(source, size) != fingerprint) {
+        throw new IOException("its content changed during the import");
+      }
+      return source;
+    } catch (IOException e) {
+      source.close();
+      throw e;
+    }
+  }
+
+  private ByteSource openChannel(String location, long size) throws IOException {
+    return new ChannelSource(FileChannel.open(resolveAllowedPath(Path.of(location))), size);
+  }
+
+  @Override
+  public boolean isWritable(String stagingLocation) throws IOException {
+    Path content = Path.of(stagingLocation, StagingArea.CONTENT_DIRECTORY);
+    return isVisible(content.toString()) && Files.isWritable(content);
+  }
+
+  @Override
+  public PendingFile createFile(String stagingLocation, String name) throws IOException {
+    Path staging = resolveAllowedPath(Path.of(stagingLocation));
+    Path content = staging.resolve(StagingArea.CONTENT_DIRECTORY);
+    String temporaryName = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    return new RenamedFile(
+        Files.createFile(staging.resolve(temporaryName)),
+        content,
+        resolveAllowedPath(content.resolve(name)));
+  }
+
+  @Override
+  public StagingArea getStagingArea(String targetLocation, String token) throws IOException {
+    Path target = resolveAllowedPath(Path.of(targetLocation));
+    Path parent = resolveAllowedPath(Objects.requireNonNullElse(target.getParent(), target));
+    return new LocalStagingArea(target, parent, token);
+  }
+
+  static Path findExistingAncestor(Path absolutePath) {
+    Path parent = absolutePath.getParent();
+    return parent == null || Files.exists(absolutePath, LinkOption.NOFOLLOW_LINKS)
+        ? absolutePath
+        : findExistingAncestor(parent);
+  }
+
+  /** Returns the real path of {@code path}, whose last components need not exist. */
+  private Path resolveAllowedPath(Path path) throws IOException {
+    Path absolutePath = path.toAbsolutePath();
+    Path ancestor = findExistingAncestor(absolutePath);
+    Path realPath = ancestor.toRealPath();
+    for (int index = ancestor.getNameCount(); index < absolutePath.getNameCount(); index++) {
+      if (absolutePath.getName(index).toString().equals("..")) {
+        throw new NoSuchFileException(realPath.toString());
+      }
+      realPath = realPath.resolve(absolutePath.getName(index)).normalize();
+    }
+    if (!isAllowed(realPath)) {
+      throw StaggerException.invalidInput(
+          "%s resolves to a path outside the allowed roots %s, or in a node's own directory"
+              .formatted(path, allowedRoots));
+    }
+    return realPath;
+  }
+
+  private boolean isAllowed(Path realPath) throws IOException {
+    return isBelowAny(realPath, allowedRoots) && !isBelowAny(realPath, protectedDirectories);
+  }
+
+  private static boolean isBelowAny(Path realPath, List<Path> roots) throws IOException {
+    for (Path root : roots) {
+      if (Files.exists(root) && realPath.startsWith(root.toRealPath())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private record RenamedFile(Path temporaryPath, Path content, Path target) implements PendingFile {
+    @Override
+    public Path getTemporaryPath() {
+      return temporaryPath;
+    }
+
+    /** Fails once the content directory has been published, because it never creates that. */
+    @Override
+    public void commit() throws IOException {
+      FileOperations.syncPath(temporaryPath);
+      Path directory = Objects.requireNonNull(target.getParent());
+      if (!directory.equals(content)
+          && !directory.toFile().mkdir()
+          && !Files.isDirectory(directory)) {
+        throw new IOException("cannot create the directory " + directory);
+      }
+      Files.move(temporaryPath, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  private record ChannelSource(FileChannel channel, long expectedSize) implements ByteSource {
+    @Override
+    public void read(long position, ByteBuffer target) throws IOException {
+      long origin = position - target.position();
+      while (target.hasRemaining() && channel.read(target, origin + target.position()) >= 0) {}
+      if (channel.size() != expectedSize) {
+        throw new IOException(
+            "its size changed from %d to %d bytes during the import"
+                .formatted(expectedSize, channel.size()));
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.stagger.formats.store;
+
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Selects the files below a directory: those that match a glob and are not hidden. */
+public final class NameFilter {
+  private final List<PathMatcher> matchersByDepth;
+  private final Consumer<Path> onHiddenPath;
+
+  /** {@code onHiddenPath} gets each hidden entry of a directory that is selected as a whole. */
+  public NameFilter(String relativeGlob, Consumer<Path> onHiddenPath) {
+    this.onHiddenPath = onHiddenPath;
+    matchersByDepth =
+        Arrays.stream(relativeGlob.split("/", -1))
+            .filter(component -> !component.isEmpty())
+            .map(component -> FileSystems.getDefault().getPathMatcher("glob:" + component))
+            .toList();
+  }
+
+  public boolean acceptsFile(Path relativePath) {
+    return relativePath.getNameCount() >= matchersByDepth.size() && acceptsDirectory(relativePath);
+  }
+
+  boolean acceptsDirectory(Path relativePath) {
+    for (int depth = 0; depth < relativePath.getNameCount(); depth++) {
+      Path name = relativePath.getName(depth);
+      boolean isHidden = isHidden(name.toString());
+      boolean isInGlob = depth < matchersByDepth.size();
+      if (isHidden && !isInGlob) {
+        onHiddenPath.accept(relativePath.subpath(0, depth + 1));
+      }
+      if (isHidden || (isInGlob && !matchersByDepth.get(depth).matches(name))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A name such as {@code _day=3} is a partition directory of a table, and holds data. */
+  private static boolean isHidden(String name) {
+    return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
+  }
+}

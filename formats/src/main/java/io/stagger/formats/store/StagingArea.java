@@ -1,0 +1,23 @@
+package io.stagger.formats.store;
+
+import java.io.IOException;
+import java.util.List;
+
+/** A hidden location whose {@link #CONTENT_DIRECTORY} later replaces a target directory. */
+public interface StagingArea {
+  String CONTENT_DIRECTORY = "content";
+
+  String getLocation();
+
+  /** Returns the names in the target directory. Throws if the target cannot be written. */
+  List<String> listTargetNames() throws IOException;
+
+  /** Creates the location and its content directory. Returns false if it already exists. */
+  boolean create() throws IOException;
+
+  /** Replaces the target. Whenever the target has the file {@code markerName}, it is complete. */
+  void replaceTarget(String markerName) throws IOException;
+
+  /** Deletes the location. Idempotent. */
+  void delete() throws IOException;
+}

@@ -1,0 +1,100 @@
+package io.stagger.formats.text;
+
+import io.stagger.formats.edge.EdgeBatch;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Parses lines of the form {@code digits separator digits}, eight bytes at a time in a long. It
+ * stops at any other line, and the general parser accepts or rejects that one.
+ */
+final class IntegerPairParser {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ZEROS = 0x3030303030303030L;
+  private static final long[] POWERS_OF_TEN = {
+    1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
+  };
+
+  private IntegerPairParser() {}
+
+  /** Moves lines from {@code lines} to {@code batch}, and returns whether there was any. */
+  static boolean parseLines(LineBuffer lines, byte separator, EdgeBatch batch) {
+    byte[] bytes = lines.getBytes();
+    int limit = lines.getLimit();
+    int position = lines.getPosition();
+    int firstRow = batch.count;
+    int row = firstRow;
+    // The previous line's source and separator: their length, and masked copies of two words.
+    int prefixLength = Integer.MAX_VALUE;
+    long head = 0;
+    long headMask = 0;
+    long tail = 0;
+    long tailMask = 0;
+    for (; row < EdgeBatch.CAPACITY && position < limit; row++) {
+      long first = (long) WORDS.get(bytes, position);
+      long second = (long) WORDS.get(bytes, position + 8);
+      if (prefixLength <= 16 && (((first ^ head) & headMask) | ((second ^ tail) & tailMask)) == 0) {
+        batch.sources[row] = batch.sources[row - 1];
+      } else {
+        prefixLength = parseId(bytes, position, batch.sources, row) - position + 1;
+        if (prefixLength == 1 || bytes[position + prefixLength - 1] != separator) {
+          break;
+        }
+        head = first;
+        tail = second;
+        headMask = prefixLength >= 8 ? -1 : ~(-1L << (8 * prefixLength));
+        tailMask = prefixLength <= 8 ? 0 : -1L >>> (128 - 8 * prefixLength);
+      }
+      int middle = position + prefixLength - 1;
+      int end = parseId(bytes, middle + 1, batch.targets, row);
+      int lineFeed = bytes[end] == '\r' ? end + 1 : end;
+      if (end == middle + 1 || bytes[lineFeed] != '\n' || lineFeed >= limit) {
+        break;
+      }
+      position = lineFeed + 1;
+    }
+    lines.setPosition(position);
+    batch.count = row;
+    return row > firstRow;
+  }
+
+  /** Returns the index after the digits, or {@code start} if they are no non-negative long. */
+  private static int parseId(byte[] bytes, int start, long[] ids, int row) {
+    long first = (long) WORDS.get(bytes, start) ^ ZEROS;
+    int length = countDigits(first);
+    if (length < 8) {
+      ids[row] = convertDigits(first, length);
+      return start + length;
+    }
+    long second = (long) WORDS.get(bytes, start + 8) ^ ZEROS;
+    length = countDigits(second);
+    long id = convertDigits(first, 8) * POWERS_OF_TEN[length] + convertDigits(second, length);
+    if (length < 8) {
+      ids[row] = id;
+      return start + 8 + length;
+    }
+    long third = (long) WORDS.get(bytes, start + 16) ^ ZEROS;
+    length = countDigits(third);
+    // 19 digits are below 2^64, so a value that is too large wraps to a negative one.
+    id = id * POWERS_OF_TEN[length] + convertDigits(third, length);
+    ids[row] = id;
+    return length > 3 || id < 0 ? start : start + 16 + length;
+  }
+
+  /** Counts the leading bytes below 10. A carry only reaches bytes after the first other one. */
+  private static int countDigits(long word) {
+    return Long.numberOfTrailingZeros(((word + 0x7676767676767676L) | word) & 0x8080808080808080L)
+        >>> 3;
+  }
+
+  /** Returns the number in the first {@code length} bytes, by merging neighbours three times. */
+  private static long convertDigits(long word, int length) {
+    int halfShift = 32 - 4 * length;
+    long digits = word << halfShift << halfShift;
+    long pairs = ((digits * (1 + (10 << 8))) >>> 8) & 0x00FF00FF00FF00FFL;
+    long quads = ((pairs * (1 + (100 << 16))) >>> 16) & 0x0000FFFF0000FFFFL;
+    return (quads * (1 + (10_000L << 32))) >>> 32;
+  }
+}

@@ -1,0 +1,29 @@
+package io.stagger.formats.text;
+
+import io.stagger.formats.IdType;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.edge.EdgeFormat;
+import io.stagger.formats.edge.EdgeReader;
+import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.point.PointFormat;
+import io.stagger.formats.point.RowDecoder;
+
+/** Delimited text, the format of every file that has no other. */
+public final class TextFormat implements EdgeFormat, PointFormat {
+  @Override
+  public boolean matchesFile(String fileName, int magic) {
+    return true;
+  }
+
+  @Override
+  public EdgeReader createEdgeReader(
+      OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
+    return new TextEdgeReader(split, shape, idType, options);
+  }
+
+  @Override
+  public RowDecoder createRowDecoder(OpenSplit split, ReadOptions options) {
+    return new TextRowDecoder(split, options);
+  }
+}

@@ -1,0 +1,199 @@
+package io.stagger.formats.location;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stagger.formats.file.InputFile;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileAccessTest {
+  @TempDir Path directory;
+  private Path root;
+  private FileAccess files;
+
+  @BeforeEach
+  void createFiles() throws IOException {
+    root = directory.resolve("root");
+    files = new FileAccess(List.of(root.toString()), List.of(root.resolve("node")));
+    for (String name :
+        List.of(
+            "in/b.txt",
+            "in/a.csv",
+            "in/_SUCCESS",
+            "in/.a.crc",
+            "in/_temporary/c.txt",
+            "in/day=1/d.txt",
+            "node/key",
+            "odd[1].txt",
+            "../root-sibling/secret")) {
+      Path path = root.resolve(name).normalize();
+      Files.createDirectories(path.getParent());
+      Files.writeString(path, name);
+    }
+  }
+
+  @Test
+  void listsDirectoriesAndGlobsWithoutHiddenFiles() {
+    assertThat(listNames("in")).containsExactly("in/a.csv", "in/b.txt", "in/day=1/d.txt");
+    assertThat(listNames("in/*.txt")).containsExactly("in/b.txt");
+    assertThat(listNames("i?/day={1,2}")).containsExactly("in/day=1/d.txt");
+    assertThat(listNames("odd[1].txt")).containsExactly("odd[1].txt");
+    assertThat(listNames("in/*.npy")).isEmpty();
+  }
+
+  @Test
+  void hidesLocationsOutsideTheRootsAndInProtectedDirectories() throws IOException {
+    Files.createSymbolicLink(root.resolve("in/link"), directory.resolve("root-sibling"));
+
+    for (String name :
+        List.of(
+            "../root-sibling/secret",
+            "in/link/secret",
+            "in/link/../root-sibling/secret",
+            "node/key")) {
+      String location = root + "/" + name;
+      assertThat(files.isVisible(location)).isFalse();
+      assertThat(files.isForbidden(location)).isTrue();
+      assertThatThrownBy(() -> files.getFile(location, 1, 0).opener().open())
+          .hasMessageContaining("outside the allowed roots");
+      assertThatThrownBy(() -> files.getStagingArea(location + "-new/out", "token"))
+          .hasMessageContaining("outside the allowed roots");
+    }
+    assertThatThrownBy(() -> listNames("in")).hasMessageContaining("outside the allowed roots");
+    assertThat(files.isVisible("s3://bucket/key")).isFalse();
+  }
+
+  @Test
+  void refusesADirectoryWithATransactionLogUnlessAGlobSelectsTextFiles() throws IOException {
+    Files.createDirectory(root.resolve("in/_delta_log"));
+
+    assertThatThrownBy(() -> listNames("in")).hasMessageContaining("_delta_log");
+    assertThat(listNames("in/*.txt")).containsExactly("in/b.txt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "_delta_log/0.json",
+        ".hoodie/hoodie.properties",
+        "_spark_metadata/0",
+        "metadata/v1.metadata.json",
+        "metadata/00001-9c12.metadata.json.gz"
+      })
+  void refusesEveryPartOfATableWithATransactionLogExceptOneNamedFile(String log)
+      throws IOException {
+    for (String name : List.of("data/day=1/a.parquet", "metadata/schema.json")) {
+      Files.createDirectories(root.resolve("table/" + name).getParent());
+      Files.createFile(root.resolve("table/" + name));
+    }
+    Files.createSymbolicLink(root.resolve("latest"), root.resolve("table/data/day=1"));
+    assertThat(listNames("table/data")).hasSize(1);
+    Files.createDirectories(root.resolve("table/" + log).getParent());
+    Files.createFile(root.resolve("table/" + log));
+
+    for (String location :
+        List.of("table", "table/data", "table/data/day=1", "t*/data/*/*.parquet", "latest")) {
+      assertThatThrownBy(() -> listNames(location)).hasMessageContaining("transaction log");
+    }
+    assertThat(listNames("table/data/day=1/a.parquet")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.parquet", "part-00000-12b82414-9456.c000.csv"})
+  void findsALogOutsideTheAllowedRootsAndInALaterDirectoryOfAGlob(String name) throws IOException {
+    for (String table : List.of("lake/a", "lake/b")) {
+      Files.createFile(Files.createDirectories(root.resolve(table + "/day=1")).resolve(name));
+    }
+    assertThat(listNames("lake/*/day=1")).hasSize(2);
+    Files.createDirectory(root.resolve("lake/b/_spark_metadata"));
+
+    assertThatThrownBy(() -> listNames("lake/*/day=1")).hasMessageContaining("b/_spark_metadata");
+    files = new FileAccess(List.of(root + "/lake/b/day=1"));
+    assertThatThrownBy(() -> listNames("lake/b/day=1")).hasMessageContaining("b/_spark_metadata");
+  }
+
+  @Test
+  void refusesAnIcebergDataPathWithoutALog() throws IOException {
+    Path data = Files.createDirectory(root.resolve("custom"));
+    Path file =
+        Files.copy(
+            Path.of("src/test/resources/pyiceberg-edges.parquet"), data.resolve("edges.parquet"));
+    assertThat(listNames("custom")).hasSize(1);
+    String name = "00000-0-12b82414-9456-4bbe-9329-8150be01c739.parquet";
+    Files.move(file, data.resolve(name));
+
+    assertThatThrownBy(() -> listNames("custom")).hasMessageContaining("Iceberg wrote");
+    assertThat(listNames("custom/" + name)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Iceberg, table, src, a.parquet",
+    "Hudi, record, _hoodie_commit_time, 12b82414-0_0-27-31_20260102030405678.parquet"
+  })
+  void recognizesATableByTheSchemaInItsFooter(
+      String expectedFormat, String rootName, String columnName, String fileName)
+      throws IOException {
+    var footer = new ByteArrayOutputStream();
+    List<SchemaElement> schema =
+        List.of(new SchemaElement(rootName), new SchemaElement(columnName).setField_id(1));
+    Util.writeFileMetaData(new FileMetaData(1, schema, 0, List.of()), footer);
+    ByteBuffer content = ByteBuffer.allocate(footer.size() + 8).order(ByteOrder.LITTLE_ENDIAN);
+    content
+        .put(footer.toByteArray())
+        .putInt(footer.size())
+        .put("PAR1".getBytes(StandardCharsets.US_ASCII));
+    Files.write(Files.createDirectory(root.resolve("custom")).resolve(fileName), content.array());
+
+    assertThatThrownBy(() -> listNames("custom")).hasMessageContaining(expectedFormat + " wrote");
+  }
+
+  @Test
+  void rejectsUriSchemesOtherThanS3() {
+    assertThat(FileAccess.resolveLocation(root, "s3://bucket/out")).isEqualTo("s3://bucket/out");
+    assertThat(FileAccess.resolveLocation(root, "12:30/out")).isEqualTo(root + "/12:30/out");
+    assertThatThrownBy(() -> FileAccess.resolveLocation(root, "s3a://bucket/out"))
+        .hasMessageContaining("unsupported URI scheme");
+    assertThatThrownBy(() -> files.getStagingArea("s3a://bucket/out", "token"))
+        .hasMessageContaining("unsupported URI scheme");
+  }
+
+  @Test
+  void findsALocationInADirectoryThroughLinksAndGlobs() throws IOException {
+    Path link = Files.createSymbolicLink(root.resolve("latest"), root.resolve("in"));
+
+    assertThat(FileAccess.containsLocation(root + "/in/", link + "/day=*/*.txt")).isTrue();
+    assertThat(FileAccess.containsLocation(root.toString(), root + "-sibling")).isFalse();
+    assertThat(FileAccess.containsLocation("s3://bucket/out", "s3://bucket/out/in")).isTrue();
+  }
+
+  @Test
+  void rejectsAFileThatChangedAfterTheListing() throws IOException {
+    InputFile file = files.listFiles(root + "/in/b.txt").getFirst();
+    Files.writeString(root.resolve("in/b.txt"), "in/x.txt");
+
+    assertThatThrownBy(() -> file.opener().open()).hasMessageContaining("changed");
+  }
+
+  private List<String> listNames(String location) {
+    return files.listFiles(root + "/" + location).stream()
+        .map(file -> root.relativize(Path.of(file.name())).toString())
+        .toList();
+  }
+}

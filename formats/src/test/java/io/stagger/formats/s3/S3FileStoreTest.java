@@ -1,0 +1,200 @@
+package io.stagger.formats.s3;
+
+import static io.stagger.formats.TestFiles.createJobJson;
+import static io.stagger.formats.TestFiles.readEdges;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.stagger.api.graph.VertexIds;
+import io.stagger.api.result.ResultCodec;
+import io.stagger.api.result.ResultPart;
+import io.stagger.api.result.ResultValues;
+import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.ByteSource;
+import io.stagger.formats.file.InputFile;
+import io.stagger.formats.file.SourceInputStream;
+import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.output.OutputFormat;
+import io.stagger.formats.output.ResultWriter;
+import io.stagger.formats.output.StagedOutput;
+import io.stagger.formats.store.PendingFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class S3FileStoreTest {
+  private static final String ROOT = "s3://" + SeaweedServer.BUCKET + "/root";
+
+  @TempDir static Path directory;
+  private static SeaweedServer server;
+  private static FileAccess files;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    Optional<Path> executable = SeaweedServer.findExecutable();
+    assumeTrue(
+        executable.isPresent(), "weed is not on the PATH; install seaweedfs from conda-forge");
+    server = new SeaweedServer(executable.get(), directory);
+    server.createBucket();
+    files = new FileAccess(List.of(ROOT), List.of(), server.getEnvironment());
+  }
+
+  @AfterAll
+  static void stopServer() {
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(OutputFormat.class)
+  void readsAPublishedOutputThroughSplits(OutputFormat format) {
+    String location = ROOT + "/day=1/a b+" + format;
+    publishTable(location, format, 0, 100_000);
+
+    List<InputFile> parts = files.listFiles(location + "/*/part-*");
+
+    assertThat(parts).hasSize(1);
+    assertThat(readEdges(parts.getFirst(), RowShape.EDGE, Map.of(), 400_000))
+        .isEqualTo(LongStream.range(0, 100_000).mapToObj(id -> id + "|" + id).toList());
+  }
+
+  @Test
+  void overwriteRemovesOldPartsAndStagedObjects() {
+    publishTable(ROOT + "/out-sibling", OutputFormat.TSV, 5, 1);
+    publishTable(ROOT + "/out", OutputFormat.TSV, 1, 1);
+    publishTable(ROOT + "/out/", OutputFormat.TSV, 2, 1);
+
+    assertThat(files.listFiles(ROOT + "/out"))
+        .extracting(InputFile::name)
+        .containsExactly(ROOT + "/out/job.json", ROOT + "/out/labels/part-00002.tsv");
+    assertThat(files.isVisible(ROOT + "/out/_stagger-staging-2")).isFalse();
+    assertThat(files.listFiles(ROOT + "/out-sibling/job.json")).hasSize(1);
+    assertThatThrownBy(() -> StagedOutput.create(files, ROOT + "/out", false, "3"))
+        .hasMessageContaining("--overwrite");
+  }
+
+  @Test
+  void rejectsAnObjectThatChangedAfterTheListing() {
+    publishTable(ROOT + "/changed", OutputFormat.TSV, 0, 2);
+    InputFile file = files.listFiles(ROOT + "/changed/labels").getFirst();
+    publishTable(ROOT + "/changed", OutputFormat.TSV, 0, 3);
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 100))
+        .hasMessageContaining("changed during");
+  }
+
+  @Test
+  void publicationDeletesOtherStagingAreasAndFailsTheirExports() {
+    try (StagedOutput other = StagedOutput.create(files, ROOT + "/shared", true, "other")) {
+      publishTable(ROOT + "/shared", OutputFormat.TSV, 1, 1);
+
+      assertThat(files.isVisible(other.getStagingLocation())).isFalse();
+      assertThatThrownBy(() -> other.publish(createJobJson()))
+          .hasMessageContaining("another export");
+    }
+    assertThat(files.listFiles(ROOT + "/shared")).hasSize(2);
+  }
+
+  @Test
+  void uploadsAndCopiesALargeFileInParts() throws IOException {
+    byte[] content = new byte[S3MultipartUpload.PART_BYTES + 7];
+    new Random(1).nextBytes(content);
+    try (StagedOutput output = StagedOutput.create(files, ROOT + "/large", false, "1")) {
+      PendingFile file = files.createFile(output.getStagingLocation(), "array.npy");
+      Files.write(file.getTemporaryPath(), content);
+      file.commit();
+      output.publish(createJobJson());
+    }
+
+    try (ByteSource source =
+        files.listFiles(ROOT + "/large/array.npy").getFirst().opener().open()) {
+      assertThat(Arrays.mismatch(new SourceInputStream(source).readAllBytes(), content))
+          .isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void refusesAPartitionOfATableWithATransactionLog() throws IOException {
+    putEmptyObjects("delta/day=1/a.parquet", "iceberg/data/a.parquet", "plain/data//a.parquet");
+    putEmptyObjects("delta/_delta_log/0.json", "iceberg/metadata/v1.metadata.json");
+
+    for (String location : List.of("/delta/day=1", "/iceberg/data")) {
+      assertThatThrownBy(() -> files.listFiles(ROOT + location))
+          .hasMessageContaining("transaction log");
+    }
+    assertThat(files.listFiles(ROOT + "/plain")).hasSize(1);
+  }
+
+  @Test
+  void keepsAPrefixThatAnotherProgramMarkedAsIncomplete() throws IOException {
+    putEmptyObjects("foreign/_INCOMPLETE", "foreign/rows.csv");
+
+    assertThatThrownBy(() -> publishTable(ROOT + "/foreign", OutputFormat.TSV, 0, 1))
+        .hasMessageContaining("not empty");
+    assertThat(files.isVisible(ROOT + "/foreign/rows.csv")).isTrue();
+  }
+
+  @Test
+  void treatsEmptyVariablesAsUnset() throws IOException {
+    putEmptyObjects("empty-variables");
+    Map<String, String> environment = new HashMap<>(server.getEnvironment());
+    environment.putAll(Map.of("AWS_ENDPOINT_URL_S3", "", "AWS_SESSION_TOKEN", ""));
+    assertThat(new FileAccess(List.of(ROOT), List.of(), environment).isVisible(ROOT)).isTrue();
+
+    environment.put("AWS_SECRET_ACCESS_KEY", "");
+    assertThatThrownBy(() -> new FileAccess(List.of(ROOT), List.of(), environment).isVisible(ROOT))
+        .hasMessageContaining("set both");
+  }
+
+  @Test
+  void confinesLocationsToTheRoots() {
+    assertThatThrownBy(() -> files.getStagingArea(ROOT + "-sibling/out", "1"))
+        .hasMessageContaining("allowed roots");
+    assertThatThrownBy(() -> files.listFiles(ROOT + "/../other"))
+        .hasMessageContaining("'..' component");
+  }
+
+  @Test
+  void reportsWrongCredentials() {
+    Map<String, String> environment = new HashMap<>(server.getEnvironment());
+    environment.put("AWS_SECRET_ACCESS_KEY", "wrong");
+
+    assertThatThrownBy(() -> new FileAccess(List.of(ROOT), List.of(), environment).listFiles(ROOT))
+        .hasMessageContaining("403");
+  }
+
+  private static void putEmptyObjects(String... names) throws IOException {
+    S3Objects objects = new S3Objects(server.getEnvironment());
+    for (String name : names) {
+      objects.putEmptyObject(S3Location.parse(ROOT).resolveName(name));
+    }
+  }
+
+  private static void publishTable(
+      String location, OutputFormat format, int fileIndex, int rowCount) {
+    long[] ids = LongStream.range(0, rowCount).toArray();
+    ResultPart table =
+        new ResultPart.Table("labels", new VertexIds.Numeric(ids), ResultValues.of(ids));
+    try (StagedOutput output =
+        StagedOutput.create(files, location, true, Integer.toString(fileIndex))) {
+      new ResultWriter(files, output.getStagingLocation(), format, 0)
+          .writeBlock(fileIndex, ResultCodec.encode(List.of(table)));
+      output.publish(createJobJson());
+    }
+  }
+}
