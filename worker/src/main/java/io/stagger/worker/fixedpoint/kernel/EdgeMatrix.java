@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * dependency between consecutive additions.
  *
  * <p>A <em>window</em> is a run of consecutive rows, sorted by length. Its short rows form
- * <em>slices</em> of six rows, one in each lane, padded to equal length. Each remaining row is a
- * slice of its own that uses all six lanes. A <em>step</em> is one source for each lane, packed
- * into two longs. Padding names the source {@link #paddingSource}, which contributes the identity.
+ * <em>bands</em> of six rows, one in each lane, padded to equal length. Each remaining row is a
+ * band of its own that uses all six lanes. A <em>step</em> is one source for each lane, packed into
+ * two longs. Padding names the source {@link #paddingSource}, which contributes the identity.
  */
 final class EdgeMatrix {
   static final int LANE_COUNT = 6;
@@ -28,19 +28,19 @@ final class EdgeMatrix {
 
   final int paddingSource;
 
-  /** The rows of each window in slice order, as offsets from the window's first row. */
+  /** The rows of each window in band order, as offsets from the window's first row. */
   final char[] sortedRows;
 
-  /** Each slice's first index in {@link #sortedRows}, followed by the row count. */
+  /** Each band's first index in {@link #sortedRows}, followed by the row count. */
   final int[] firstRows;
 
-  /** Each slice's first step, followed by the step count. */
+  /** Each band's first step, followed by the step count. */
   final int[] firstSteps;
 
   final long[] packedSources;
   final double @Nullable [] weights;
   private final int[] shortRowCounts;
-  private final int[] firstSlices;
+  private final int[] firstBands;
   private int maxStepCount;
 
   /** Packs the rows of {@code partition} from {@code firstRow} inclusive to {@code endRow}. */
@@ -54,11 +54,11 @@ final class EdgeMatrix {
     sortedRows = new char[endRow - firstRow];
     int windowCount = Math.ceilDiv(sortedRows.length, WINDOW_ROWS);
     shortRowCounts = new int[windowCount];
-    firstSlices = new int[windowCount + 1];
+    firstBands = new int[windowCount + 1];
     for (int window = 0; window < windowCount; window++) {
       sortWindow(partition.rowOffsets(), firstRow, window);
     }
-    firstSteps = new int[firstSlices[windowCount] + 1];
+    firstSteps = new int[firstBands[windowCount] + 1];
     firstRows = new int[firstSteps.length];
     for (int window = 0; window < windowCount; window++) {
       countSteps(partition.rowOffsets(), firstRow, window);
@@ -72,7 +72,7 @@ final class EdgeMatrix {
     }
   }
 
-  int getSliceCount() {
+  int getBandCount() {
     return firstSteps.length - 1;
   }
 
@@ -84,9 +84,9 @@ final class EdgeMatrix {
   }
 
   /** {@code marks} is not 0 at the marked sources. Its length is a power of two. */
-  boolean hasMarkedSource(int slice, byte[] marks) {
+  boolean hasMarkedSource(int band, byte[] marks) {
     int mask = marks.length - 1;
-    for (int index = 2 * firstSteps[slice]; index < 2 * firstSteps[slice + 1]; index++) {
+    for (int index = 2 * firstSteps[band]; index < 2 * firstSteps[band + 1]; index++) {
       long word = packedSources[index];
       if ((marks[(int) word & mask]
               | marks[(int) (word >>> SOURCE_BITS) & mask]
@@ -98,8 +98,8 @@ final class EdgeMatrix {
     return false;
   }
 
-  void forEachRow(int slice, IntConsumer action) {
-    for (int position = firstRows[slice]; position < firstRows[slice + 1]; position++) {
+  void forEachRow(int band, IntConsumer action) {
+    for (int position = firstRows[band]; position < firstRows[band + 1]; position++) {
       action.accept(position - position % WINDOW_ROWS + sortedRows[position]);
     }
   }
@@ -108,10 +108,10 @@ final class EdgeMatrix {
     return Math.min(WINDOW_ROWS, sortedRows.length - window * WINDOW_ROWS);
   }
 
-  /** Returns the cost of a pass over a range of slices, in units of the time for one edge. */
-  long getWork(int fromSlice, int toSlice) {
-    long stepCount = (long) firstSteps[toSlice] - firstSteps[fromSlice];
-    return LANE_COUNT * (stepCount + firstRows[toSlice] - firstRows[fromSlice]);
+  /** Returns the cost of a pass over a range of bands, in units of the time for one edge. */
+  long getWork(int fromBand, int toBand) {
+    long stepCount = (long) firstSteps[toBand] - firstSteps[fromBand];
+    return LANE_COUNT * (stepCount + firstRows[toBand] - firstRows[fromBand]);
   }
 
   /** Returns the greatest number of combine calls that one contribution passes through. */
@@ -130,10 +130,10 @@ final class EdgeMatrix {
     for (int key = 1; key < positions.length; key++) {
       positions[key] += positions[key - 1];
     }
-    int shortSliceCount = positions[MAX_SHORT_LENGTH + 1] / LANE_COUNT;
-    shortRowCounts[window] = shortSliceCount * LANE_COUNT;
-    firstSlices[window + 1] =
-        firstSlices[window] + shortSliceCount + rowCount - shortRowCounts[window];
+    int shortBandCount = positions[MAX_SHORT_LENGTH + 1] / LANE_COUNT;
+    shortRowCounts[window] = shortBandCount * LANE_COUNT;
+    firstBands[window + 1] =
+        firstBands[window] + shortBandCount + rowCount - shortRowCounts[window];
     for (int row = 0; row < rowCount; row++) {
       sortedRows[start + positions[getSortKey(offsets, firstRow + start + row)]++] = (char) row;
     }
@@ -146,14 +146,14 @@ final class EdgeMatrix {
   private void countSteps(int[] offsets, int firstRow, int window) {
     int start = window * WINDOW_ROWS;
     int index = 0;
-    for (int slice = firstSlices[window]; slice < firstSlices[window + 1]; slice++) {
+    for (int band = firstBands[window]; band < firstBands[window + 1]; band++) {
       boolean isShort = index < shortRowCounts[window];
       index += isShort ? LANE_COUNT : 1;
       int longestRow = firstRow + start + sortedRows[start + index - 1];
       int length = offsets[longestRow + 1] - offsets[longestRow];
       int stepCount = isShort ? length : Math.ceilDiv(length, LANE_COUNT);
-      firstSteps[slice + 1] = firstSteps[slice] + stepCount;
-      firstRows[slice + 1] = start + index;
+      firstSteps[band + 1] = firstSteps[band] + stepCount;
+      firstRows[band + 1] = start + index;
       maxStepCount = Math.max(maxStepCount, stepCount);
     }
   }
@@ -163,25 +163,25 @@ final class EdgeMatrix {
     int windowRow = firstRow + window * WINDOW_ROWS;
     int[] firstEdges = new int[LANE_COUNT];
     int[] endEdges = new int[LANE_COUNT];
-    for (int slice = firstSlices[window]; slice < firstSlices[window + 1]; slice++) {
-      boolean isShort = firstRows[slice + 1] - firstRows[slice] == LANE_COUNT;
+    for (int band = firstBands[window]; band < firstBands[window + 1]; band++) {
+      boolean isShort = firstRows[band + 1] - firstRows[band] == LANE_COUNT;
       for (int lane = 0; lane < LANE_COUNT; lane++) {
-        int row = windowRow + sortedRows[firstRows[slice] + (isShort ? lane : 0)];
+        int row = windowRow + sortedRows[firstRows[band] + (isShort ? lane : 0)];
         firstEdges[lane] = offsets[row] + (isShort ? 0 : lane);
         endEdges[lane] = offsets[row + 1];
       }
       int stride = isShort ? 1 : LANE_COUNT;
-      packSources(partition.sources(), slice, firstEdges, endEdges, stride);
+      packSources(partition.sources(), band, firstEdges, endEdges, stride);
       if (weights != null) {
         packWeights(
-            requireNonNull(partition.weights()), weights, slice, firstEdges, endEdges, stride);
+            requireNonNull(partition.weights()), weights, band, firstEdges, endEdges, stride);
       }
     }
   }
 
   /** A lane has every {@code stride}-th edge of its range. Lane 0 has the shortest row. */
-  private void packSources(int[] sources, int slice, int[] firstEdges, int[] endEdges, int stride) {
-    int word = 2 * firstSteps[slice];
+  private void packSources(int[] sources, int band, int[] firstEdges, int[] endEdges, int stride) {
+    int word = 2 * firstSteps[band];
     int offset = 0;
     for (int last = endEdges[0] - firstEdges[0] - stride; offset <= last; offset += stride) {
       packedSources[word++] =
@@ -195,7 +195,7 @@ final class EdgeMatrix {
               sources[firstEdges[4] + offset],
               sources[firstEdges[5] + offset]);
     }
-    for (; word < 2 * firstSteps[slice + 1]; offset += stride) {
+    for (; word < 2 * firstSteps[band + 1]; offset += stride) {
       for (int lane = 0; lane < LANE_COUNT; lane += 3) {
         packedSources[word++] =
             packWord(
@@ -217,12 +217,12 @@ final class EdgeMatrix {
   private void packWeights(
       double[] edgeWeights,
       double[] output,
-      int slice,
+      int band,
       int[] firstEdges,
       int[] endEdges,
       int stride) {
     for (int lane = 0; lane < LANE_COUNT; lane++) {
-      int step = firstSteps[slice];
+      int step = firstSteps[band];
       for (int edge = firstEdges[lane]; edge < endEdges[lane]; edge += stride) {
         output[LANE_COUNT * step++ + lane] = edgeWeights[edge];
       }

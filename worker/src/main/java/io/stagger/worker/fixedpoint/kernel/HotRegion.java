@@ -3,24 +3,23 @@ package io.stagger.worker.fixedpoint.kernel;
 import java.util.Arrays;
 
 /**
- * What a sparse round of a partition computes: its hot slices, and every slice that reads them.
+ * What a sparse round of a partition computes: its hot bands, and every band that reads them.
  *
- * @param localReaders the other local slices that have a source in {@code slices}
- * @param remoteReaders the output slices that have a source in {@code slices}
+ * @param localReaders the other local bands that have a source in {@code bands}
+ * @param remoteReaders the output bands that have a source in {@code bands}
  */
-record HotRegion(SliceSet slices, SliceSet localReaders, SliceSet remoteReaders) {
+record HotRegion(BandSet bands, BandSet localReaders, BandSet remoteReaders) {
   /** Scans all edges, unless {@code hot} is empty. */
-  static HotRegion findReaders(SliceSet hot, SliceSet allLocal, SliceSet allRemote) {
-    boolean anyHot = hot.slices().length > 0;
+  static HotRegion findReaders(BandSet hot, BandSet allLocal, BandSet allRemote) {
+    boolean anyHot = hot.bands().length > 0;
     byte[] marks = new byte[2 * Integer.highestOneBit(hot.matrix().paddingSource)];
     hot.forEachRow(row -> marks[row] = 1);
     return new HotRegion(
         hot,
-        allLocal.filterSlices(slice ->
+        allLocal.filterBands(band ->
             anyHot
-                && allLocal.matrix().hasMarkedSource(slice, marks)
-                && Arrays.binarySearch(hot.slices(), slice) < 0),
-        allRemote.filterSlices(
-            slice -> anyHot && allRemote.matrix().hasMarkedSource(slice, marks)));
+                && allLocal.matrix().hasMarkedSource(band, marks)
+                && Arrays.binarySearch(hot.bands(), band) < 0),
+        allRemote.filterBands(band -> anyHot && allRemote.matrix().hasMarkedSource(band, marks)));
   }
 }

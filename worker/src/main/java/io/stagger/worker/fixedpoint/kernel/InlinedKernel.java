@@ -45,16 +45,16 @@ final class InlinedKernel extends Kernel {
   }
 
   @Override
-  void combineSlices(SliceSet set, int from, int to, double[] mapped, double[] output) {
+  void combineBands(BandSet set, int from, int to, double[] mapped, double[] output) {
     EdgeMatrix matrix = set.matrix();
     double[] lanes = new double[LANE_COUNT];
     for (int index = from; index < to; index++) {
-      int position = matrix.firstRows[set.slices()[index]];
+      int position = matrix.firstRows[set.bands()[index]];
       int windowStart = position - position % WINDOW_ROWS;
       if (startsFullWindow(set, position - windowStart)) {
         lanes[0] = prefetchWindow(output, windowStart);
       }
-      int rowCount = combineSlice(matrix, set.slices()[index], mapped, lanes);
+      int rowCount = combineBand(matrix, set.bands()[index], mapped, lanes);
       double change = 0;
       for (int lane = 0; lane < rowCount; lane++) {
         int row = windowStart + matrix.sortedRows[position + lane];
@@ -66,21 +66,21 @@ final class InlinedKernel extends Kernel {
   }
 
   @Override
-  double sweepSlices(SliceSet set, int from, int to, ActivePartition partition) {
+  double sweepBands(BandSet set, int from, int to, VertexState vertices) {
     EdgeMatrix matrix = set.matrix();
-    VertexProgram program = partition.program;
-    double[] values = partition.values;
-    double[] mapped = partition.mapped;
-    double[] inbound = partition.inbound;
+    VertexProgram program = vertices.program;
+    double[] values = vertices.values;
+    double[] mapped = vertices.mapped;
+    double[] inbound = vertices.inbound;
     double[] lanes = new double[LANE_COUNT];
     double totalChange = 0;
     for (int index = from; index < to; index++) {
-      int position = matrix.firstRows[set.slices()[index]];
+      int position = matrix.firstRows[set.bands()[index]];
       int windowStart = position - position % WINDOW_ROWS;
       if (startsFullWindow(set, position - windowStart)) {
-        lanes[0] = prefetchVertices(partition, windowStart);
+        lanes[0] = prefetchVertices(vertices, windowStart);
       }
-      int rowCount = combineSlice(matrix, set.slices()[index], mapped, lanes);
+      int rowCount = combineBand(matrix, set.bands()[index], mapped, lanes);
       double change = 0;
       for (int lane = 0; lane < rowCount; lane++) {
         int vertex = windowStart + matrix.sortedRows[position + lane];
@@ -90,7 +90,7 @@ final class InlinedKernel extends Kernel {
         values[vertex] = next;
         mapped[vertex] = program.map(vertex, next);
       }
-      // A residual circulates in a cycle, so one quiet pass does not show that a slice has settled.
+      // A residual circulates in a cycle, so one small change does not show that a band converged.
       set.changes()[index] = (float) change + CHANGE_DECAY * set.changes()[index];
       totalChange += change;
     }
@@ -98,12 +98,12 @@ final class InlinedKernel extends Kernel {
   }
 
   /** One comparison, since a second branch would deoptimize the caller at the first partial set. */
-  private static boolean startsFullWindow(SliceSet set, int windowOffset) {
-    return (windowOffset | set.countOmittedSlices()) == 0;
+  private static boolean startsFullWindow(BandSet set, int windowOffset) {
+    return (windowOffset | set.countOmittedBands()) == 0;
   }
 
   /**
-   * Loads a window in ascending order, since the hardware cannot prefetch it in slice order. The
+   * Loads a window in ascending order, since the hardware cannot prefetch it in band order. The
    * caller must store the result, or the JIT compiler removes the loads.
    */
   private static double prefetchWindow(double[] rows, int windowStart) {
@@ -116,21 +116,21 @@ final class InlinedKernel extends Kernel {
   }
 
   /** As {@link #prefetchWindow}. Repeating a few calls of map also loads the program's arrays. */
-  private static double prefetchVertices(ActivePartition partition, int windowStart) {
+  private static double prefetchVertices(VertexState vertices, int windowStart) {
     double sum = 0;
-    int end = Math.min(partition.values.length, windowStart + WINDOW_ROWS);
+    int end = Math.min(vertices.values.length, windowStart + WINDOW_ROWS);
     for (int vertex = windowStart; vertex < end; vertex += DOUBLES_PER_CACHE_LINE) {
-      partition.mapped[vertex] = partition.program.map(vertex, partition.values[vertex]);
-      sum += partition.inbound[vertex];
+      vertices.mapped[vertex] = vertices.program.map(vertex, vertices.values[vertex]);
+      sum += vertices.inbound[vertex];
     }
     return sum;
   }
 
-  /** Puts the combination of each row of a slice in {@code lanes}, and returns the row count. */
-  private int combineSlice(EdgeMatrix matrix, int slice, double[] mapped, double[] lanes) {
-    int firstStep = matrix.firstSteps[slice];
-    int endStep = matrix.firstSteps[slice + 1];
-    if (matrix.firstRows[slice + 1] - matrix.firstRows[slice] == LANE_COUNT) {
+  /** Puts the combination of each row of a band in {@code lanes}, and returns the row count. */
+  private int combineBand(EdgeMatrix matrix, int band, double[] mapped, double[] lanes) {
+    int firstStep = matrix.firstSteps[band];
+    int endStep = matrix.firstSteps[band + 1];
+    if (matrix.firstRows[band + 1] - matrix.firstRows[band] == LANE_COUNT) {
       combineSteps(matrix, firstStep, endStep, mapped, lanes);
       return LANE_COUNT;
     }
@@ -208,17 +208,17 @@ final class InlinedKernel extends Kernel {
   }
 
   @Override
-  void mapValues(ActivePartition partition) {
-    for (int vertex = 0; vertex < partition.values.length; vertex++) {
-      partition.mapped[vertex] = partition.program.map(vertex, partition.values[vertex]);
+  void mapValues(VertexState vertices) {
+    for (int vertex = 0; vertex < vertices.values.length; vertex++) {
+      vertices.mapped[vertex] = vertices.program.map(vertex, vertices.values[vertex]);
     }
   }
 
   @Override
-  double updateValues(ActivePartition partition, double[] values, double[] combined) {
+  double updateValues(VertexProgram program, double[] values, double[] combined) {
     double residual = 0;
     for (int vertex = 0; vertex < values.length; vertex++) {
-      combined[vertex] = partition.program.update(vertex, values[vertex], combined[vertex]);
+      combined[vertex] = program.update(vertex, values[vertex], combined[vertex]);
       residual += job.measureChange(values[vertex], combined[vertex]);
     }
     return residual;

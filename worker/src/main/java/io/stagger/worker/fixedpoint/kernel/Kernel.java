@@ -3,20 +3,30 @@ package io.stagger.worker.fixedpoint.kernel;
 import static java.util.Objects.requireNonNull;
 
 import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.api.fixedpoint.VertexProgram;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The loops that call a job's functions for each edge or vertex. Thread-safe. */
 public abstract class Kernel {
   /**
-   * A separate copy of {@link InlinedKernel} for each job class but one. The JIT compiler keeps
-   * type profiles by call site, so it inlines the job's functions whatever else the worker has run.
+   * A separate copy of {@link InlinedKernel} for each job class but the first. The JIT compiler
+   * keeps type profiles by call site, so it inlines the job's functions whatever else the worker
+   * has run.
    */
   private static final ClassValue<Class<? extends Kernel>> KERNEL_CLASSES =
       new ClassValue<>() {
+        private final AtomicBoolean originalAssigned = new AtomicBoolean();
+
         @Override
         protected Class<? extends Kernel> computeValue(Class<?> jobClass) {
+          // Only the original has profiles in the AOT cache, and a process's first job needs them
+          // most; see journal/pagerank-sweeps.md.
+          if (!originalAssigned.getAndSet(true)) {
+            return InlinedKernel.class;
+          }
           try (InputStream classFile = Kernel.class.getResourceAsStream("InlinedKernel.class")) {
             return MethodHandles.lookup()
                 .defineHiddenClass(requireNonNull(classFile).readAllBytes(), true)
@@ -33,12 +43,6 @@ public abstract class Kernel {
   Kernel() {}
 
   public static Kernel create(FixedPointJob job) {
-    // The AOT cache has no profiles for copies. Its training runs the one built-in
-    // contraction, which therefore uses the original; see journal/pagerank-sweeps.md.
-    if (job.isContraction()
-        && Kernel.class.getClassLoader().equals(job.getClass().getClassLoader())) {
-      return new InlinedKernel(job);
-    }
     try {
       return KERNEL_CLASSES
           .get(job.getClass())
@@ -69,17 +73,17 @@ public abstract class Kernel {
       double[] output);
 
   /** Sets {@code output[row]} to the combination of each row in a range of {@code set}. */
-  abstract void combineSlices(SliceSet set, int from, int to, double[] mapped, double[] output);
+  abstract void combineBands(BandSet set, int from, int to, double[] mapped, double[] output);
 
   /** Updates the vertices in a range of {@code set} in place, and returns their total change. */
-  abstract double sweepSlices(SliceSet set, int from, int to, ActivePartition partition);
+  abstract double sweepBands(BandSet set, int from, int to, VertexState vertices);
 
   /** Returns the total change from the start of {@code previous} to {@code next}. */
   abstract double measureChanges(double[] previous, double[] next);
 
   /** Recomputes the mapped form of every value. */
-  abstract void mapValues(ActivePartition partition);
+  abstract void mapValues(VertexState vertices);
 
   /** Replaces each entry of {@code combined} by the vertex's next value. Returns the residual. */
-  abstract double updateValues(ActivePartition partition, double[] values, double[] combined);
+  abstract double updateValues(VertexProgram program, double[] values, double[] combined);
 }

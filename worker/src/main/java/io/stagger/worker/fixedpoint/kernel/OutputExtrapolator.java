@@ -13,7 +13,7 @@ import java.util.List;
  * Snapshots recompute every output.
  */
 final class OutputExtrapolator {
-  /** Slices that change by this many times the change per edge are tracked, so few are. */
+  /** Bands that change by this many times the change per edge are tracked, so few are. */
   private static final double TRACKING_THRESHOLD = 300;
 
   /** A change below this share of the tracking threshold is noise from the other rows. */
@@ -47,7 +47,7 @@ final class OutputExtrapolator {
    *
    * @param changePerEdge the change of an ordinary row, or infinity to predict no further limit
    */
-  double extrapolateOutputs(SliceSet set, double changePerEdge) {
+  double extrapolateOutputs(BandSet set, double changePerEdge) {
     double threshold =
         ++roundCount > MAX_ROUNDS ? Double.POSITIVE_INFINITY : TRACKING_THRESHOLD * changePerEdge;
     BitSet changedRows = findChangedRows(set, threshold);
@@ -75,12 +75,12 @@ final class OutputExtrapolator {
     return distance;
   }
 
-  private static BitSet findChangedRows(SliceSet set, double threshold) {
+  private static BitSet findChangedRows(BandSet set, double threshold) {
     BitSet rows = new BitSet();
     float[] changes = set.changes();
     for (int index = 0; index < changes.length; index++) {
       if (changes[index] > threshold) {
-        set.matrix().forEachRow(set.slices()[index], rows::set);
+        set.matrix().forEachRow(set.bands()[index], rows::set);
       }
     }
     return rows;

@@ -12,7 +12,7 @@ public record RoundSettings(double[] aggregates, double meanResidual, double tar
   private static final double NEGLIGIBLE_SHARE_OF_MEAN = 0.001;
   private static final double NEGLIGIBLE_SHARE_OF_TARGET = 0.8;
 
-  /** Returns the change per edge above which sparse rounds include a slice. */
+  /** Returns the change per edge above which sparse rounds include a band. */
   double getHotChange() {
     return HOT_SHARE * Math.max(meanResidual, targetResidual);
   }

@@ -5,7 +5,7 @@ import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.IdDictionary;
 import io.stagger.worker.graphimport.ids.IdDirectory;
 import io.stagger.worker.graphimport.ids.IdRange;
-import io.stagger.worker.graphimport.ids.IdSlice;
+import io.stagger.worker.graphimport.ids.IdSegment;
 import io.stagger.worker.graphimport.ids.IndexArrays;
 import io.stagger.worker.graphimport.layout.IndexedGraph;
 import io.stagger.worker.graphimport.layout.VertexOrder;
@@ -118,14 +118,16 @@ final class ClusterOrdering {
     IdDictionary dictionary = IdDictionary.create(false);
     return lane.compute("sort clusters", () -> dictionary.addIds(new VertexIds.Numeric(keys.get())))
         .thenCompose(keyIndexes ->
-            dictionary.sortSharedIds(lane).thenCompose(slice -> rankSlice(slice, keyIndexes)));
+            dictionary
+                .sortSharedIds(lane)
+                .thenCompose(segment -> rankSegment(segment, keyIndexes)));
   }
 
-  private CompletableFuture<VertexOrder> rankSlice(IdSlice slice, int[] keyIndexes) {
+  private CompletableFuture<VertexOrder> rankSegment(IdSegment segment, int[] keyIndexes) {
     CompletableFuture<int[]> degrees =
-        lane.compute("count degrees", () -> sumDegrees(keyIndexes, slice.tableSize()));
+        lane.compute("count degrees", () -> sumDegrees(keyIndexes, segment.tableSize()));
     CompletableFuture<VertexOrder> keyOrder =
-        IdRange.sortIds(lane, slice)
+        IdRange.sortIds(lane, segment)
             .thenCompose(range -> degrees.thenCompose(sums -> VertexOrder.numberIds(range, sums)))
             .thenApply(VertexOrder.ById::order);
     return lane.computeAfter(keyOrder, "gather values", order -> selectRanks(order, keyIndexes));

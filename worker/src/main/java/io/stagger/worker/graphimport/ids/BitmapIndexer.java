@@ -55,7 +55,7 @@ final class BitmapIndexer implements Indexer {
   }
 
   @Override
-  public VertexIds listSlice(int part) {
+  public VertexIds listSegment(int part) {
     int from = findFirstWord(part);
     int to = findFirstWord(part + 1);
     long[] ids = new long[firstIndexes[to] - firstIndexes[from]];
@@ -80,7 +80,7 @@ final class BitmapIndexer implements Indexer {
   }
 
   @Override
-  public void storeIndexes(int part, int[] sliceStarts) {
+  public void storeIndexes(int part, int[] segmentStarts) {
     for (IdColumn column : columnsByPart.get(part)) {
       rankBits(column.lowHalves(), (int) minId, words, firstIndexes);
     }

@@ -20,7 +20,9 @@ final class BucketIndexer implements Indexer {
   private final int bucketCount;
   private final int[][] bucketStartsByPart;
 
-  /** The ids by bucket. Indexing a bucket replaces each id with its index in the bucket's slice. */
+  /**
+   * The ids by bucket. Indexing a bucket replaces each id with its index in the bucket's segment.
+   */
   private final long[][] entriesByPart;
 
   BucketIndexer(List<List<IdColumn>> columnsByPart, long minId, long maxId, long idCount) {
@@ -48,7 +50,7 @@ final class BucketIndexer implements Indexer {
   }
 
   @Override
-  public VertexIds listSlice(int part) {
+  public VertexIds listSegment(int part) {
     BucketTable table = new BucketTable();
     List<long[]> idsByBucket = new ArrayList<>();
     int idCount = 0;
@@ -56,11 +58,11 @@ final class BucketIndexer implements Indexer {
       idsByBucket.add(indexBucket(bucket, table, idCount));
       idCount += idsByBucket.getLast().length;
     }
-    LongArrayList slice = new LongArrayList(idCount);
+    LongArrayList segment = new LongArrayList(idCount);
     for (long[] ids : idsByBucket) {
-      slice.addElements(slice.size(), ids);
+      segment.addElements(segment.size(), ids);
     }
-    return new VertexIds.Numeric(slice.elements());
+    return new VertexIds.Numeric(segment.elements());
   }
 
   private long[] indexBucket(int bucket, BucketTable table, int firstIndex) {
@@ -78,23 +80,23 @@ final class BucketIndexer implements Indexer {
   }
 
   @Override
-  public void storeIndexes(int part, int[] sliceStarts) {
-    int[] sliceStartsByBucket = new int[bucketCount];
-    for (int slice = 0; slice < entriesByPart.length; slice++) {
+  public void storeIndexes(int part, int[] segmentStarts) {
+    int[] segmentStartsByBucket = new int[bucketCount];
+    for (int segment = 0; segment < entriesByPart.length; segment++) {
       Arrays.fill(
-          sliceStartsByBucket,
-          getFirstBucket(slice),
-          getFirstBucket(slice + 1),
-          sliceStarts[slice]);
+          segmentStartsByBucket,
+          getFirstBucket(segment),
+          getFirstBucket(segment + 1),
+          segmentStarts[segment]);
     }
     for (IdColumn column : columnsByPart.get(part)) {
-      gatherIndexes(column, bucketStartsByPart[part], entriesByPart[part], sliceStartsByBucket);
+      gatherIndexes(column, bucketStartsByPart[part], entriesByPart[part], segmentStartsByBucket);
     }
     columnsByPart.get(part).clear();
   }
 
-  private int getFirstBucket(int slice) {
-    return bucketCount * slice / entriesByPart.length;
+  private int getFirstBucket(int segment) {
+    return bucketCount * segment / entriesByPart.length;
   }
 
   private int getBucket(long id) {
@@ -114,11 +116,11 @@ final class BucketIndexer implements Indexer {
     }
   }
 
-  private void gatherIndexes(IdColumn column, int[] cursors, long[] entries, int[] sliceStarts) {
+  private void gatherIndexes(IdColumn column, int[] cursors, long[] entries, int[] segmentStarts) {
     int[] indexes = column.lowHalves();
     for (int i = 0; i < indexes.length; i++) {
       int bucket = getBucket(column.getId(i));
-      indexes[i] = sliceStarts[bucket] + (int) entries[cursors[bucket]++];
+      indexes[i] = segmentStarts[bucket] + (int) entries[cursors[bucket]++];
     }
   }
 }

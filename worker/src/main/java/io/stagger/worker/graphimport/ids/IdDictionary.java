@@ -31,7 +31,7 @@ public abstract sealed class IdDictionary permits NumericDictionary, TextDiction
   public final VertexIds sortIds() {
     Indexer indexer = createIndexer(List.of(this));
     indexer.scanColumns(0);
-    VertexIds ids = indexer.listSlice(0);
+    VertexIds ids = indexer.listSegment(0);
     indexer.storeIndexes(0, new int[] {0, ids.getCount()});
     return ids;
   }
@@ -40,7 +40,7 @@ public abstract sealed class IdDictionary permits NumericDictionary, TextDiction
    * Builds one id table with the siblings of {@code lane}, and fills the arrays of {@link #addIds}
    * with indexes into it. This is a collective operation.
    */
-  public final CompletableFuture<IdSlice> sortSharedIds(Lane lane) {
+  public final CompletableFuture<IdSegment> sortSharedIds(Lane lane) {
     int part = lane.getSiblingIndex();
     CompletableFuture<Indexer> created =
         lane.combineWithSiblings(CompletableFuture.completedFuture(this), this::createIndexer);
@@ -56,20 +56,20 @@ public abstract sealed class IdDictionary permits NumericDictionary, TextDiction
         lane.computeAfter(
             lane.combineWithSiblings(scanned, List::getFirst),
             TASK_NAME,
-            indexer -> indexer.listSlice(part));
+            indexer -> indexer.listSegment(part));
     return lane.computeAfter(
-        lane.combineWithSiblings(listed, IdDictionary::listSliceStarts),
+        lane.combineWithSiblings(listed, IdDictionary::listSegmentStarts),
         TASK_NAME,
         starts -> {
           created.join().storeIndexes(part, starts);
-          return new IdSlice(listed.join(), starts[part], starts[starts.length - 1]);
+          return new IdSegment(listed.join(), starts[part], starts[starts.length - 1]);
         });
   }
 
-  private static int[] listSliceStarts(List<VertexIds> slices) {
-    int[] starts = new int[slices.size() + 1];
-    for (int part = 0; part < slices.size(); part++) {
-      starts[part + 1] = Math.addExact(starts[part], slices.get(part).getCount());
+  private static int[] listSegmentStarts(List<VertexIds> segments) {
+    int[] starts = new int[segments.size() + 1];
+    for (int part = 0; part < segments.size(); part++) {
+      starts[part + 1] = Math.addExact(starts[part], segments.get(part).getCount());
     }
     return starts;
   }

@@ -20,9 +20,9 @@ public record IdRange(Lane lane, VertexIds ownedIds, Subscription subscription) 
   private static final int MIN_LANE_SAMPLE_COUNT = 32;
   private static final int TOTAL_SAMPLE_COUNT = 2048;
 
-  /** Sorts the ids in all lanes' slices. This is a collective operation. */
-  public static CompletableFuture<IdRange> sortIds(Lane lane, IdSlice slice) {
-    VertexIds sortedIds = slice.ids();
+  /** Sorts the ids in all lanes' segments. This is a collective operation. */
+  public static CompletableFuture<IdRange> sortIds(Lane lane, IdSegment segment) {
+    VertexIds sortedIds = segment.ids();
     int[] runStarts = new int[lane.getGroup().getLaneCount() + 1];
     return lane.allGather(encodeSamples(lane, sortedIds))
         .thenCombine(lane.awaitSpeeds(), (samples, _) -> samples)
@@ -30,7 +30,7 @@ public record IdRange(Lane lane, VertexIds ownedIds, Subscription subscription) 
             lane.computeAllToAll(
                 "route ids", () -> encodeRuns(lane, sortedIds, samples, runStarts)))
         .thenCompose(
-            runs -> lane.compute("merge ids", () -> mergeRuns(lane, slice, runs, runStarts)));
+            runs -> lane.compute("merge ids", () -> mergeRuns(lane, segment, runs, runStarts)));
   }
 
   private static ByteBuffer encodeSamples(Lane lane, VertexIds sortedIds) {
@@ -88,8 +88,9 @@ public record IdRange(Lane lane, VertexIds ownedIds, Subscription subscription) 
     return runs;
   }
 
-  private static IdRange mergeRuns(Lane lane, IdSlice slice, List<Packet> runs, int[] runStarts) {
-    IdDictionary dictionary = IdDictionary.create(slice.ids() instanceof VertexIds.Text);
+  private static IdRange mergeRuns(
+      Lane lane, IdSegment segment, List<Packet> runs, int[] runStarts) {
+    IdDictionary dictionary = IdDictionary.create(segment.ids() instanceof VertexIds.Text);
     int[][] subscribedIndexes = new int[runStarts.length - 1][0];
     for (Packet run : runs) {
       subscribedIndexes[run.lane()] = dictionary.addIds(new ColumnReader(run.content()).readIds());
@@ -98,6 +99,6 @@ public record IdRange(Lane lane, VertexIds ownedIds, Subscription subscription) 
     return new IdRange(
         lane,
         ownedIds,
-        new Subscription(lane, slice, runStarts, subscribedIndexes, ownedIds.getCount()));
+        new Subscription(lane, segment, runStarts, subscribedIndexes, ownedIds.getCount()));
   }
 }

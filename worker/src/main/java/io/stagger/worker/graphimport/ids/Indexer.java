@@ -9,13 +9,13 @@ import io.stagger.api.graph.VertexIds;
 interface Indexer {
   void scanColumns(int part);
 
-  /** Returns one slice of the id table, in ascending order. */
-  VertexIds listSlice(int part);
+  /** Returns one segment of the id table, in ascending order. */
+  VertexIds listSegment(int part);
 
   /**
    * Stores the table index of each id of {@code part} in its column.
    *
-   * @param sliceStarts the first table index of each slice, followed by the size of the table
+   * @param segmentStarts the first table index of each segment, followed by the size of the table
    */
-  void storeIndexes(int part, int[] sliceStarts);
+  void storeIndexes(int part, int[] segmentStarts);
 }

@@ -15,17 +15,18 @@ import java.util.function.Supplier;
 
 /**
  * Links the keys that a lane and its siblings use to the lanes that own them. Each sibling
- * exchanges the values of one slice of their key table. Both sides know the order of the keys, so
+ * exchanges the values of one segment of their key table. Both sides know the order of the keys, so
  * later exchanges carry values alone. Pulls and pushes are collective operations.
  */
 public final class Subscription {
   private final Lane lane;
 
-  private final int sliceStart;
+  private final int segmentStart;
   private final int keyCount;
 
   /**
-   * For each owner, the first key of this lane's slice that it owns, followed by the slice size.
+   * For each owner, the first key of this lane's segment that it owns, followed by the segment
+   * size.
    */
   private final int[] runStarts;
 
@@ -35,10 +36,10 @@ public final class Subscription {
   private final int ownedCount;
 
   Subscription(
-      Lane lane, IdSlice slice, int[] runStarts, int[][] subscribedIndexes, int ownedCount) {
+      Lane lane, IdSegment segment, int[] runStarts, int[][] subscribedIndexes, int ownedCount) {
     this.lane = lane;
-    sliceStart = slice.start();
-    keyCount = slice.tableSize();
+    segmentStart = segment.start();
+    keyCount = segment.tableSize();
     this.runStarts = runStarts;
     this.subscribedIndexes = subscribedIndexes;
     this.ownedCount = ownedCount;
@@ -56,16 +57,16 @@ public final class Subscription {
     dictionary.addIdsInPlace(keys, firstIndexes[firstIndexes.length - 1]);
     return dictionary
         .sortSharedIds(lane)
-        .thenCompose(slice -> subscribeSlice(lane, firstIndexes, slice));
+        .thenCompose(segment -> subscribeSegment(lane, firstIndexes, segment));
   }
 
-  private static CompletableFuture<Subscription> subscribeSlice(
-      Lane lane, int[] firstIndexes, IdSlice slice) {
+  private static CompletableFuture<Subscription> subscribeSegment(
+      Lane lane, int[] firstIndexes, IdSegment segment) {
     int laneCount = firstIndexes.length - 1;
     int ownedCount = firstIndexes[lane.getIndex() + 1] - firstIndexes[lane.getIndex()];
-    long[] keys = ((VertexIds.Numeric) slice.ids()).values();
+    long[] keys = ((VertexIds.Numeric) segment.ids()).values();
     Subscription subscription =
-        new Subscription(lane, slice, new int[laneCount + 1], new int[laneCount][0], ownedCount);
+        new Subscription(lane, segment, new int[laneCount + 1], new int[laneCount][0], ownedCount);
     return lane.computeAfter(
         lane.computeAllToAll("subscribe", () -> subscription.encodeKeys(firstIndexes, keys)),
         "add subscribers",
@@ -182,10 +183,10 @@ public final class Subscription {
   private int[] decodeValues(List<Packet> packets, IntUnaryOperator offsetByOwner, int[] values) {
     for (Packet packet : packets) {
       int owner = packet.lane();
-      int from = sliceStart + runStarts[owner];
+      int from = segmentStart + runStarts[owner];
       new ColumnReader(packet.content()).readInts(values, from);
       IndexArrays.addOffset(
-          values, from, sliceStart + runStarts[owner + 1], offsetByOwner.applyAsInt(owner));
+          values, from, segmentStart + runStarts[owner + 1], offsetByOwner.applyAsInt(owner));
     }
     return values;
   }
@@ -196,7 +197,7 @@ public final class Subscription {
       int[] sums = new int[runStarts[owner + 1] - runStarts[owner]];
       int usedBits = 0;
       for (int[] values : siblingValues) {
-        usedBits |= addRange(values, sliceStart + runStarts[owner], sums);
+        usedBits |= addRange(values, segmentStart + runStarts[owner], sums);
       }
       // With sorted input, a lane has no out-edge of the vertices of most owners.
       if (usedBits != 0) {

@@ -86,7 +86,7 @@ final class TextDictionary extends IdDictionary {
     }
   }
 
-  /** Each part's own ids form its slice, so the table repeats an id that several parts have. */
+  /** Each part's own ids form its segment, so the table repeats an id that several parts have. */
   @Override
   Indexer createIndexer(List<IdDictionary> parts) {
     int[][] orders = new int[parts.size()][];
@@ -97,13 +97,13 @@ final class TextDictionary extends IdDictionary {
       }
 
       @Override
-      public VertexIds listSlice(int part) {
+      public VertexIds listSegment(int part) {
         return getPart(part).getIds().selectIds(orders[part]);
       }
 
       @Override
-      public void storeIndexes(int part, int[] sliceStarts) {
-        getPart(part).renumberColumns(orders[part], sliceStarts[part]);
+      public void storeIndexes(int part, int[] segmentStarts) {
+        getPart(part).renumberColumns(orders[part], segmentStarts[part]);
       }
 
       private TextDictionary getPart(int part) {

@@ -3,9 +3,9 @@ package io.stagger.worker.graphimport.ids;
 import io.stagger.api.graph.VertexIds;
 
 /**
- * One lane's slice of the id table that it shares with its siblings.
+ * One lane's segment of the id table that it shares with its siblings.
  *
  * @param ids distinct and ascending
  * @param start the table index of the first of {@code ids}
  */
-public record IdSlice(VertexIds ids, int start, int tableSize) {}
+public record IdSegment(VertexIds ids, int start, int tableSize) {}
