@@ -1,7 +1,14 @@
 package io.stagger.worker.exact;
 
 import io.stagger.api.result.ResultCodec;
+import io.stagger.worker.exact.commit.BlockWriter;
+import io.stagger.worker.exact.map.SliceBatch;
+import io.stagger.worker.exact.map.SliceTable;
+import io.stagger.worker.exact.member.StageServices;
 import io.stagger.worker.exact.proto.Annotations;
+import io.stagger.worker.exact.reduce.AllReduce;
+import io.stagger.worker.exact.reduce.Fanout;
+import io.stagger.worker.exact.reduce.PartialSums;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -6,18 +6,23 @@ import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
 import io.stagger.api.exact.ExactRoundAlgorithm;
 import io.stagger.api.exact.ExactRoundJob;
+import io.stagger.transport.Network;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.worker.exact.commit.RoundManifest;
+import io.stagger.worker.exact.map.PartitionLoader;
+import io.stagger.worker.exact.member.StageServices;
 import io.stagger.worker.exact.proto.ExactMessage;
+import io.stagger.worker.exact.proto.Signal;
+import io.stagger.worker.exact.state.RoundState;
 import io.stagger.worker.pointimport.PointLayout;
+import io.stagger.worker.stage.PayloadFragments;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +30,23 @@ import org.jspecify.annotations.Nullable;
  * checkpoint, and passes messages to the {@link RoundDriver} once that can interpret them.
  */
 public final class ExactRoundStage implements Stage {
+  /** Leaves the rest of a network message for the header. */
+  private static final int MAX_FRAGMENT_BYTES = Network.MAX_MESSAGE_BYTES / 2;
+
   private record Delivery(int sender, ExactMessage message, ByteBuffer payload) {}
 
   private final StageContext context;
   private final PointLayout points;
   private final List<Delivery> deferredDeliveries = new ArrayList<>();
-  private final Map<Integer, List<ByteBuffer>> fragmentsBySender = new HashMap<>();
+  private final PayloadFragments fragments;
   private @Nullable RoundDriver<?> driver;
 
   public ExactRoundStage(StageContext context) {
     this.context = context;
     points = PointLayout.of(context.getAssignment().getSource());
+    ExactMessage fragmentHeader =
+        ExactMessage.newBuilder().setFragment(Signal.getDefaultInstance()).build();
+    fragments = new PayloadFragments(context, fragmentHeader, MAX_FRAGMENT_BYTES);
   }
 
   @Override
@@ -56,11 +67,10 @@ public final class ExactRoundStage implements Stage {
   public void onMessage(int sender, byte[] header, ByteBuffer payload)
       throws InvalidProtocolBufferException {
     ExactMessage message = ExactMessage.parseFrom(header);
-    List<ByteBuffer> fragments = fragmentsBySender.computeIfAbsent(sender, _ -> new ArrayList<>());
-    fragments.add(payload);
-    if (!message.hasFragment()) {
-      fragmentsBySender.remove(sender);
-      deliverMessage(new Delivery(sender, message, RowCodec.concatenateBuffers(fragments)));
+    if (message.hasFragment()) {
+      fragments.addFragment(sender, payload);
+    } else {
+      deliverMessage(new Delivery(sender, message, fragments.assemblePayload(sender, payload)));
     }
   }
 
@@ -120,7 +130,8 @@ public final class ExactRoundStage implements Stage {
   }
 
   private <M> void startDriver(RoundState<M> firstState) {
-    StageServices services = StageServices.create(context, points.getDataset().pointCount());
+    StageServices services =
+        StageServices.create(context, fragments, points.getDataset().pointCount());
     driver = new RoundDriver<>(services, new PartitionLoader(context, points), firstState);
     driver.start();
     retryDeferredDeliveries();

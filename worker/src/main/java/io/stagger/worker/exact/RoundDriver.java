@@ -3,7 +3,18 @@ package io.stagger.worker.exact;
 import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.StageProgress;
+import io.stagger.worker.exact.commit.CheckpointCommitter;
+import io.stagger.worker.exact.commit.ResultCommitter;
+import io.stagger.worker.exact.map.PartitionLoader;
+import io.stagger.worker.exact.map.SliceScheduler;
+import io.stagger.worker.exact.map.SliceTable;
+import io.stagger.worker.exact.member.PeerMonitor;
+import io.stagger.worker.exact.member.StageServices;
 import io.stagger.worker.exact.proto.ExactMessage;
+import io.stagger.worker.exact.reassignment.Reassignment;
+import io.stagger.worker.exact.reduce.AllReduce;
+import io.stagger.worker.exact.state.RoundState;
+import io.stagger.worker.exact.state.TotalSums;
 import io.stagger.worker.stage.Placement;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -11,27 +22,18 @@ import java.util.List;
 
 /** Moves one member from round to round, and connects its state machines to each other. */
 final class RoundDriver<M> implements AllReduce.Listener {
-  private static final int MIN_TICKS_PER_REPLICA_SCAN = 4;
-
-  /** Keeps the cost of the scans constant as the cluster grows. */
-  private static final int SCANNED_PARTITIONS_PER_TICK = 1000;
-
   private final StageServices services;
   private final SliceTable<M> table;
   private final AllReduce allReduce;
   private final BatchPublisher publisher;
   private final SliceScheduler<M> scheduler;
-  private final SliceThief<M> thief;
-  private final SliceVictim<M> victim;
-  private final SliceClaimant<M> claimant;
-  private final ReplicaPusher pusher;
+  private final Reassignment<M> reassignment;
   private final SnapshotExchange<M> snapshots;
   private final CheckpointCommitter<M> checkpoints;
   private final ResultCommitter<M> result;
 
   private RoundState<M> state;
   private boolean hasExactTotal;
-  private long tickCount;
 
   RoundDriver(StageServices services, PartitionLoader loader, RoundState<M> firstState) {
     this.services = services;
@@ -42,11 +44,7 @@ final class RoundDriver<M> implements AllReduce.Listener {
     scheduler =
         new SliceScheduler<>(
             services, table, loader, firstState, publisher::publishBatch, this::onProgress);
-    LagDetector lagDetector = new LagDetector(services.options().lagPercent());
-    thief = new SliceThief<>(services, table, scheduler, lagDetector);
-    victim = new SliceVictim<>(services, table, scheduler, lagDetector);
-    claimant = new SliceClaimant<>(services, table, scheduler);
-    pusher = new ReplicaPusher(services, loader, scheduler);
+    reassignment = new Reassignment<>(services, table, loader, scheduler);
     snapshots = new SnapshotExchange<>(services, firstState, this::onNextState);
     checkpoints = new CheckpointCommitter<>(services);
     result = new ResultCommitter<>(services);
@@ -60,7 +58,7 @@ final class RoundDriver<M> implements AllReduce.Listener {
   void onMessage(int sender, ExactMessage message, ByteBuffer payload) {
     int round = message.getSenderRound();
     if (services.monitor().recordMessage(sender)) {
-      claimant.onSuspicionEnd(sender, round);
+      reassignment.onSuspicionEnd(sender, round);
       allReduce.updateRoutes();
     }
     snapshots.recordPeerRound(sender, round);
@@ -70,12 +68,8 @@ final class RoundDriver<M> implements AllReduce.Listener {
       case PROBE -> services.monitor().answerProbe(sender);
       case SNAPSHOT_REQUEST -> snapshots.onRequest(sender, round);
       case SNAPSHOT -> snapshots.onSnapshot(message.getSnapshot(), payload);
-      case FORECAST -> victim.onForecast(sender, round, message.getForecast());
-      case STEAL_REQUEST -> victim.onStealRequest(sender, round, message.getStealRequest());
-      case CLAIM -> victim.onClaim(sender, message.getClaim());
-      case OFFER -> thief.onOffer(sender, round, message.getOffer());
-      case GRANT -> thief.onGrant(sender, message.getGrant(), payload);
-      case REPLICA_REQUEST -> pusher.onRequest(sender, round, message.getReplicaRequest());
+      case FORECAST, OFFER, STEAL_REQUEST, CLAIM, GRANT, REPLICA_REQUEST ->
+          reassignment.onMessage(sender, message, payload);
       case PROBE_REPLY, FRAGMENT, BODY_NOT_SET -> {}
     }
     advanceWork();
@@ -157,8 +151,7 @@ final class RoundDriver<M> implements AllReduce.Listener {
     publisher.startRound(next.round(), next.getPhase() == Phase.LAST_ROUND);
     snapshots.startRound(next);
     scheduler.startRound(next);
-    thief.startRound();
-    victim.startRound();
+    reassignment.startRound();
     advanceWork();
     services
         .context()
@@ -178,16 +171,14 @@ final class RoundDriver<M> implements AllReduce.Listener {
 
   private void onProgress() {
     advanceWork();
-    victim.sendOffers();
+    reassignment.sendOffers();
   }
 
   /** Takes every step that the current state allows. Runs after each event. */
   private void advanceWork() {
     scheduler.startTasks();
-    if (services.options().reassigns()) {
-      thief.sendForecastsIfDue();
-    }
-    if (!thief.isExpectingGrant()) {
+    reassignment.sendForecastsIfDue();
+    if (!reassignment.isExpectingGrant()) {
       scheduler.sealBatchIfWaiting();
     }
   }
@@ -197,22 +188,10 @@ final class RoundDriver<M> implements AllReduce.Listener {
     if (services.monitor().advanceTick()) {
       allReduce.updateRoutes();
     }
-    boolean hasNewReplica = pusher.pollMissingReplicas();
-    int ticksPerScan =
-        Math.max(
-            MIN_TICKS_PER_REPLICA_SCAN,
-            services.layout().partitionCount() / SCANNED_PARTITIONS_PER_TICK);
-    if (services.options().reassigns()
-        && (tickCount++ % ticksPerScan == 0 || hasNewReplica)
-        && table.discoverReplicas()) {
-      thief.repeatAnnouncement();
-    }
+    reassignment.onTick();
     if (scheduler.isWaiting()) {
       allReduce.onWaitTick();
-      if (services.options().reassigns()) {
-        thief.onWaitTick();
-        claimant.onWaitTick();
-      }
+      reassignment.onWaitTick();
       if (!hasExactTotal) {
         snapshots.onWaitTick();
       }

@@ -1,9 +1,14 @@
 package io.stagger.worker.exact;
 
 import io.stagger.api.exact.ExactRoundJob;
+import io.stagger.worker.exact.member.StageServices;
 import io.stagger.worker.exact.proto.ExactMessage;
 import io.stagger.worker.exact.proto.Signal;
 import io.stagger.worker.exact.proto.Snapshot;
+import io.stagger.worker.exact.reduce.AllReduce;
+import io.stagger.worker.exact.state.RoundState;
+import io.stagger.worker.exact.state.RowCodec;
+import io.stagger.worker.stage.PayloadFragments;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +116,7 @@ final class SnapshotExchange<M> {
       header.setPreviousModelBytes(sections.getLast().remaining());
     }
     sections.add(RowCodec.encodeRows(state.previousSums(), state.previousSums().listKeys()));
-    return new EncodedSnapshot(header.build(), RowCodec.concatenateBuffers(sections));
+    return new EncodedSnapshot(header.build(), PayloadFragments.concatenateBuffers(sections));
   }
 
   private static <M> RoundState<M> decodeSnapshot(

@@ -1,6 +1,7 @@
 /**
- * The runtime of exact-round jobs: task scheduling, exact reduces, speculation, reassignment,
- * recovery and commits. Start at {@link io.stagger.worker.exact.ExactRoundStage}. Uses the stage
+ * The runtime of exact-round jobs. Start at {@link io.stagger.worker.exact.ExactRoundStage}. A
+ * round passes from {@code map} through {@code reduce} to the next {@code state}, while {@code
+ * reassignment} and {@code commit} run beside it. This package connects them. Uses the stage
  * interface, the exact-round contract and the block formats, and knows no algorithm.
  */
 package io.stagger.worker.exact;

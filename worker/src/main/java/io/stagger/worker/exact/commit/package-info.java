@@ -1,0 +1,2 @@
+/** Writes and commits checkpoints and the final result. Uses {@code member} and {@code state}. */
+package io.stagger.worker.exact.commit;

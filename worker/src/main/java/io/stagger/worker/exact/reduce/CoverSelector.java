@@ -1,0 +1,77 @@
+package io.stagger.worker.exact.reduce;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * Chooses, among the partial sums that a reducer has received, a subset that covers no slice twice.
+ *
+ * <p>Owners' partials are disjoint, but after a failover two reducers of one team forward some of
+ * the same ones. A series therefore replaces those that it overlaps, if it is more recent and adds
+ * a slice: the current reducer eventually forwards every member that answers. Backups cover one
+ * slice each, and fill any gap.
+ */
+public final class CoverSelector {
+  /** Partial sums over disjoint slices. */
+  public record Cover(BitSet slices, List<PartialSums> partials) {
+    private Cover() {
+      this(new BitSet(), new ArrayList<>());
+    }
+
+    private void addPartial(PartialSums partial) {
+      slices.or(partial.slices());
+      partials.add(partial);
+    }
+  }
+
+  /** In the order of their last partials. */
+  private final SequencedMap<Long, Cover> coversBySeries = new LinkedHashMap<>();
+
+  private final List<PartialSums> backups = new ArrayList<>();
+  private final BitSet receivedSlices = new BitSet();
+
+  void addPartial(int sender, PartialSums partial) {
+    receivedSlices.or(partial.slices());
+    if (partial.isBackup()) {
+      backups.add(partial);
+    } else {
+      long key = ((long) sender << Integer.SIZE) + partial.series();
+      Cover series = coversBySeries.getOrDefault(key, new Cover());
+      series.addPartial(partial);
+      coversBySeries.putLast(key, series);
+    }
+  }
+
+  /** Returns the number of slices that at least one partial covers. */
+  int getReceivedSliceCount() {
+    return receivedSlices.cardinality();
+  }
+
+  Cover selectCover() {
+    List<Cover> selectedSeries = new ArrayList<>();
+    BitSet slices = new BitSet();
+    for (Cover series : coversBySeries.values()) {
+      if (slices.intersects(series.slices())) {
+        if (series.slices().stream().allMatch(slices::get)) {
+          continue;
+        }
+        selectedSeries.removeIf(older -> older.slices().intersects(series.slices()));
+        slices.clear();
+        selectedSeries.forEach(older -> slices.or(older.slices()));
+      }
+      selectedSeries.add(series);
+      slices.or(series.slices());
+    }
+    Cover selection = new Cover(slices, new ArrayList<>());
+    selectedSeries.forEach(series -> selection.partials().addAll(series.partials()));
+    for (PartialSums backup : backups) {
+      if (!slices.intersects(backup.slices())) {
+        selection.addPartial(backup);
+      }
+    }
+    return selection;
+  }
+}

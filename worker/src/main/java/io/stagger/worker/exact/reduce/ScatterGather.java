@@ -1,0 +1,126 @@
+package io.stagger.worker.exact.reduce;
+
+import io.stagger.worker.exact.member.StageServices;
+import io.stagger.worker.exact.proto.ExactMessage;
+import io.stagger.worker.exact.proto.Partial;
+import io.stagger.worker.exact.proto.Total;
+import io.stagger.worker.exact.state.TotalSums;
+import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The sending side of one level of one round's reduce. It scatters partial sums over the reducers
+ * of a {@link Fanout} and gathers their totals. It retains what it sent, so a substitute for a
+ * silent reducer needs no state from its predecessor.
+ */
+final class ScatterGather {
+  /**
+   * After a failover, members can disagree on the avoided members, and so on the reducers. After
+   * this many ticks without a total, each also sends to the default reducers, on which all agree.
+   */
+  private static final int DEFAULT_ROUTE_TIMEOUT_TICKS = 30;
+
+  private final StageServices services;
+  private final Fanout fanout;
+  private final int round;
+  private final Consumer<TotalSums> onTotal;
+  private final List<PartialSums> partials = new ArrayList<>();
+  private final List<Partial> headers = new ArrayList<>();
+
+  /** For each shard, how many of the partials each member has been sent. */
+  private final List<Int2IntMap> sentCounts;
+
+  private final ByteBuffer[] totals;
+  private final BitSet receivedShards = new BitSet();
+  private final BitSet exactShards = new BitSet();
+  private List<Integer> avoidedMembers = List.of();
+  private int[] reducers = {};
+  private int waitTicks;
+
+  /** {@code onTotal} gets at most one provisional total, and then the exact one. */
+  ScatterGather(StageServices services, Fanout fanout, int round, Consumer<TotalSums> onTotal) {
+    this.services = services;
+    this.fanout = fanout;
+    this.round = round;
+    this.onTotal = onTotal;
+    totals = new ByteBuffer[fanout.shardCount()];
+    sentCounts = Stream.<Int2IntMap>generate(Int2IntArrayMap::new).limit(totals.length).toList();
+  }
+
+  void sendPartial(PartialSums partial) {
+    partials.add(partial);
+    headers.add(partial.createHeader(round));
+    waitTicks = 0;
+    updateRoutes();
+  }
+
+  /** Sends each shard's current reducer the partials that it lacks. */
+  void updateRoutes() {
+    boolean skipsAvoidedMembers = waitTicks < DEFAULT_ROUTE_TIMEOUT_TICKS;
+    reducers =
+        fanout.assignMembers(
+            services.monitor()::isResponsive,
+            member -> skipsAvoidedMembers && services.router().isAvoided(member));
+    for (int offset = 0; offset < reducers.length; offset++) {
+      // Members start at different shards, so that they do not all load one link at a time.
+      int shard = (services.context().getMemberIndex() + offset) % reducers.length;
+      int sentCount = sentCounts.get(shard).put(reducers[shard], partials.size());
+      for (int index = sentCount; index < partials.size(); index++) {
+        sendShard(index, shard);
+      }
+    }
+  }
+
+  /** Called on each tick during which this member has no exact work. */
+  void onWaitTick() {
+    Arrays.stream(reducers).forEach(services.monitor()::probeIfSilent);
+    if (++waitTicks == DEFAULT_ROUTE_TIMEOUT_TICKS) {
+      updateRoutes();
+    }
+  }
+
+  /** Frees the partials of a round that is complete, so that no reducer needs them again. */
+  void releasePartials() {
+    partials.clear();
+    headers.clear();
+    sentCounts.forEach(Int2IntMap::clear);
+  }
+
+  void onShardTotal(Total header, ByteBuffer payload) {
+    int shard = header.getRole() - fanout.firstRole();
+    if (exactShards.get(shard)) {
+      return;
+    }
+    boolean isFirstOfShard = !receivedShards.get(shard);
+    totals[shard] = payload;
+    receivedShards.set(shard);
+    exactShards.set(shard, !header.getProvisional());
+    if (shard == 0) {
+      avoidedMembers = header.getAvoidedMembersList();
+    }
+    boolean isExact = exactShards.cardinality() == totals.length;
+    if (isExact || (isFirstOfShard && receivedShards.cardinality() == totals.length)) {
+      onTotal.accept(new TotalSums(!isExact, avoidedMembers, List.of(totals)));
+    }
+    if (isExact) {
+      Arrays.fill(totals, ByteBuffer.allocate(0));
+    }
+  }
+
+  private void sendShard(int index, int shard) {
+    PartialSums partial = partials.get(index);
+    Partial.Builder header = headers.get(index).toBuilder().setRole(fanout.firstRole() + shard);
+    if (shard == 0) {
+      header.setAnnotations(partial.annotations());
+    }
+    ExactMessage.Builder message = ExactMessage.newBuilder().setPartial(header);
+    services.messenger().send(reducers[shard], message, partial.shards().get(shard));
+  }
+}

@@ -1,0 +1,13 @@
+package io.stagger.worker.exact.state;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * The encoded change of the sums over all slices in one round.
+ *
+ * @param isProvisional whether some slices are missing, so that their previous sums stand in
+ * @param avoidedMembers the members that should have no role in the next round
+ */
+public record TotalSums(
+    boolean isProvisional, List<Integer> avoidedMembers, List<ByteBuffer> shards) {}
