@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.Objects;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
-import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -28,14 +27,17 @@ import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
  * Ratis instantiates this class by name.
  */
 public final class FilteredRpcType implements RpcType {
-  private static final String SETTINGS_KEY = "stagger.settings";
-  private static final String FILTER_KEY = "stagger.filter";
+  private static final String FACTORY_KEY = "stagger.factory";
 
-  static Parameters createParameters(RaftSettings settings, PeerRequestFilter filter) {
+  static Parameters createParameters(
+      RaftSettings settings, PeerRequestFilter filter, LeadershipCheck leadershipCheck) {
     var parameters = new Parameters();
-    parameters.put(SETTINGS_KEY, settings, RaftSettings.class);
-    parameters.put(FILTER_KEY, filter, PeerRequestFilter.class);
+    parameters.put(FACTORY_KEY, new Factory(settings, filter, leadershipCheck), Factory.class);
     return parameters;
+  }
+
+  static GrpcServicesImpl getGrpcServices(RaftServer server) {
+    return ((FilteredRpc) server.getServerRpc()).grpc;
   }
 
   @Override
@@ -45,12 +47,12 @@ public final class FilteredRpcType implements RpcType {
 
   @Override
   public RpcFactory newFactory(Parameters parameters) {
-    return new Factory(
-        parameters.getNonNull(SETTINGS_KEY, RaftSettings.class),
-        parameters.getNonNull(FILTER_KEY, PeerRequestFilter.class));
+    return parameters.getNonNull(FACTORY_KEY, Factory.class);
   }
 
-  private record Factory(RaftSettings settings, PeerRequestFilter filter) implements ServerFactory {
+  private record Factory(
+      RaftSettings settings, PeerRequestFilter filter, LeadershipCheck leadershipCheck)
+      implements ServerFactory {
     @Override
     public RpcType getRpcType() {
       return new FilteredRpcType();
@@ -71,31 +73,9 @@ public final class FilteredRpcType implements RpcType {
     @Override
     public LogAppender newLogAppender(
         RaftServer.Division division, LeaderState state, FollowerInfo follower) {
-      GrpcServicesImpl grpc = ((FilteredRpc) division.getRaftServer().getServerRpc()).grpc;
-      return new GrpcLogAppender(division, state, follower) {
-        @Override
-        public GrpcServicesImpl getServerRpc() {
-          return grpc;
-        }
-
-        // Ratis checks the timeout of a joining member only while idle or after the member's reply,
-        // so under load a member that vanished would block every later join.
-        @Override
-        public long getWaitTimeMs() {
-          if (state.isFollowerBootstrapping(follower)) {
-            state.onFollowerSuccessAppendEntries(follower);
-          }
-          return super.getWaitTimeMs();
-        }
-
-        // Ratis never goes back past acknowledged entries, which an old disk has lost.
-        @Override
-        protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
-          return replyNextIndex == requestFirstIndex
-              ? Math.max(0, replyNextIndex - 1)
-              : replyNextIndex;
-        }
-      };
+      var appender = new FollowerAppender(division, state, follower, leadershipCheck);
+      leadershipCheck.addAppender(appender);
+      return appender;
     }
   }
 

@@ -21,10 +21,12 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 
 /** One Ratis server under one identity. Thread-safe. */
 final class RaftMember implements StateMachineAdapter.Listener, Closeable {
   private final ClientId clientId = ClientId.randomId();
+  private final LeadershipCheck leadershipCheck = new LeadershipCheck();
   private final PeerIdentity identity;
   private final VoteGuard guard;
   private final LogDirectorySync directorySync;
@@ -63,7 +65,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
             .setServerId(identity.toPeerId())
             .setGroup(RatisProperties.createGroup(settings, initialMembers))
             .setProperties(RatisProperties.createForServer(settings, storageDirectory))
-            .setParameters(FilteredRpcType.createParameters(settings, filter))
+            .setParameters(FilteredRpcType.createParameters(settings, filter, leadershipCheck))
             // RECOVER formats empty storage, which the guard treats as the oldest possible disk.
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(new StateMachineAdapter(invoker, this))
@@ -127,6 +129,11 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
         info.getLastAppliedIndex());
   }
 
+  /** Completes once a majority has accepted this member as its leader after this call. */
+  CompletableFuture<@Nullable Void> confirmLeadership() {
+    return leadershipCheck.confirmLeadership(getDivision());
+  }
+
   /** Submits a request to the local server directly: no connection, and no retry. */
   CompletableFuture<RaftClientReply> submitRequest(RaftClientRequest.Type type, byte[] content) {
     try {
@@ -145,7 +152,13 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
   }
 
   @Override
-  public void onRoleChanged() {
+  public void onLeaderReady() {
+    roleListener.run();
+  }
+
+  @Override
+  public void onStepDown() {
+    leadershipCheck.onStepDown();
     roleListener.run();
   }
 

@@ -3,15 +3,11 @@ package io.stagger.coordinator.raft;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.coordinator.core.ReplicatedLog;
-import io.stagger.coordinator.raft.proto.PeerStatus;
 import io.stagger.transport.runtime.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -21,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.ratis.protocol.RaftClientRequest;
-import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,9 +32,6 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final RaftDirectory directory;
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final CompletableFuture<StateMachine> stateMachine = new CompletableFuture<>();
-  private final StateMachineAdapter.Invoker invoker = this::invokeStateMachine;
-
-  /** Undoes the partial load of a damaged log. */
   private final CompletableFuture<byte[]> initialState = new CompletableFuture<>();
 
   /**
@@ -94,7 +86,15 @@ public final class RatisLog implements ReplicatedLog, Closeable {
    * elections continue in the background.
    */
   public synchronized void start() throws IOException {
-    RaftMember started = selectAndStartMember();
+    RaftMember started =
+        new MemberStarter(
+                settings,
+                directory,
+                this::invokeStateMachine,
+                initialState::join,
+                () -> eventLoop.execute(this::announceRole),
+                termination::completeExceptionally)
+            .selectAndStartMember();
     member = started;
     eventLoop.execute(this::checkHealth);
     if (!settings.isSoleMember()) {
@@ -109,8 +109,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   /** Thread-safe. */
   public RaftStatus getStatus() {
-    RaftMember current = member;
-    return current == null || termination.isDone() || !current.isAlive()
+    RaftMember current = findRunningMember();
+    return current == null
         ? new RaftStatus(false, false, null, 0, 0)
         : current.getStatus(announcedTerm != 0);
   }
@@ -155,13 +155,19 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       rejectRequest("coordinator %s is not the leader".formatted(settings.nodeId()), onFailure);
       return;
     }
-    // A request that waited in the queue must not enter the log in a later term.
+    CompletableFuture<?> precondition =
+        type.isReadOnly()
+            ? current
+                .confirmLeadership()
+                .orTimeout(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            : CompletableFuture.completedFuture(null);
+    // A request that has waited must not run in a later term.
     var _ =
-        CompletableFuture.completedFuture(current)
+        precondition
             .thenComposeAsync(
-                leader ->
+                _ ->
                     getLeaderTerm() == term
-                        ? leader.submitRequest(type, content)
+                        ? current.submitRequest(type, content)
                         : CompletableFuture.failedFuture(
                             new IOException("term %d has ended".formatted(term))),
                 submitter)
@@ -183,102 +189,6 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private void rejectRequest(String message, Consumer<Throwable> onFailure) {
     eventLoop.execute(() -> onFailure.accept(new StaggerException(ErrorCode.UNAVAILABLE, message)));
-  }
-
-  private RaftMember selectAndStartMember() throws IOException {
-    Optional<PeerIdentity> stored = directory.readIdentity();
-    if (stored.isPresent() && directory.hasStorage(stored.get())) {
-      return restartMember(stored.get());
-    }
-    if (settings.isSoleMember()) {
-      throw StaggerException.invalidInput(
-          "data directory %s is not formatted, and there is no other coordinator to copy from"
-              .formatted(settings.directory()));
-    }
-    return settings.forceVote() ? startAsLostMember() : startReplacement();
-  }
-
-  private RaftMember restartMember(PeerIdentity identity) throws IOException {
-    if (!identity.getNodeId().equals(settings.nodeId())) {
-      throw StaggerException.invalidInput(
-          "data directory %s belongs to coordinator %s, not to %s"
-              .formatted(settings.directory(), identity.getNodeId(), settings.nodeId()));
-    }
-    List<String> initialMembers =
-        identity.isFounding() ? List.copyOf(settings.addresses().keySet()) : List.of();
-    if (settings.isSoleMember()) {
-      return startMember(identity, initialMembers);
-    }
-
-    try {
-      return startMember(identity, initialMembers);
-    } catch (UnreadableLogException e) {
-      LOG.warn("Starting as a replacement: {}", e.getMessage());
-      invoker.restoreSnapshot(initialState.join());
-      return startReplacement();
-    }
-  }
-
-  private RaftMember startReplacement() throws IOException {
-    return startMember(PeerIdentity.createReplacement(settings.nodeId()), List.of());
-  }
-
-  /** Takes the identity of the lost disk, because a group without a majority can admit no other. */
-  private RaftMember startAsLostMember() throws IOException {
-    List<String> members;
-    try (var peers = new PeerClient(settings)) {
-      members =
-          peers.readStatuses().stream()
-              .max(Comparator.comparing(VoteGuard::getLastEntry))
-              .orElse(PeerStatus.getDefaultInstance())
-              .getMemberIdsList();
-    }
-    PeerIdentity identity =
-        members.stream()
-            .map(PeerIdentity::new)
-            .filter(candidate -> candidate.getNodeId().equals(settings.nodeId()))
-            .findAny()
-            .orElseThrow(() ->
-                new StaggerException(
-                    ErrorCode.UNAVAILABLE,
-                    "--force-vote on the empty data directory %s needs a running coordinator with a log"
-                        .formatted(settings.directory())));
-    directory.writeIdentity(identity);
-    return startMember(identity, members);
-  }
-
-  private RaftMember startMember(PeerIdentity identity, List<String> initialMembers)
-      throws IOException {
-    var created =
-        new RaftMember(
-            settings,
-            identity,
-            initialMembers,
-            directory.getStorageDirectory(identity),
-            invoker,
-            () -> eventLoop.execute(this::announceRole),
-            termination::completeExceptionally);
-    try {
-      created.start();
-    } catch (IOException | RuntimeException e) {
-      created.close();
-      Throwable cause = Throwables.getRootCause(e);
-      throw created.hasLoadedLog()
-          ? new IOException(
-              "cannot listen on %s: %s"
-                  .formatted(settings.addresses().get(settings.nodeId()), cause),
-              e)
-          : new UnreadableLogException(
-              "cannot load the log in %s: %s".formatted(settings.directory(), cause), e);
-    }
-    if (created.hasGapBetweenLogAndSnapshot()) {
-      created.close();
-      throw new UnreadableLogException(
-          "entries are missing between the log and the snapshot in %s"
-              .formatted(settings.directory()),
-          null);
-    }
-    return created;
   }
 
   private void recoverMember(RaftMember started) {
@@ -321,10 +231,13 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   }
 
   private long getLeaderTerm() {
+    RaftMember current = findRunningMember();
+    return current == null ? 0 : current.getLeaderTerm();
+  }
+
+  private @Nullable RaftMember findRunningMember() {
     RaftMember current = member;
-    return current == null || termination.isDone() || !current.isAlive()
-        ? 0
-        : current.getLeaderTerm();
+    return current == null || termination.isDone() || !current.isAlive() ? null : current;
   }
 
   /** Ratis closes a server after some errors without calling its state machine. */
@@ -356,14 +269,6 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       if (current != null) {
         current.close();
       }
-    }
-  }
-
-  private static final class UnreadableLogException extends IOException {
-    private static final long serialVersionUID = 1;
-
-    UnreadableLogException(String message, @Nullable Throwable cause) {
-      super(message, cause);
     }
   }
 }

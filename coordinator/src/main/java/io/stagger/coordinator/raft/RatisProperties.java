@@ -65,7 +65,8 @@ final class RatisProperties {
       configureGrpc(properties, settings);
     }
     Read.setOption(properties, Read.Option.LINEARIZABLE);
-    Read.setLeaderLeaseEnabled(properties, false);
+    // LeadershipCheck replaces this check.
+    Read.setLeaderHeartbeatCheckEnabled(properties, false);
     // One thread, so that entries enter the log in the order of their submission.
     ThreadPool.setClientCached(properties, false);
     ThreadPool.setClientSize(properties, 1);

@@ -1,6 +1,8 @@
 package io.stagger.coordinator.raft;
 
 import java.io.IOException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
@@ -19,12 +21,7 @@ final class SnapshotInstaller {
   InstallSnapshotReplyProto installChunk(RaftServer server, InstallSnapshotRequestProto request)
       throws IOException {
     RaftServer.Division division = server.getDivision(RatisProperties.GROUP_ID);
-    // Ratis rejects a deposed leader's snapshot, but adopts the configuration in it.
-    long term = division.getInfo().getCurrentTerm();
-    if (request.getLeaderTerm() < term) {
-      throw new IOException(
-          "a snapshot of term %d arrived in term %d".formatted(request.getLeaderTerm(), term));
-    }
+    followSender(server, request);
     // Ratis never loads a snapshot that arrives while it loads the previous one.
     long snapshotIndex = division.getRaftLog().getSnapshotIndex();
     if (division.getInfo().getLastAppliedIndex() < snapshotIndex) {
@@ -44,6 +41,27 @@ final class SnapshotInstaller {
     InstallSnapshotReplyProto reply = server.installSnapshot(request);
     expectedChunk = new ChunkId(id.transferId(), id.index() + 1);
     return reply;
+  }
+
+  /**
+   * Runs the request's header as a heartbeat, so that this member no longer leads and appends when
+   * its log is truncated. Ratis would also adopt the configuration in a deposed leader's snapshot.
+   */
+  private static void followSender(RaftServer server, InstallSnapshotRequestProto request)
+      throws IOException {
+    AppendEntriesReplyProto reply =
+        server.appendEntries(
+            AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(request.getServerRequest())
+                .setLeaderTerm(request.getLeaderTerm())
+                // Otherwise a joining member would start its election timer.
+                .setInitializing(true)
+                .build());
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+      throw new IOException(
+          "a snapshot of term %d arrived in term %d"
+              .formatted(request.getLeaderTerm(), reply.getTerm()));
+    }
   }
 
   /**

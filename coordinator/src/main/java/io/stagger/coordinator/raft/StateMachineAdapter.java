@@ -32,7 +32,9 @@ import org.apache.ratis.util.MD5FileUtil;
 final class StateMachineAdapter extends BaseStateMachine {
   /** What the adapter needs from its member. Called on Ratis threads. */
   interface Listener {
-    void onRoleChanged();
+    void onLeaderReady();
+
+    void onStepDown();
 
     void onConfigurationStored();
 
@@ -162,12 +164,12 @@ final class StateMachineAdapter extends BaseStateMachine {
 
   @Override
   public void notifyLeaderReady() {
-    listener.onRoleChanged();
+    listener.onLeaderReady();
   }
 
   @Override
   public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
-    listener.onRoleChanged();
+    listener.onStepDown();
   }
 
   @Override

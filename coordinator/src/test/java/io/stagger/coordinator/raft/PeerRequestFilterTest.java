@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
@@ -58,14 +59,21 @@ class PeerRequestFilterTest {
 
   private final CyclicBarrier barrier = new CyclicBarrier(2);
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final List<Long> termsAtTruncation = new CopyOnWriteArrayList<>();
   @AutoClose private final ExecutorService executor = Executors.newFixedThreadPool(2);
   @TempDir Path root;
   @AutoClose private RaftServer server;
   private RaftServer.Division division;
 
   /** Loads a snapshot without files, at {@link #SNAPSHOT}. */
-  private static final class EmptyStateMachine extends BaseStateMachine {
+  private final class EmptyStateMachine extends BaseStateMachine {
     private volatile @Nullable SnapshotInfo snapshot;
+
+    @Override
+    public CompletableFuture<Void> truncate(long index) {
+      termsAtTruncation.add(division.getInfo().getCurrentTerm());
+      return super.truncate(index);
+    }
 
     @Override
     public void pause() {
@@ -118,7 +126,8 @@ class PeerRequestFilterTest {
                 .setServerId(FOLLOWER.getId())
                 .setGroup(RaftGroup.valueOf(RatisProperties.GROUP_ID, FOLLOWER, LEADER))
                 .setProperties(properties)
-                .setParameters(FilteredRpcType.createParameters(settings, filter))
+                .setParameters(
+                    FilteredRpcType.createParameters(settings, filter, new LeadershipCheck()))
                 .setStateMachine(new EmptyStateMachine())
                 .build());
     server.start();
@@ -199,6 +208,17 @@ class PeerRequestFilterTest {
     request.getSnapshotChunkBuilder().setTermIndex(TermIndex.valueOf(2, 31).toProto());
     server.installSnapshot(request.build());
     assertThat(division.getRaftLog().getLastEntryTermIndex().getIndex()).isEqualTo(30);
+  }
+
+  /** A member that still led its old term would append entries after the truncation. */
+  @Test
+  void snapshotTruncatesTheLogOnlyInTheTermOfItsSender() throws IOException {
+    assertThat(appendEntries(1, TermIndex.valueOf(1, 0), 40)).isTrue();
+    var request =
+        InstallSnapshotRequestProto.newBuilder().setServerRequest(HEADER).setLeaderTerm(2);
+    request.getSnapshotChunkBuilder().setTermIndex(TermIndex.valueOf(2, 31).toProto());
+    server.installSnapshot(request.build());
+    assertThat(termsAtTruncation).containsExactly(2L);
   }
 
   @Test

@@ -73,6 +73,18 @@ class RatisLogTest {
     waitUntil(() -> !member.leader);
   }
 
+  /** A successor may have committed entries that this leader does not know of. */
+  @Test
+  void everyReadNeedsAMajorityEvenIfNothingWasCommittedSinceTheLastOne() throws IOException {
+    int leader = startWithFirstEntry();
+    RaftCluster.Member member = cluster.getMember(leader);
+    assertThat(member.readEntries().join()).containsExactly("first");
+    cluster.stopMember((leader + 1) % 3);
+    assertThat(member.readEntries().join()).containsExactly("first");
+    cluster.stopMember((leader + 2) % 3);
+    assertFailsWith(member.readEntries(), ErrorCode.UNAVAILABLE);
+  }
+
   @Test
   void survivesLeaderLossAndFullRestartAtNewAddresses() throws IOException {
     int leader = startWithFirstEntry();

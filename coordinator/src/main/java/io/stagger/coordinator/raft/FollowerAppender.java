@@ -1,0 +1,170 @@
+package io.stagger.coordinator.raft;
+
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.util.AwaitForSignal;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the leader's entries and heartbeats to one follower. */
+final class FollowerAppender extends GrpcLogAppender {
+  private final AwaitForSignal signal = new RetainedSignal();
+
+  /** A read waits for a request with this call id or a later one. */
+  private final AtomicLong requiredCallId = new AtomicLong(-1);
+
+  private volatile long lastSentCallId = -1;
+
+  FollowerAppender(
+      RaftServer.Division division,
+      LeaderState state,
+      FollowerInfo follower,
+      LeadershipCheck leadershipCheck) {
+    super(division, new ReplyObserver(state, leadershipCheck), follower);
+  }
+
+  /**
+   * Causes a request, and returns the lowest call id of the requests created after this call.
+   * {@link #triggerHeartbeat} would hold back entries, so frequent reads would starve writes.
+   */
+  long triggerRequest() {
+    long callId = getCallId();
+    requiredCallId.accumulateAndGet(callId, Math::max);
+    notifyLogAppender();
+    return callId;
+  }
+
+  private boolean isRequestRequired() {
+    return lastSentCallId < requiredCallId.get();
+  }
+
+  @Override
+  public boolean shouldSendAppendEntries() {
+    return isRequestRequired() || super.shouldSendAppendEntries();
+  }
+
+  @Override
+  public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
+      throws RaftLogIOException {
+    AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
+    if (request == null && isRequestRequired()) {
+      request = super.newAppendEntriesRequest(callId, true);
+    }
+    if (request != null) {
+      lastSentCallId = callId;
+    }
+    return request;
+  }
+
+  @Override
+  public AwaitForSignal getEventAwaitForSignal() {
+    return signal;
+  }
+
+  @Override
+  public GrpcServicesImpl getServerRpc() {
+    return FilteredRpcType.getGrpcServices(getServer().getRaftServer());
+  }
+
+  /**
+   * Ratis checks the timeout of a joining member only while idle or after the member's reply, so
+   * under load a member that vanished would block every later join.
+   */
+  @Override
+  public long getWaitTimeMs() {
+    if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    }
+    return isRequestRequired() ? 0 : super.getWaitTimeMs();
+  }
+
+  /** Ratis never goes back past acknowledged entries, which an old disk has lost. */
+  @Override
+  protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
+    return replyNextIndex == requestFirstIndex ? Math.max(0, replyNextIndex - 1) : replyNextIndex;
+  }
+
+  /**
+   * Ratis's own class drops a signal that comes just before the wait, which then lasts until the
+   * next periodic heartbeat.
+   */
+  private static final class RetainedSignal extends AwaitForSignal {
+    private final BlockingQueue<Boolean> pending = new ArrayBlockingQueue<>(1);
+
+    RetainedSignal() {
+      super("appender");
+    }
+
+    @Override
+    public boolean await(long timeout, TimeUnit unit) throws InterruptedException {
+      return pending.poll(timeout, unit) != null;
+    }
+
+    @Override
+    public void signal() {
+      pending.offer(true);
+    }
+  }
+
+  /** Delegates to {@code state}, the only object to which Ratis shows the follower's replies. */
+  private record ReplyObserver(LeaderState state, LeadershipCheck leadershipCheck)
+      implements LeaderState {
+    @Override
+    public void onAppendEntriesReply(LogAppender appender, AppendEntriesReplyProto reply) {
+      state.onAppendEntriesReply(appender, reply);
+      if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+        leadershipCheck.recordAcknowledgement(
+            (FollowerAppender) appender, reply.getServerReply().getCallId());
+      }
+    }
+
+    @Override
+    public void restart(LogAppender appender) {
+      state.restart(appender);
+    }
+
+    @Override
+    public AppendEntriesRequestProto newAppendEntriesRequestProto(
+        FollowerInfo follower, List<LogEntryProto> entries, TermIndex previous, long callId) {
+      return state.newAppendEntriesRequestProto(follower, entries, previous, callId);
+    }
+
+    @Override
+    public void checkHealth(FollowerInfo follower) {
+      state.checkHealth(follower);
+    }
+
+    @Override
+    public boolean onFollowerTerm(FollowerInfo follower, long followerTerm) {
+      return state.onFollowerTerm(follower, followerTerm);
+    }
+
+    @Override
+    public void onFollowerCommitIndex(FollowerInfo follower, long commitIndex) {
+      state.onFollowerCommitIndex(follower, commitIndex);
+    }
+
+    @Override
+    public void onFollowerSuccessAppendEntries(FollowerInfo follower) {
+      state.onFollowerSuccessAppendEntries(follower);
+    }
+
+    @Override
+    public boolean isFollowerBootstrapping(FollowerInfo follower) {
+      return state.isFollowerBootstrapping(follower);
+    }
+  }
+}
