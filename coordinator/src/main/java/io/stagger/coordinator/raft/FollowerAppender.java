@@ -1,9 +1,6 @@
 package io.stagger.coordinator.raft;
 
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
@@ -16,13 +13,10 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
-import org.apache.ratis.util.AwaitForSignal;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the leader's entries and heartbeats to one follower. */
 final class FollowerAppender extends GrpcLogAppender {
-  private final AwaitForSignal signal = new RetainedSignal();
-
   /** A read waits for a request with this call id or a later one. */
   private final AtomicLong requiredCallId = new AtomicLong(-1);
 
@@ -70,11 +64,6 @@ final class FollowerAppender extends GrpcLogAppender {
   }
 
   @Override
-  public AwaitForSignal getEventAwaitForSignal() {
-    return signal;
-  }
-
-  @Override
   public GrpcServicesImpl getServerRpc() {
     return FilteredRpcType.getGrpcServices(getServer().getRaftServer());
   }
@@ -95,28 +84,6 @@ final class FollowerAppender extends GrpcLogAppender {
   @Override
   protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
     return replyNextIndex == requestFirstIndex ? Math.max(0, replyNextIndex - 1) : replyNextIndex;
-  }
-
-  /**
-   * Ratis's own class drops a signal that comes just before the wait, which then lasts until the
-   * next periodic heartbeat.
-   */
-  private static final class RetainedSignal extends AwaitForSignal {
-    private final BlockingQueue<Boolean> pending = new ArrayBlockingQueue<>(1);
-
-    RetainedSignal() {
-      super("appender");
-    }
-
-    @Override
-    public boolean await(long timeout, TimeUnit unit) throws InterruptedException {
-      return pending.poll(timeout, unit) != null;
-    }
-
-    @Override
-    public void signal() {
-      pending.offer(true);
-    }
   }
 
   /** Delegates to {@code state}, the only object to which Ratis shows the follower's replies. */
