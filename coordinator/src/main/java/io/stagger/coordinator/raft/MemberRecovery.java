@@ -30,7 +30,12 @@ final class MemberRecovery {
   /** Any status read since this start is recent enough for the guard, so they accumulate. */
   private final Map<String, PeerStatus> statusByNodeId = new TreeMap<>();
 
-  MemberRecovery(RaftSettings settings, RaftDirectory directory, RaftMember member) {
+  /** Only a new disk evicts a running member. Two machines would otherwise evict each other. */
+  private final boolean isNewDisk;
+
+  MemberRecovery(RaftSettings settings, RaftDirectory directory, RaftMember member)
+      throws IOException {
+    isNewDisk = directory.readIdentity().isEmpty();
     this.settings = settings;
     this.directory = directory;
     this.member = member;
@@ -79,7 +84,7 @@ final class MemberRecovery {
       // A leader holds every committed entry, so a damaged local log is no longer needed.
       directory.writeIdentity(identity);
       try {
-        peers.replaceMember(leader, identity);
+        peers.replaceMember(leader, identity, isNewDisk);
       } catch (IOException | RuntimeException e) {
         LOG.warn("Joining through {} failed and is retried: {}", leader.getPeerId(), e.toString());
       }

@@ -9,6 +9,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.client.RaftClient;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
+import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
+import org.apache.ratis.protocol.GroupInfoReply;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftPeer;
@@ -21,6 +25,9 @@ import org.slf4j.LoggerFactory;
 /** Blocking requests to the other members, addressed by node id. It never retries. */
 final class PeerClient implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerClient.class);
+
+  /** The election timeouts without a reply after which a follower no longer counts as running. */
+  private static final int SILENT_TIMEOUT_COUNT = 3;
 
   private final RaftSettings settings;
   private final RaftClient statusClient;
@@ -41,17 +48,23 @@ final class PeerClient implements Closeable {
     return replies.stream().flatMap(reply -> reply.join().stream()).toList();
   }
 
-  /** Asks {@code leader} to put {@code identity} in place of the member with the same node id. */
-  void replaceMember(PeerStatus leader, PeerIdentity identity) throws IOException {
+  /**
+   * Asks {@code leader} to replace the member that has the node id of {@code identity}.
+   *
+   * @param mayEvict whether to replace even a member that is running at another address
+   */
+  void replaceMember(PeerStatus leader, PeerIdentity identity, boolean mayEvict)
+      throws IOException {
     String leaderNodeId = new PeerIdentity(leader.getPeerId()).getNodeId();
     try (RaftClient client = createClient(List.of(leaderNodeId))) {
-      List<RaftPeer> currentMembers =
-          List.copyOf(
-              client
-                  .getGroupManagementApi(RaftPeerId.valueOf(leaderNodeId))
-                  .info(RatisProperties.GROUP_ID)
-                  .getGroup()
-                  .getPeers());
+      GroupInfoReply info =
+          client
+              .getGroupManagementApi(RaftPeerId.valueOf(leaderNodeId))
+              .info(RatisProperties.GROUP_ID);
+      if (!mayEvict) {
+        checkNoSuccessorRuns(info.getRoleInfoProto());
+      }
+      List<RaftPeer> currentMembers = List.copyOf(info.getGroup().getPeers());
       List<RaftPeer> newMembers = new ArrayList<>(currentMembers);
       newMembers.removeIf(
           peer -> PeerIdentity.of(peer.getId()).getNodeId().equals(identity.getNodeId()));
@@ -71,6 +84,24 @@ final class PeerClient implements Closeable {
                       .build());
       if (!reply.isSuccess()) {
         throw new IOException("setConfiguration failed", reply.getException());
+      }
+    }
+  }
+
+  private void checkNoSuccessorRuns(RoleInfoProto leader) throws IOException {
+    List<RaftPeerProto> runningPeers = new ArrayList<>(List.of(leader.getSelf()));
+    for (ServerRpcProto follower : leader.getLeaderInfo().getFollowerInfoList()) {
+      if (follower.getLastRpcElapsedTimeMs()
+          < SILENT_TIMEOUT_COUNT * settings.electionTimeout().toMillis()) {
+        runningPeers.add(follower.getId());
+      }
+    }
+    for (RaftPeerProto peer : runningPeers) {
+      if (new PeerIdentity(peer.getId().toStringUtf8()).getNodeId().equals(settings.nodeId())
+          && !peer.getAddress().equals(settings.addresses().get(settings.nodeId()))) {
+        throw new IOException(
+            "%s was replaced and is running at %s; stop one of the two processes"
+                .formatted(settings.nodeId(), peer.getAddress()));
       }
     }
   }

@@ -146,18 +146,30 @@ final class RaftCluster implements AutoCloseable {
   }
 
   void startMember(int index, boolean forceVote, ClusterCredentials identity) throws IOException {
-    var member =
-        new Member(
-            new RaftSettings(
-                "node-" + index,
-                addresses,
-                "127.0.0.1",
-                getDirectory(index),
-                identity.createKeyManager(),
-                identity.createTrustManager(),
-                forceVote,
-                ELECTION_TIMEOUT,
-                SNAPSHOT_INTERVAL));
+    startMember(index, createSettings(index, getDirectory(index), forceVote, identity));
+  }
+
+  /** Returns the settings of a member in {@code directory}, with the current addresses. */
+  RaftSettings createSettings(int index, Path directory) {
+    return createSettings(index, directory, false, credentials);
+  }
+
+  private RaftSettings createSettings(
+      int index, Path directory, boolean forceVote, ClusterCredentials identity) {
+    return new RaftSettings(
+        "node-" + index,
+        addresses,
+        "127.0.0.1",
+        directory,
+        identity.createKeyManager(),
+        identity.createTrustManager(),
+        forceVote,
+        ELECTION_TIMEOUT,
+        SNAPSHOT_INTERVAL);
+  }
+
+  void startMember(int index, RaftSettings settings) throws IOException {
+    var member = new Member(settings);
     members.put(index, member);
     member.log.setStateMachine(member);
     member.log.start();

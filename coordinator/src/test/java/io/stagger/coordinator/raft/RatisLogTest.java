@@ -180,6 +180,28 @@ class RatisLogTest {
   }
 
   @Test
+  void replacedMachineDoesNotDisplaceItsRunningSuccessor() throws IOException {
+    int follower = (startWithFirstEntry() + 1) % 3;
+    cluster.stopMember(follower);
+    RaftSettings oldMachine = cluster.createSettings(follower, cluster.copyDisk(follower));
+    cluster.wipeDisk(follower);
+    cluster.assignNewAddress(follower);
+    cluster.startMember(follower);
+    cluster.waitUntilAllVote();
+    cluster.commitEntry("joined");
+
+    int oldIndex = 3;
+    cluster.startMember(oldIndex, oldMachine);
+    RaftCluster.Member old = cluster.getMember(oldIndex);
+    RaftCluster.createWait()
+        .during(RaftCluster.ELECTION_TIMEOUT.multipliedBy(6))
+        .failFast(() -> old.entries.contains("joined"))
+        .until(() -> !old.log.getStatus().voting());
+    cluster.stopMember(follower);
+    waitUntil(() -> old.entries.equals(List.of("first", "joined")));
+  }
+
+  @Test
   void corruptLogIsKeptUntilItsReplacementHasJoined() throws IOException {
     startWithFirstEntry();
     cluster.stopAll();
