@@ -69,8 +69,8 @@ public interface FixedPointJob {
 
   /**
    * Returns whether every update shrinks the error by a constant factor, and {@link #measureChange}
-   * is the absolute difference. Later rounds then repair small errors, so the runtime quantizes
-   * contributions to one byte and postpones small changes. Snapshots are always exact.
+   * is the absolute difference. Later rounds then repair small errors, so the runtime quantizes and
+   * extrapolates contributions, and postpones small changes. Snapshots are always exact.
    */
   default boolean isContraction() {
     return false;

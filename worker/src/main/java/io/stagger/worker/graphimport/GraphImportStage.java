@@ -1,9 +1,7 @@
 package io.stagger.worker.graphimport;
 
 import com.google.protobuf.ByteString;
-import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
-import io.stagger.api.graph.GraphBlockCodec;
 import io.stagger.api.graph.GraphMetadata;
 import io.stagger.api.graph.GraphPartition;
 import io.stagger.formats.IdType;
@@ -15,6 +13,7 @@ import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
+import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.graphimport.clustering.Partitioner;
 import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.IdDictionary;
@@ -28,10 +27,10 @@ import io.stagger.worker.graphimport.layout.VertexOrder;
 import io.stagger.worker.graphimport.rows.RowLoader.RowFormat;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.stage.StageContext;
-import io.stagger.worker.stage.TuningSwitches;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 
 /**
  * Imports edge files: parses, indexes and orders the vertices, then builds and stores partitions.
@@ -39,21 +38,24 @@ import java.util.concurrent.CompletableFuture;
 public final class GraphImportStage extends LaneStage {
   private static final String GRAPH_ROLE = "graph";
   private static final int MEMORY_PER_INPUT_BYTE = 2;
-  private static final int REMOTE_TARGET_WORK = 8;
-  private static final int MAX_REMOTE_TARGET_WORK = 100;
-  private static final int MEMORY_PER_HUB_EDGE = 64;
-  private static final int BLOCK_BYTES_PER_HUB_EDGE = 8;
 
   private record LanePartitions(PartitionLayout layout, List<GraphPartition> partitions) {}
 
   private final JobSpec spec;
   private final Partitioner partitioner;
+  private final PartitionLimits limits;
   private final EdgeShuffle shuffle = new EdgeShuffle();
 
   public GraphImportStage(StageContext context) {
     super(context, listInputs(context.getAssignment().getSpec()));
     spec = context.getAssignment().getSpec();
     partitioner = Partitioner.parse(spec.getTuningOrDefault("partitioner", "auto"));
+    long minMemoryBytes =
+        context.getAssignment().getMembersList().stream()
+            .mapToLong(WorkerInfo::getMemoryBytes)
+            .min()
+            .orElseThrow();
+    limits = new PartitionLimits(minMemoryBytes, BlockClient.MAX_BLOCK_BYTES);
   }
 
   private static List<InputSpec> listInputs(JobSpec spec) {
@@ -75,17 +77,7 @@ public final class GraphImportStage extends LaneStage {
     IdType idType = listing.getIdType();
     ReadOptions edgeOptions = ReadOptions.parse(spec.getInput().getOptionsMap());
     ReadOptions vertexOptions = ReadOptions.parse(spec.getVertexList().getOptionsMap());
-    JobParameters tuning = TuningSwitches.parse(spec);
-    GraphOptions options =
-        new GraphOptions(
-            idType == IdType.STRING,
-            edgeOptions.weighted(),
-            Boolean.parseBoolean(spec.getInput().getOptionsOrDefault("undirected", "false")),
-            tuning.getInt(InputListing.PARTITIONS_PER_WORKER, 0) * lane.getGroup().getMemberCount(),
-            Math.clamp(
-                tuning.getInt("remote-target-work", REMOTE_TARGET_WORK),
-                0,
-                MAX_REMOTE_TARGET_WORK));
+    GraphOptions options = GraphOptions.parse(spec, idType, lane.getGroup().getMemberCount());
     RowShape edgeShape = options.weighted() ? RowShape.WEIGHTED_EDGE : RowShape.EDGE;
     List<RowFormat> formats =
         List.of(
@@ -104,17 +96,16 @@ public final class GraphImportStage extends LaneStage {
           "input %s contains no edges".formatted(spec.getInput().getLocation()));
     }
     graph.getLane().reportProgress(0.65);
-    graph.checkOutDegrees(computeMaxOutDegree());
+    checkOutDegrees(graph);
     return partitioner
         .orderVertices(graph)
         .thenCompose(order -> buildPartitions(graph, order, options));
   }
 
-  /** The out-edges of a vertex share one partition, which must fit in any worker and a block. */
-  private long computeMaxOutDegree() {
-    return context.getAssignment().getMembersList().stream()
-        .mapToLong(member -> member.getMemoryBytes() / MEMORY_PER_HUB_EDGE)
-        .reduce(BlockClient.MAX_BLOCK_BYTES / BLOCK_BYTES_PER_HUB_EDGE, Math::min);
+  private void checkOutDegrees(IndexedGraph graph) {
+    Runnable check =
+        () -> limits.checkOutDegrees(graph.directory().ownedIds(), graph.idOrder().rangeDegrees());
+    context.compute("check degrees", Executors.callable(check), _ -> {});
   }
 
   private CompletableFuture<LanePartitions> buildPartitions(
@@ -150,7 +141,7 @@ public final class GraphImportStage extends LaneStage {
           partition.index(),
           Arrays.binarySearch(memberPartitions, partition.index()),
           partition,
-          () -> GraphBlockCodec.encodePartition(partition));
+          () -> limits.encodePartition(partition));
     }
     committer.addMetrics(
         CutStatistics.computeMetrics(metadata, memberPartitions, result.partitions));

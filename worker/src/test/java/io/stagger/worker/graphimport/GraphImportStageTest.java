@@ -194,6 +194,21 @@ class GraphImportStageTest {
     assertThat(failure.getMessage()).contains(edges.toString(), "no edges");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "partitions-per-worker, -1",
+    "partitions-per-worker, 2000000000",
+    "remote-target-work, 101"
+  })
+  void rejectsTuningSwitchOutOfRange(String name, String value) throws IOException {
+    ImportFixture fixture = new ImportFixture(writeLines("edges", List.of("1 2")), 2, 1);
+    fixture.spec.putTuning(name, value);
+
+    fixture.startImport();
+
+    assertThat(fixture.harness.awaitFailure().getMessage()).contains(name, "from 0 to", value);
+  }
+
   /** Returns 40,000 edges among hosts of 50 pages, with duplicates and self-loops. */
   private static List<String> createLines(IntFunction<String> formatId) {
     SplittableRandom random = new SplittableRandom(1);

@@ -27,7 +27,7 @@ class VertexJoinStageTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "page-"})
-  void joinsValuesWhenIdsHaveComeAndGone(String prefix) throws IOException {
+  void joinsValuesWithMissingAndUnmatchedIds(String prefix) throws IOException {
     importChain(prefix);
     addValues("teleport", List.of(prefix + "0 0.25", prefix + "999 0.5", prefix + "5000 8"));
     addValues("init", List.of(prefix + "500 -1e-300"));

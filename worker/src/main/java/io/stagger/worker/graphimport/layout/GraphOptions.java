@@ -1,6 +1,13 @@
 package io.stagger.worker.graphimport.layout;
 
+import io.stagger.api.JobParameters;
+import io.stagger.api.StaggerException;
 import io.stagger.api.graph.GraphMetadata;
+import io.stagger.formats.IdType;
+import io.stagger.formats.ReadOptions;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.worker.input.InputListing;
+import io.stagger.worker.stage.TuningSwitches;
 
 /**
  * What is known of a dataset before its edges are read.
@@ -14,6 +21,36 @@ public record GraphOptions(
     boolean undirected,
     int partitionCount,
     int remoteTargetWork) {
+  private static final int DEFAULT_REMOTE_TARGET_WORK = 8;
+
+  // The limits keep the product of the total work and the partition count within a long.
+  private static final int MAX_REMOTE_TARGET_WORK = 100;
+  private static final int MAX_PARTITION_COUNT = 1 << 20;
+
+  public static GraphOptions parse(JobSpec spec, IdType idType, int memberCount) {
+    JobParameters tuning = TuningSwitches.parse(spec);
+    int partitionsPerMember =
+        parseSwitch(
+            tuning, InputListing.PARTITIONS_PER_WORKER, 0, MAX_PARTITION_COUNT / memberCount);
+    return new GraphOptions(
+        idType == IdType.STRING,
+        ReadOptions.parse(spec.getInput().getOptionsMap()).weighted(),
+        Boolean.parseBoolean(spec.getInput().getOptionsOrDefault("undirected", "false")),
+        partitionsPerMember * memberCount,
+        parseSwitch(
+            tuning, "remote-target-work", DEFAULT_REMOTE_TARGET_WORK, MAX_REMOTE_TARGET_WORK));
+  }
+
+  private static int parseSwitch(
+      JobParameters tuning, String name, int defaultValue, int maxValue) {
+    int value = tuning.getInt(name, defaultValue);
+    if (value < 0 || value > maxValue) {
+      throw StaggerException.invalidInput(
+          "tuning switch %s must be from 0 to %d, but is %d".formatted(name, maxValue, value));
+    }
+    return value;
+  }
+
   GraphMetadata createMetadata(int[] firstVertices, long edgeCount) {
     return new GraphMetadata(firstVertices, edgeCount, textIds, weighted, undirected);
   }

@@ -1,7 +1,5 @@
 package io.stagger.worker.graphimport.layout;
 
-import io.stagger.api.ErrorCode;
-import io.stagger.api.StaggerException;
 import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.IdDirectory;
 import io.stagger.worker.graphimport.ids.IdRange;
@@ -44,25 +42,6 @@ public record IndexedGraph(
       edgeCount += chunk.targets().length;
     }
     return edgeCount;
-  }
-
-  /** Starts a task that fails the job if an owned vertex has too many out-edges. */
-  public void checkOutDegrees(long maxOutDegree) {
-    getLane().failJobOnError(getLane().compute("check degrees", () -> checkDegrees(maxOutDegree)));
-  }
-
-  private int[] checkDegrees(long maxOutDegree) {
-    int[] degrees = idOrder.rangeDegrees();
-    for (int vertex = 0; vertex < degrees.length; vertex++) {
-      long degree = Integer.toUnsignedLong(degrees[vertex]);
-      if (degree > maxOutDegree) {
-        throw new StaggerException(
-            ErrorCode.REFUSED,
-            "vertex %s has %d out-edges, but the limit on these workers is %d"
-                .formatted(directory.ownedIds().formatId(vertex), degree, maxOutDegree));
-      }
-    }
-    return degrees;
   }
 
   private static int[] countDegrees(List<RowChunk> edges, boolean undirected, int vertexCount) {

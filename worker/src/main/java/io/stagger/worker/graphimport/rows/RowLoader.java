@@ -14,7 +14,7 @@ import io.stagger.worker.input.StageInput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * Parses splits for one lane until none is left. A lane that has to read far more than its share,
@@ -41,8 +41,7 @@ public final class RowLoader {
   private final EdgeBatch batch = new EdgeBatch();
   private final int[] runBuffer = new int[EdgeBatch.CAPACITY];
   private final CompletableFuture<Void> exhausted = new CompletableFuture<>();
-  private @Nullable EdgeReader reader;
-  private boolean closed;
+  private final CancellableReader reader = new CancellableReader();
   private long claimedBytes;
   private long rowCount;
   private long parseNanos;
@@ -79,10 +78,9 @@ public final class RowLoader {
     });
   }
 
-  /** Closes the open file, if any. Waits for a running parse task. */
-  public synchronized void close() {
-    closed = true;
-    closeReader();
+  /** Ends parsing and releases the open file, without waiting for a running task. */
+  public void close() {
+    reader.cancel();
   }
 
   private void requestSplit() {
@@ -108,17 +106,12 @@ public final class RowLoader {
   }
 
   /** Parses a bounded number of rows, and returns whether {@code split} may have more. */
-  private synchronized boolean parseRows(InputSplit split, List<Packet> packets) {
-    if (closed) {
-      return false;
-    }
+  private boolean parseRows(InputSplit split, List<Packet> packets) {
     RowFormat format = formats.get(split.inputIndex());
-    if (reader == null) {
-      reader = EdgeReader.open(split.fileSplit(), format.shape, format.idType, format.options);
-    }
+    Supplier<EdgeReader> opener =
+        () -> EdgeReader.open(split.fileSplit(), format.shape, format.idType, format.options);
     for (long limit = rowCount + MAX_TASK_ROW_COUNT; rowCount < limit; rowCount += batch.count) {
-      if (!reader.read(batch)) {
-        closeReader();
+      if (!reader.readBatch(opener, batch)) {
         return false;
       }
       RowBatch rows =
@@ -131,13 +124,6 @@ public final class RowLoader {
       }
     }
     return true;
-  }
-
-  private void closeReader() {
-    if (reader != null) {
-      reader.close();
-      reader = null;
-    }
   }
 
   private void addRows(RowBatch rows) {

@@ -1,0 +1,57 @@
+package io.stagger.worker.graphimport;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.api.graph.GraphBlockCodec;
+import io.stagger.api.graph.GraphPartition;
+import io.stagger.api.graph.VertexIds;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Refuses a graph with a partition that exceeds the memory of a worker or the size of a block.
+ *
+ * @param memoryBytes the memory of the smallest worker
+ */
+record PartitionLimits(long memoryBytes, long maxBlockBytes) {
+  private static final int MEMORY_BYTES_PER_OUT_EDGE = 64;
+  private static final int BLOCK_BYTES_PER_OUT_EDGE = 8;
+
+  /** The out-edges of a vertex share one partition. {@code outDegrees} are unsigned. */
+  void checkOutDegrees(VertexIds ids, int[] outDegrees) {
+    long memoryLimit = memoryBytes / MEMORY_BYTES_PER_OUT_EDGE;
+    long blockLimit = maxBlockBytes / BLOCK_BYTES_PER_OUT_EDGE;
+    long limit = Math.min(memoryLimit, blockLimit);
+    for (int vertex = 0; vertex < outDegrees.length; vertex++) {
+      long degree = Integer.toUnsignedLong(outDegrees[vertex]);
+      if (degree > limit) {
+        String advice =
+            degree > blockLimit
+                ? "no worker size allows more than " + blockLimit
+                : "the limit grows with the --worker-memory of the smallest worker";
+        throw new StaggerException(
+            ErrorCode.REFUSED,
+            "vertex %s has %d out-edges, but the limit on these workers is %d; %s"
+                .formatted(ids.formatId(vertex), degree, limit, advice));
+      }
+    }
+  }
+
+  /** Weights and long string ids can exceed a block although every out-degree is in its limit. */
+  MemorySegment encodePartition(GraphPartition partition) {
+    MemorySegment block = GraphBlockCodec.encodePartition(partition);
+    if (block.byteSize() > maxBlockBytes) {
+      throw new StaggerException(
+          ErrorCode.REFUSED,
+          ("the partition that ends at vertex %s needs %d bytes for %d vertices and %d edges, but"
+                  + " the limit is %d; raise --tuning partitions-per-worker, unless that vertex has"
+                  + " most of these edges")
+              .formatted(
+                  partition.ids().formatId(partition.getVertexCount() - 1),
+                  block.byteSize(),
+                  partition.getVertexCount(),
+                  partition.getEdgeCount(),
+                  maxBlockBytes));
+    }
+    return block;
+  }
+}

@@ -1,0 +1,55 @@
+package io.stagger.worker.graphimport.rows;
+
+import io.stagger.formats.edge.EdgeBatch;
+import io.stagger.formats.edge.EdgeReader;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the reader of a split open between compute tasks. A read can block for as long as its
+ * storage does, so the event loop cancels it without waiting.
+ */
+final class CancellableReader {
+  /** The open reader, unless a read is using it. The thread that removes it owns it. */
+  private final AtomicReference<@Nullable EdgeReader> idleReader = new AtomicReference<>();
+
+  private volatile boolean cancelled;
+
+  /**
+   * Fills {@code batch} from the open split, or else from the result of {@code opener}. Returns
+   * false at the end of that split, and after {@link #cancel}. One thread at a time calls this.
+   */
+  boolean readBatch(Supplier<EdgeReader> opener, EdgeBatch batch) {
+    EdgeReader reader = idleReader.getAndSet(null);
+    if (reader == null) {
+      if (cancelled) {
+        return false;
+      }
+      reader = opener.get();
+    }
+    boolean hasRows = false;
+    try {
+      hasRows = reader.read(batch);
+    } finally {
+      idleReader.set(reader);
+      if (!hasRows || cancelled) {
+        closeIdleReader();
+      }
+    }
+    return hasRows;
+  }
+
+  /** Closes the open reader now, or when its running read returns. */
+  void cancel() {
+    cancelled = true;
+    closeIdleReader();
+  }
+
+  private void closeIdleReader() {
+    EdgeReader reader = idleReader.getAndSet(null);
+    if (reader != null) {
+      reader.close();
+    }
+  }
+}
