@@ -19,6 +19,14 @@ public interface BlockClient {
   /** The number of failure domains that hold a durable block. */
   int DURABLE_COPY_COUNT = 2;
 
+  /** Throws {@link IllegalArgumentException} if {@code length} exceeds {@link #MAX_BLOCK_BYTES}. */
+  static void checkBlockLength(long length) {
+    if (length > MAX_BLOCK_BYTES) {
+      throw new IllegalArgumentException(
+          "A block of %d bytes exceeds the limit of %d".formatted(length, MAX_BLOCK_BYTES));
+    }
+  }
+
   /**
    * Stores {@code content} on the first {@code candidates} that lie in distinct failure domains. A
    * late or failed write is hedged to the next candidate. {@code onDurable} gets the holders in

@@ -22,7 +22,7 @@ abstract class Transfer<R> {
   /** Ticks since {@link #progressBytes} last grew. */
   int idleTicks;
 
-  /** Whether another transfer should be started in its stead. It may still succeed. */
+  /** Whether another transfer should replace it. It may still succeed. */
   boolean late;
 
   Transfer(WorkerInfo worker, long length, Listener<R> listener) {

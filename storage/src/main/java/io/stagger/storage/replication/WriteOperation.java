@@ -50,11 +50,7 @@ final class WriteOperation extends HedgedOperation<BlockRef> {
   void start() {
     ioPool.submit(
         () -> {
-          if (content.byteSize() > BlockClient.MAX_BLOCK_BYTES) {
-            throw new IllegalArgumentException(
-                "A block of %d bytes exceeds the limit of %d"
-                    .formatted(content.byteSize(), BlockClient.MAX_BLOCK_BYTES));
-          }
+          BlockClient.checkBlockLength(content.byteSize());
           return BlockFormat.describeBlock(id, content);
         },
         description -> {

@@ -1,6 +1,5 @@
 package io.stagger.worker.exact;
 
-import io.stagger.api.result.ResultCodec;
 import io.stagger.worker.exact.commit.BlockWriter;
 import io.stagger.worker.exact.map.SliceBatch;
 import io.stagger.worker.exact.map.SliceTable;
@@ -55,15 +54,11 @@ final class BatchPublisher {
     if (table.getOwnedShare() < SLOW_OWNED_SHARE) {
       annotations.addAvoidedMembers(services.context().getMemberIndex());
     }
-    if (batch.resultParts().isEmpty()) {
-      contributeSums(batch, annotations.build(), batchGeneration);
-    } else {
-      writer.writeBlock(
-          round + 1L,
-          () -> ResultCodec.encode(batch.resultParts()),
-          block ->
-              contributeSums(batch, annotations.addResultBlocks(block).build(), batchGeneration));
-    }
+    writer.writeResultBlocks(
+        round + 1L,
+        batch.resultParts(),
+        blocks ->
+            contributeSums(batch, annotations.addAllResultBlocks(blocks).build(), batchGeneration));
   }
 
   /** Publishes all batches again, with new result blocks, since a lost member may have held one. */
@@ -76,7 +71,7 @@ final class BatchPublisher {
   private void contributeSums(SliceBatch batch, Annotations annotations, int batchGeneration) {
     Fanout fanout = allReduce.getMemberFanout();
     services
-        .lanes()
+        .tasks()
         .runUrgent(
             "encode sums",
             () -> fanout.encodeShards(batch.sums()),

@@ -99,7 +99,7 @@ final class RoundDriver<M> implements AllReduce.Listener {
       hasExactTotal = true;
       long startNanos = services.getNanoTime();
       services
-          .lanes()
+          .tasks()
           .runUrgent(
               "update model",
               () -> current.applyTotal(total),
@@ -109,7 +109,7 @@ final class RoundDriver<M> implements AllReduce.Listener {
               });
     } else if (allowsSpeculation() && scheduler.isWaiting()) {
       services
-          .lanes()
+          .tasks()
           .runMap(
               "provisional model",
               () -> current.applyTotal(total),
@@ -123,7 +123,7 @@ final class RoundDriver<M> implements AllReduce.Listener {
   }
 
   private void onProvisionalState(RoundState<M> next) {
-    if (next.round() > state.round() && next.getPhase() != Phase.FINISHED) {
+    if (next.round() > state.round()) {
       scheduler.queueSpeculation(next.model());
     }
     advanceWork();

@@ -78,7 +78,7 @@ final class SnapshotExchange<M> {
     RoundState<M> current = state;
     if (memberRound < current.round()) {
       services
-          .lanes()
+          .tasks()
           .runUrgent(
               "encode snapshot",
               () -> encodeSnapshot(current),
@@ -96,7 +96,7 @@ final class SnapshotExchange<M> {
     ExactRoundJob<M> job = state.job();
     if (header.getRound() > state.round()) {
       services
-          .lanes()
+          .tasks()
           .runUrgent(
               "decode snapshot", () -> decodeSnapshot(job, header, payload.slice()), onNewerState);
     }

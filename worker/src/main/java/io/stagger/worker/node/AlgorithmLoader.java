@@ -7,8 +7,6 @@ import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
 import io.stagger.transport.proto.JobSpec;
 import java.io.IOException;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.Set;
-import java.util.jar.JarFile;
 
 /** Finds a job's algorithm, among the built-in ones or in the job's own jar. */
 final class AlgorithmLoader {
@@ -59,12 +56,9 @@ final class AlgorithmLoader {
       Path file = Files.createTempFile("stagger-job-", ".jar");
       try {
         Files.write(file, content);
-        // A class loader silently skips a file that is not a jar.
-        new JarFile(file.toFile()).close();
-        return listAlgorithms(
-            new URLClassLoader(new URL[] {file.toUri().toURL()}, Algorithm.class.getClassLoader()));
+        return listAlgorithms(new JarClassLoader(file));
       } finally {
-        // The class loader keeps the file open until it is collected.
+
         Files.delete(file);
       }
     } catch (IOException e) {

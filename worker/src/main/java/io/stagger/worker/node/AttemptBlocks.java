@@ -1,5 +1,6 @@
 package io.stagger.worker.node;
 
+import io.stagger.storage.BlockClient;
 import io.stagger.storage.BlockStore;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
@@ -77,6 +78,8 @@ final class AttemptBlocks implements StageBlocks {
   @Override
   public Cancellable write(
       BlockId id, MemorySegment content, int[] preferredMembers, Consumer<BlockRef> onDurable) {
+    // The store would reject the block too, but this class retries its failures.
+    BlockClient.checkBlockLength(content.byteSize());
     AttemptLoop.Operation operation = loop.startOperation();
     tryWrite(operation, id, content, preferredMembers.clone(), onDurable);
     return operation;

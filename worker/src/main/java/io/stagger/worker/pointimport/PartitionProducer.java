@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Reads one member's run of the input as partitions, on all its threads, and chooses their owners.
+ * Reads one member's share of the input as partitions, on all its threads, and chooses their
+ * owners.
  */
 final class PartitionProducer {
   private static final int PARTITIONS_PER_MEMBER = 16;
@@ -22,7 +23,7 @@ final class PartitionProducer {
 
   /** Receives the partitions. The thread that read one continues after {@code onCached}. */
   interface Listener {
-    void onPartition(SliceReader.Partition partition, int owner, Runnable onCached);
+    void onPartition(RunReader.Partition partition, int owner, Runnable onCached);
 
     void onInputExhausted();
   }
@@ -32,12 +33,12 @@ final class PartitionProducer {
   private final Listener listener;
   private final ReadOptions options;
   private final int memberCount;
-  private final UnreadSlices unreadSlices;
-  private final int initialSliceCount;
+  private final UnreadRuns unreadRuns;
+  private final int initialRunCount;
   private final OwnerSelector owners;
   private final long initialPartitionBytes;
-  private int runningSliceCount;
-  private int finishedSliceCount;
+  private int activeRunCount;
+  private int finishedRunCount;
   private long producedBytes;
 
   PartitionProducer(
@@ -60,11 +61,11 @@ final class PartitionProducer {
             .getInt(
                 InputListing.PARTITIONS_PER_WORKER,
                 Math.max(PARTITIONS_PER_MEMBER, 2 * context.getThreadCount()));
-    long sliceCount = Math.max(1, Math.round(partitionsPerMember * shareCount));
-    List<List<FileRange>> slices = new ArrayList<>();
-    listing.listRuns(member, sliceCount).forEach(run -> addSlices(run, slices));
-    initialSliceCount = slices.size();
-    unreadSlices = new UnreadSlices(context, listing, slices);
+    long runCount = Math.max(1, Math.round(partitionsPerMember * shareCount));
+    List<List<FileRange>> runs = new ArrayList<>();
+    listing.listRuns(member, runCount).forEach(run -> addContiguousRuns(run, runs));
+    initialRunCount = runs.size();
+    unreadRuns = new UnreadRuns(context, listing, runs);
     List<String> names = listing.listFileNames();
     // The row groups of a few Parquet files fall to few members, whatever their byte ranges are.
     owners =
@@ -80,51 +81,51 @@ final class PartitionProducer {
   }
 
   /** Divides {@code run} wherever it skips a file that is on another machine. */
-  private static void addSlices(List<FileRange> run, List<List<FileRange>> slices) {
+  private static void addContiguousRuns(List<FileRange> run, List<List<FileRange>> runs) {
     int start = 0;
     for (int end = 1; end <= run.size(); end++) {
       if (end == run.size() || run.get(end).getFileIndex() != run.get(end - 1).getFileIndex() + 1) {
-        slices.add(run.subList(start, end));
+        runs.add(run.subList(start, end));
         start = end;
       }
     }
   }
 
-  /** Gives slices to the idle threads. */
-  void startSlices() {
-    while (runningSliceCount < context.getThreadCount()) {
-      List<FileRange> slice = unreadSlices.pollSlice();
-      if (slice == null) {
+  /** Gives runs to the idle threads. */
+  void startRuns() {
+    while (activeRunCount < context.getThreadCount()) {
+      List<FileRange> run = unreadRuns.pollRun();
+      if (run == null) {
         break;
       }
-      runningSliceCount++;
-      resolveSplits(slice, new ArrayList<>());
+      activeRunCount++;
+      resolveSplits(run, new ArrayList<>());
     }
-    if (runningSliceCount == 0 && unreadSlices.isExhausted()) {
+    if (activeRunCount == 0 && unreadRuns.isExhausted()) {
       context.reportProgress(StageProgress.newBuilder().setFraction(1).build());
       listener.onInputExhausted();
     }
   }
 
   void onNeighborMessage(int neighbor, PointImportMessage message) {
-    unreadSlices.onMessage(neighbor, message);
-    startSlices();
+    unreadRuns.onMessage(neighbor, message);
+    startRuns();
   }
 
-  private void resolveSplits(List<FileRange> slice, List<FileSplit> splits) {
-    if (splits.size() == slice.size()) {
-      readNextPartition(new SliceReader(slice.getFirst(), splits, options));
+  private void resolveSplits(List<FileRange> run, List<FileSplit> splits) {
+    if (splits.size() == run.size()) {
+      readNextPartition(new RunReader(run.getFirst(), splits, options));
       return;
     }
     input.resolveRange(
-        slice.get(splits.size()),
+        run.get(splits.size()),
         split -> {
           splits.add(split.fileSplit());
-          resolveSplits(slice, splits);
+          resolveSplits(run, splits);
         });
   }
 
-  private void readNextPartition(SliceReader reader) {
+  private void readNextPartition(RunReader reader) {
     // Growth keeps the partition count low when a file expands far more than estimated.
     long grownBytes = producedBytes * 2 / PARTITIONS_PER_MEMBER / memberCount;
     long maxBytes = Math.min(MAX_PARTITION_BYTES, Math.max(initialPartitionBytes, grownBytes));
@@ -132,21 +133,20 @@ final class PartitionProducer {
         "read points",
         () -> reader.readPartition(maxBytes),
         result ->
-            result.ifPresentOrElse(
-                partition -> emitPartition(partition, reader), this::finishSlice));
+            result.ifPresentOrElse(partition -> emitPartition(partition, reader), this::finishRun));
   }
 
-  private void emitPartition(SliceReader.Partition partition, SliceReader reader) {
+  private void emitPartition(RunReader.Partition partition, RunReader reader) {
     long byteCount = partition.block().byteSize();
     producedBytes += byteCount;
     int owner = owners.chooseOwner(context.getMemberIndex(), byteCount);
     listener.onPartition(partition, owner, () -> readNextPartition(reader));
   }
 
-  private void finishSlice() {
-    double fraction = Math.min(1, (double) ++finishedSliceCount / initialSliceCount);
+  private void finishRun() {
+    double fraction = Math.min(1, (double) ++finishedRunCount / initialRunCount);
     context.reportProgress(StageProgress.newBuilder().setFraction(fraction).build());
-    runningSliceCount--;
-    startSlices();
+    activeRunCount--;
+    startRuns();
   }
 }

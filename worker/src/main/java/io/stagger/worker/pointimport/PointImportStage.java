@@ -33,10 +33,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Imports points as partitions of consecutive rows.
  *
- * <p>Each member reads its run of the input and gives each partition to its owner, which is usually
- * itself. Reports go up the {@link MemberTree} twice: when the partitions are cached, for the
- * layout commit, and when they are durable, for the final commit. The root numbers the rows, so no
- * format needs a pass that counts them.
+ * <p>Each member reads its share of the input and gives each partition to its owner, which is
+ * usually itself. Reports go up the {@link MemberTree} twice: when the partitions are cached, for
+ * the layout commit, and when they are durable, for the final commit. The root numbers the rows, so
+ * no format needs a pass that counts them.
  */
 public final class PointImportStage implements Stage {
   private static final long LAYOUT_SEQUENCE = 1;
@@ -110,7 +110,7 @@ public final class PointImportStage implements Stage {
           replication.scheduleStart(iterates ? MAX_REPLICATION_DELAY : Duration.ZERO);
           var created = new PartitionProducer(context, input, listing, new ProducerListener());
           producer = created;
-          created.startSlices();
+          created.startRuns();
           earlyNeighborMessages.forEach(created::onNeighborMessage);
         });
   }
@@ -127,7 +127,7 @@ public final class PointImportStage implements Stage {
       case CACHED -> cachedReports.addValue(LAYOUT_SEQUENCE, message.getCached());
       case DURABLE -> durableReports.addValue(FINAL_SEQUENCE, message.getDurable());
       case LAYOUT_COMMITTED -> onLayoutCommitted();
-      case DRAINED, UNREAD_SLICE -> {
+      case DRAINED, UNREAD_RUN -> {
         if (producer == null) {
           earlyNeighborMessages.put(sender, message);
         } else {
@@ -140,7 +140,7 @@ public final class PointImportStage implements Stage {
 
   private final class ProducerListener implements PartitionProducer.Listener {
     @Override
-    public void onPartition(SliceReader.Partition partition, int owner, Runnable onCached) {
+    public void onPartition(RunReader.Partition partition, int owner, Runnable onCached) {
       // Readers that serve one owner start at different ordinals, which scatters its replicas.
       int ordinal =
           Math.floorMod(member - owner, partitionCountsByOwner.length)
@@ -237,7 +237,7 @@ public final class PointImportStage implements Stage {
           "the input %s is empty: it has no points".formatted(spec.getLocation()));
     }
     ordered.sort(
-        Comparator.comparing(ImportedPartition::getSliceStart, InputListing.RANGE_ORDER)
+        Comparator.comparing(ImportedPartition::getRunStart, InputListing.RANGE_ORDER)
             .thenComparingInt(ImportedPartition::getOrdinal));
     ImportedPartition first = ordered.getFirst();
     ExponentRange range = ExponentRange.EMPTY;

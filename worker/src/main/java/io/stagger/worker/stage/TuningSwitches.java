@@ -43,6 +43,17 @@ public final class TuningSwitches {
     return new JobParameters(spec.getTuningMap(), Map.of());
   }
 
+  /** Returns the integer switch {@code name}, which must be from {@code min} to {@code max}. */
+  public static int parseCount(
+      JobParameters switches, String name, int defaultValue, int min, int max) {
+    int value = switches.getInt(name, defaultValue);
+    if (value < min || value > max) {
+      throw StaggerException.invalidInput(
+          "tuning %s must be from %d to %d, but is %d".formatted(name, min, max, value));
+    }
+    return value;
+  }
+
   /** Returns whether the job runs with {@code --sync barrier}, which overrides the switches. */
   public static boolean usesBarrier(JobSpec spec) {
     return spec.getSyncMode() == SyncMode.SYNC_MODE_BARRIER;

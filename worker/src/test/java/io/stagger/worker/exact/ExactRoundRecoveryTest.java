@@ -55,12 +55,12 @@ class ExactRoundRecoveryTest {
 
   @ParameterizedTest
   @CsvSource({"true,true", "true,false", "false,true", "false,false"})
-  void recoversFromCrashDuringHandover(boolean killsDonor, boolean deliversGrant) {
+  void recoversFromCrashDuringHandover(boolean killsVictim, boolean deliversGrant) {
     ExactScenario scenario = new ExactScenario(2, 8, LAST_ROUND);
     Set<Integer> killedMembers = new HashSet<>();
     scenario.setDeliveryFilter(delivery -> {
       if (killedMembers.isEmpty() && delivery.message().getGrant().getSlicesCount() > 0) {
-        killedMembers.add(killsDonor ? delivery.sender() : delivery.receiver());
+        killedMembers.add(killsVictim ? delivery.sender() : delivery.receiver());
         killedMembers.forEach(scenario.harness::killMember);
         return deliversGrant;
       }

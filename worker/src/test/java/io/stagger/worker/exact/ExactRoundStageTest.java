@@ -193,12 +193,13 @@ class ExactRoundStageTest {
     scenario.finishAndVerify();
   }
 
-  @Test
-  void rejectsUnknownTuningValue() {
+  @ParameterizedTest
+  @CsvSource({"reassignment,maybe", "slices-per-thread,0", "lag-percent,-5"})
+  void rejectsInvalidTuningValue(String name, String value) {
     ExactScenario scenario = new ExactScenario(7, 2, 3);
-    scenario.spec.putTuning("reassignment", "maybe");
+    scenario.spec.putTuning(name, value);
     scenario.startAttempt();
-    assertThat(scenario.harness.awaitFailure().getMessage()).contains("reassignment", "maybe");
+    assertThat(scenario.harness.awaitFailure().getMessage()).contains(name, value);
   }
 
   @Test

@@ -18,17 +18,25 @@ import java.util.stream.Stream;
 /**
  * A job whose model is a hash of all earlier sums, so a row that is lost, stale or counted twice in
  * any round changes the result.
- *
- * @param modelBytes the length to which an encoded model is padded
  */
-record HashChainJob(int lastRound, boolean hasCache, int modelBytes)
-    implements ExactRoundJob<HashChainJob.Model> {
+class HashChainJob implements ExactRoundJob<HashChainJob.Model> {
   static final int INITIALIZATION_ROUND_COUNT = 2;
   private static final int KEY_COUNT = 41;
   private static final int MIN_MODEL_BYTES = 12;
 
+  private final int lastRound;
+  private final boolean hasCache;
+  private final int modelBytes;
+
   HashChainJob(int lastRound, boolean hasCache) {
     this(lastRound, hasCache, MIN_MODEL_BYTES);
+  }
+
+  /** {@code modelBytes} is the length to which an encoded model is padded. */
+  HashChainJob(int lastRound, boolean hasCache, int modelBytes) {
+    this.lastRound = lastRound;
+    this.hasCache = hasCache;
+    this.modelBytes = modelBytes;
   }
 
   record Model(int round, long hash) {}
@@ -107,6 +115,14 @@ record HashChainJob(int lastRound, boolean hasCache, int modelBytes)
         new ResultPart.ArraySlice("hash", 0, 0, ResultValues.of(new long[] {model.hash()})));
   }
 
+  List<ResultPart> listSliceResults(ResultPart labels) {
+    return List.of(labels);
+  }
+
+  ByteBuffer encodeWholeCache(ByteBuffer minimalCache) {
+    return minimalCache;
+  }
+
   private static void addSums(Model model, LongStream rows, int sign, RowTable sums) {
     rows.forEach(row -> sums.addRow(computeLabel(model, row), new long[] {1, row}, sign));
   }
@@ -143,6 +159,11 @@ record HashChainJob(int lastRound, boolean hasCache, int modelBytes)
 
     @Override
     public ByteBuffer encodeCache() {
+      return encodeWholeCache(encodeMinimalCache());
+    }
+
+    @Override
+    public ByteBuffer encodeMinimalCache() {
       return combinedModel == null
           ? ByteBuffer.allocate(0)
           : encodePaddedModel(combinedModel, MIN_MODEL_BYTES);
@@ -156,7 +177,7 @@ record HashChainJob(int lastRound, boolean hasCache, int modelBytes)
     @Override
     public List<ResultPart> listResultParts() {
       long[] labels = streamRows().map(row -> computeLabel(mappedModel, row)).toArray();
-      return List.of(
+      return listSliceResults(
           new ResultPart.ArraySlice("labels", points.firstRow(), 0, ResultValues.of(labels)));
     }
 

@@ -68,6 +68,11 @@ public final class StageHarness {
   }
 
   public StageHarness(long seed, int memberCount, int threadCount, int membersPerDomain) {
+    this(seed, memberCount, threadCount, membersPerDomain, 3L << 30);
+  }
+
+  public StageHarness(
+      long seed, int memberCount, int threadCount, int membersPerDomain, long memoryBytes) {
     simulator = new Simulator(seed);
     network = new SimulatedNetwork(simulator);
     random = simulator.createRandom();
@@ -83,7 +88,7 @@ public final class StageHarness {
               .setPort(member)
               .setFailureDomain(host)
               .setThreadCount(threadCount)
-              .setMemoryBytes(3L << 30)
+              .setMemoryBytes(memoryBytes)
               .build());
     }
   }

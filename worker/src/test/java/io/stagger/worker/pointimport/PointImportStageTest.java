@@ -85,22 +85,26 @@ class PointImportStageTest {
 
   @ParameterizedTest
   @CsvSource({
-    "3, SYNC_MODE_PARTIAL, '', 5, 7",
-    "1.3, SYNC_MODE_PARTIAL, '', 16, 16",
-    "3, SYNC_MODE_PARTIAL, stored, 16, 16",
-    "3, SYNC_MODE_BARRIER, '', 16, 16"
+    "3, SYNC_MODE_PARTIAL, '', 30000, 5, 7",
+    "3, SYNC_MODE_PARTIAL, '', 25000, 16, 16",
+    "1.3, SYNC_MODE_PARTIAL, '', 30000, 16, 16",
+    "3, SYNC_MODE_PARTIAL, stored, 30000, 16, 16",
+    "3, SYNC_MODE_BARRIER, '', 30000, 16, 16"
   })
-  void neighborsTakeTheUnreadSlicesOfASlowMember(
+  void neighborsTakeTheUnreadRunsOfASlowMember(
       double slowdown,
       SyncMode syncMode,
       String datasetName,
+      long memoryBytes,
       long minOwnedCount,
       long maxOwnedCount)
       throws IOException {
-    harness = new StageHarness(1, 20);
+    // The memory estimate of an even share is about 9,000 bytes.
+    harness = new StageHarness(1, 20, 1, 1, memoryBytes);
     writeNpy("points.npy", 0, ROW_COUNT);
     harness.setTaskDuration(name -> Duration.ofMillis(name.equals("read points") ? 30 : 0));
     harness.getProcess(0).setSlowdown(slowdown);
+
     StageAssignment.Builder assignment = createAssignment(createInput());
     assignment
         .getSpecBuilder()

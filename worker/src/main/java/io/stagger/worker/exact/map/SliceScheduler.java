@@ -106,7 +106,7 @@ public final class SliceScheduler<M> {
       PointPartition points = loader.getPoints(table.getPartition(slice));
       startExactTask(slice, services.layout().selectRows(slice.getId(), points));
     }
-    while (services.lanes().canStartMap() && isWaiting() && !speculativeStarts.isEmpty()) {
+    while (services.tasks().canStartMap() && isWaiting() && !speculativeStarts.isEmpty()) {
       speculativeStarts.remove().run();
     }
   }
@@ -142,7 +142,7 @@ public final class SliceScheduler<M> {
     slices.forEach(slice -> busySlices.set(slice.getId()));
     List<SliceMapper<M>> mappers = slices.stream().map(Slice::getMapper).toList();
     services
-        .lanes()
+        .tasks()
         .runUrgent(
             "encode caches",
             () -> mappers.stream().map(mapper -> mapper.encodeCache(isMinimal)).toList(),
@@ -196,8 +196,8 @@ public final class SliceScheduler<M> {
   private boolean canSubmitExactTask() {
     return queue.getSliceCount()
             > MIN_GRANTABLE_SLICES_PER_THREAD * services.context().getThreadCount()
-        ? services.lanes().canQueueMap()
-        : services.lanes().canStartMap();
+        ? services.tasks().canQueueMap()
+        : services.tasks().canStartMap();
   }
 
   private boolean isPending(Slice<M> slice) {
@@ -217,7 +217,7 @@ public final class SliceScheduler<M> {
     runningCount++;
     progress.recordTaskSubmission(cacheAge);
     services
-        .lanes()
+        .tasks()
         .runMap(
             cacheAge == 0 ? "map" : "rebuild",
             mapper.createRoundTask(state, points, batch.sums()),
@@ -254,7 +254,7 @@ public final class SliceScheduler<M> {
     }
     busySlices.set(slice.getId());
     services
-        .lanes()
+        .tasks()
         .runMap(
             "speculate",
             () -> {

@@ -1,5 +1,7 @@
 package io.stagger.worker.exact.member;
 
+import static io.stagger.worker.stage.TuningSwitches.parseCount;
+
 import io.stagger.api.JobParameters;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.StageAssignment;
@@ -57,13 +59,13 @@ public record ExactRoundOptions(
         tuning.findChoice("cache-transfer", "auto", "move", "rebuild").orElse("auto");
     return new ExactRoundOptions(
         !TuningSwitches.usesBarrier(spec)
-            && tuning.getInt("max-staleness", DEFAULT_MAX_STALENESS) > 0,
+            && parseCount(tuning, "max-staleness", DEFAULT_MAX_STALENESS, 0, Integer.MAX_VALUE) > 0,
         TuningSwitches.allowsReassignment(spec),
         tuning.getBoolean("cross-host-push", DEFAULT_CROSS_HOST_PUSH),
         CacheTransfer.valueOf(cacheTransfer.toUpperCase(Locale.ROOT)),
         TuningSwitches.usesGrid(assignment, MAX_DIRECT_MEMBER_COUNT),
-        Math.max(0, tuning.getInt("lag-percent", 10)),
-        Math.max(1, tuning.getInt("slices-per-thread", 128)),
-        Math.max(1, tuning.getInt("min-slice-rows", 2000)));
+        parseCount(tuning, "lag-percent", 10, 0, Integer.MAX_VALUE),
+        parseCount(tuning, "slices-per-thread", 128, 1, Integer.MAX_VALUE),
+        parseCount(tuning, "min-slice-rows", 2000, 1, Integer.MAX_VALUE));
   }
 }

@@ -10,7 +10,7 @@ public record StageServices(
     ExactRoundOptions options,
     SliceLayout layout,
     Messenger messenger,
-    TaskLanes lanes,
+    TaskRunner tasks,
     PeerMonitor monitor,
     RoleRouter router) {
   public static StageServices create(
@@ -23,7 +23,7 @@ public record StageServices(
         options,
         SliceLayout.choose(context.getAssignment(), pointCount, options),
         messenger,
-        new TaskLanes(context),
+        new TaskRunner(context),
         monitor,
         new RoleRouter(context, monitor));
   }

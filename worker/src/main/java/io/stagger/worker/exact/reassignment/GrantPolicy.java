@@ -43,8 +43,11 @@ public final class GrantPolicy<M> {
    */
   private static final double LAG_PER_OVERHEAD = 2;
 
-  /** One grant to each thief adds up to this fraction of a round. Bounds the encoded caches too. */
+  /** One grant to each thief adds up to this fraction of a round. */
   private static final int GRANT_DIVISOR = 5;
+
+  /** Both members hold a grant's caches twice on the heap, and a payload must stay under 2 GiB. */
+  private static final int MAX_GRANT_BYTES = 64 << 20;
 
   /** The cost of sending or receiving a whole cache, as a fraction of the cost of its map. */
   private static final int MOVE_COST_DIVISOR = 6;
@@ -55,11 +58,13 @@ public final class GrantPolicy<M> {
    */
   private static final int MIN_SAVED_NANOS_PER_BYTE = 120;
 
+  private static final int UNKNOWN_BYTES = Integer.MAX_VALUE;
+
   private final StageServices services;
   private final SliceScheduler<M> scheduler;
 
-  /** The size of one encoded cache, or the maximum until it is known. */
-  private int cacheBytes = Integer.MAX_VALUE;
+  /** The size of one whole encoded cache. */
+  private int cacheBytes = UNKNOWN_BYTES;
 
   /** The smoothed time from an offer until its grant is ready to send. */
   private long handoverNanos;
@@ -98,8 +103,9 @@ public final class GrantPolicy<M> {
     long addedNanos = 0;
     long savedNanos = 0;
     long maxBusyNanos = 0;
+    int maxCount = Math.min(slices.size(), computeMaxSliceCount());
     int count = 0;
-    for (; count < slices.size() && addedNanos <= limitNanos; count++) {
+    for (; count < maxCount && addedNanos <= limitNanos; count++) {
       Slice<M> slice = slices.get(count);
       long ownNanos = progress.estimateSliceNanos(scheduler.getCacheAge(slice));
       long stolenNanos = estimateStolenNanos(forecast, slice, movesCaches);
@@ -128,6 +134,13 @@ public final class GrantPolicy<M> {
 
   void setCacheBytes(int cacheBytes) {
     this.cacheBytes = cacheBytes;
+  }
+
+  /** Assumes whole caches, because an algorithm's minimal cache need not be smaller. */
+  private int computeMaxSliceCount() {
+    return cacheBytes == UNKNOWN_BYTES
+        ? Integer.MAX_VALUE
+        : Math.max(1, MAX_GRANT_BYTES / Math.max(1, cacheBytes));
   }
 
   private long estimateStolenNanos(Forecast forecast, Slice<M> slice, boolean movesCache) {

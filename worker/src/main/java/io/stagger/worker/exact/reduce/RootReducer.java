@@ -73,7 +73,7 @@ final class RootReducer {
   private void publishSum(Cover cover) {
     State expectedState = state;
     services
-        .lanes()
+        .tasks()
         .runUrgent(
             "reduce root",
             () -> PartialSums.addAll(cover.partials(), 0, SINGLE_SHARD),

@@ -108,7 +108,7 @@ final class TeamReducer {
   private void forwardSum(List<PartialSums> partials) {
     int sumSeries = series;
     services
-        .lanes()
+        .tasks()
         .runUrgent(
             "reduce group",
             () -> PartialSums.addAll(partials, sumSeries, upperFanout),

@@ -26,6 +26,9 @@ public record RoundState<M>(
     List<Integer> avoidedMembers) {
   /** Returns the state with which an attempt starts. */
   public static <M> RoundState<M> createFirst(ExactRoundJob<M> job, int round, M model) {
+    if (job.getStatus(model).phase() == Phase.FINISHED) {
+      throw createPhaseError("FINISHED for the initial model");
+    }
     return new RoundState<>(job, round, model, null, new RowTable(), List.of());
   }
 
@@ -36,6 +39,7 @@ public record RoundState<M>(
     // Whether a row of zeros is present would otherwise depend on snapshots and restarts.
     sums.removeZeroRows();
     M nextModel = job.reduceGlobal(model, sums);
+    checkNextPhase(job.getStatus(nextModel).phase());
     return getPhase() == Phase.INITIALIZATION
         ? new RoundState<>(job, round + 1, nextModel, null, new RowTable(), total.avoidedMembers())
         : new RoundState<>(job, round + 1, nextModel, model, sums, total.avoidedMembers());
@@ -56,5 +60,27 @@ public record RoundState<M>(
         .setGlobalRounds(round)
         .putAllMetrics(status.metrics())
         .build();
+  }
+
+  /**
+   * Any other order would never commit, or would combine the sums or results of different rounds.
+   */
+  private void checkNextPhase(Phase next) {
+    boolean isLegal =
+        switch (getPhase()) {
+          case INITIALIZATION -> next != Phase.FINISHED;
+          case ITERATION -> next == Phase.ITERATION || next == Phase.LAST_ROUND;
+          case LAST_ROUND, FINISHED -> next == Phase.FINISHED;
+        };
+    if (!isLegal) {
+      throw createPhaseError("%s after %s in round %d".formatted(next, getPhase(), round));
+    }
+  }
+
+  private static IllegalStateException createPhaseError(String actualPhase) {
+    return new IllegalStateException(
+        "getStatus returned the phase "
+            + actualPhase
+            + ", but a job must have INITIALIZATION rounds, then ITERATION rounds, then exactly one LAST_ROUND before FINISHED");
   }
 }

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /** Runs tasks so that a short one, for which other members wait, never queues behind a map. */
-public final class TaskLanes {
+public final class TaskRunner {
   private final class MapTask {
     private long startNanos;
 
@@ -22,7 +22,7 @@ public final class TaskLanes {
   private int computeTaskCount;
   private int mapTaskCount;
 
-  TaskLanes(StageContext context) {
+  TaskRunner(StageContext context) {
     this.context = context;
   }
 

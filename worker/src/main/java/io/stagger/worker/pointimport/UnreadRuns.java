@@ -18,20 +18,20 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The slices of the input that one member has yet to read.
+ * The runs of the input that one member has yet to read.
  *
  * <p>Each member tells its neighbors when it has none left. A member that is then far behind hands
- * its slices to them, and they own what they read. So iteration does not wait for a slow reader,
+ * its runs to them, and they own what they read. So iteration does not wait for a slow reader,
  * which also starts with a share that suits its speed. See journal/point-import.md.
  */
-final class UnreadSlices {
+final class UnreadRuns {
   /** Members are ordered by failure domain, so those of one host are neighbors. */
   private static final int MAX_NEIGHBOR_DISTANCE = 8;
 
   /** 128 MiB a thread by default. Reading less takes about as long as opening the connections. */
   private static final int MIN_SPLITS_PER_THREAD = 2048;
 
-  /** A member hands over its slices if this share is unread when nearly all neighbors are done. */
+  /** A member hands over its runs if this share is unread when nearly all neighbors are done. */
   private static final int MIN_UNREAD_PERCENT = 37;
 
   /** Up to this fraction of the neighbors may still read, which bounds what any member gains. */
@@ -45,39 +45,39 @@ final class UnreadSlices {
 
   private final StageContext context;
   private final InputListing listing;
-  private final Deque<List<FileRange>> slices;
+  private final Deque<List<FileRange>> runs;
   private final int initialCount;
   private final List<Integer> neighbors;
   private final Set<Integer> drainedNeighbors = new LinkedHashSet<>();
   private boolean hasAnnouncedDrain;
   private boolean hasHandedOver;
 
-  UnreadSlices(StageContext context, InputListing listing, List<List<FileRange>> initialSlices) {
+  UnreadRuns(StageContext context, InputListing listing, List<List<FileRange>> initialRuns) {
     this.context = context;
     this.listing = listing;
-    slices = new ArrayDeque<>(initialSlices);
-    initialCount = slices.size();
+    runs = new ArrayDeque<>(initialRuns);
+    initialCount = runs.size();
     neighbors = allowsUnevenShares() ? listNeighbors() : List.of();
   }
 
-  /** Returns the next slice for an idle thread, or null if there is none now. */
-  @Nullable List<FileRange> pollSlice() {
-    if (slices.isEmpty() && !hasAnnouncedDrain) {
+  /** Returns the next run for an idle thread, or null if there is none now. */
+  @Nullable List<FileRange> pollRun() {
+    if (runs.isEmpty() && !hasAnnouncedDrain) {
       hasAnnouncedDrain = true;
       neighbors.forEach(neighbor ->
           context.send(neighbor, PointImportMessage.newBuilder().setDrained(true).build()));
     }
-    return slices.pollFirst();
+    return runs.pollFirst();
   }
 
-  /** Returns whether no slice is left, and no neighbor can hand one over. */
+  /** Returns whether no run is left, and no neighbor can hand one over. */
   boolean isExhausted() {
-    return slices.isEmpty() && drainedNeighbors.size() == neighbors.size();
+    return runs.isEmpty() && drainedNeighbors.size() == neighbors.size();
   }
 
   void onMessage(int neighbor, PointImportMessage message) {
-    if (message.hasUnreadSlice()) {
-      slices.add(message.getUnreadSlice().getRangesList());
+    if (message.hasUnreadRun()) {
+      runs.add(message.getUnreadRun().getRangesList());
       return;
     }
     drainedNeighbors.add(neighbor);
@@ -85,30 +85,30 @@ final class UnreadSlices {
     if (!hasAnnouncedDrain
         && !hasHandedOver
         && readingCount <= Math.ceilDiv(neighbors.size(), READING_NEIGHBOR_DIVISOR)
-        && 100 * slices.size() >= MIN_UNREAD_PERCENT * initialCount) {
+        && 100 * runs.size() >= MIN_UNREAD_PERCENT * initialCount) {
       hasHandedOver = true;
-      handOverSlices();
+      handOverRuns();
     }
   }
 
-  private void handOverSlices() {
+  private void handOverRuns() {
     long[] gainedBytes = new long[context.getAssignment().getMembersCount()];
-    for (List<FileRange> slice : List.copyOf(slices).reversed()) {
-      long byteCount = slice.stream().mapToLong(range -> range.getEnd() - range.getStart()).sum();
+    for (List<FileRange> run : List.copyOf(runs).reversed()) {
+      long byteCount = run.stream().mapToLong(range -> range.getEnd() - range.getStart()).sum();
       drainedNeighbors.stream()
           .filter(member ->
               gainedBytes[member] + byteCount <= listing.getAssignedBytes(member) / GAIN_DIVISOR)
-          .filter(member -> slice.stream().allMatch(range -> listing.canRead(member, range)))
+          .filter(member -> run.stream().allMatch(range -> listing.canRead(member, range)))
           .min(
               Comparator.<Integer>comparingLong(member -> gainedBytes[member])
                   .thenComparingInt(neighbors::indexOf))
           .ifPresent(member -> {
             gainedBytes[member] += byteCount;
-            slices.remove(slice);
+            runs.remove(run);
             context.send(
                 member,
                 PointImportMessage.newBuilder()
-                    .setUnreadSlice(UnreadSlice.newBuilder().addAllRanges(slice))
+                    .setUnreadRun(UnreadSlice.newBuilder().addAllRanges(run))
                     .build());
           });
     }

@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a slice, which is a sequence of splits with consecutive rows, as partitions. */
-final class SliceReader {
+/** Reads a run, which is a sequence of splits with consecutive rows, as partitions. */
+final class RunReader {
   /** A partition whose description has no block reference yet. */
   record Partition(ImportedPartition description, MemorySegment block) {}
 
@@ -41,7 +41,7 @@ final class SliceReader {
   private ExponentRange exponentRange = ExponentRange.EMPTY;
 
   /** {@code splits} are of consecutive files, and start at {@code firstRange}. */
-  SliceReader(FileRange firstRange, List<FileSplit> splits, ReadOptions options) {
+  RunReader(FileRange firstRange, List<FileSplit> splits, ReadOptions options) {
     this.firstRange = firstRange;
     this.splits = splits;
     this.options = options;
@@ -63,7 +63,7 @@ final class SliceReader {
     long valueCount = PointBlock.getValues(block).byteSize() / Float.BYTES;
     ImportedPartition description =
         ImportedPartition.newBuilder()
-            .setSliceStart(firstRange)
+            .setRunStart(firstRange)
             .setOrdinal(partitionCount++)
             .setFileIndex(firstRange.getFileIndex() + firstSplitWithRows)
             .setRowCount((int) (valueCount / dimensionCount))

@@ -1,0 +1,84 @@
+package io.stagger.worker.exact;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.api.exact.ModelStatus;
+import io.stagger.api.exact.ModelStatus.Phase;
+import io.stagger.api.result.ResultPart;
+import io.stagger.api.result.ResultValues;
+import io.stagger.worker.node.StageHarness;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Jobs that break the phase order, or whose caches or results are large. */
+class ExactRoundLimitsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "ITERATION FINISHED, FINISHED after ITERATION",
+    "INITIALIZATION FINISHED, FINISHED after INITIALIZATION",
+    "ITERATION INITIALIZATION LAST_ROUND FINISHED, INITIALIZATION after ITERATION",
+    "LAST_ROUND LAST_ROUND FINISHED, LAST_ROUND after LAST_ROUND",
+    "FINISHED, FINISHED for the initial model"
+  })
+  void failsJobWhosePhasesAreOutOfOrder(String phases, String expectedMessage) {
+    HashChainJob job =
+        new HashChainJob(3, true) {
+          @Override
+          public ModelStatus getStatus(Model model) {
+            Phase phase = Phase.valueOf(phases.split(" ", -1)[model.round()]);
+            return new ModelStatus(phase, model.round(), 0, Map.of());
+          }
+        };
+    ExactScenario scenario = new ExactScenario(new StageHarness(1, 2), 2, 1, job);
+    scenario.startAttempt();
+    assertThat(scenario.harness.awaitFailure().getMessage()).contains(expectedMessage);
+  }
+
+  @Test
+  void dividesLargeResultOfOneMemberIntoBlocks() {
+    ResultPart padding =
+        new ResultPart.ArraySlice("padding", 0, 0, ResultValues.of(new long[(33 << 20) / 8]));
+    HashChainJob job =
+        new HashChainJob(3, true) {
+          @Override
+          List<ResultPart> listSliceResults(ResultPart labels) {
+            return List.of(labels, padding);
+          }
+        };
+    ExactScenario scenario = new ExactScenario(new StageHarness(2, 2), 2, 2, job);
+    scenario.spec.putTuning("slices-per-thread", "1");
+    scenario.startAttempt();
+    scenario.finishAndVerify();
+    assertThat(scenario.harness.awaitFinalCommit().getEntriesList())
+        .map(entry -> entry.getBlock().getLength() >> 20)
+        .containsExactlyInAnyOrder(0L, 33L, 33L, 33L, 33L);
+  }
+
+  @Test
+  void grantsOnlyAsManySlicesAsFitTheCacheLimit() {
+    ByteBuffer largeCache = ByteBuffer.allocate(24 << 20);
+    HashChainJob job =
+        new HashChainJob(8, true) {
+          @Override
+          ByteBuffer encodeWholeCache(ByteBuffer minimalCache) {
+            return largeCache;
+          }
+        };
+    ExactScenario scenario = new ExactScenario(new StageHarness(3, 2, 8, 1), 2, 128, job);
+    scenario.spec.putTuning("cache-transfer", "rebuild");
+    scenario.startAttempt();
+    scenario.runUntilRound(4);
+    scenario.deliveries.clear();
+    scenario.harness.getProcess(1).setSlowdown(10);
+    scenario.finishAndVerify();
+    assertThat(
+            scenario.deliveries.stream()
+                .mapToInt(delivery -> delivery.message().getGrant().getSlicesCount())
+                .max())
+        .hasValue(2);
+  }
+}
