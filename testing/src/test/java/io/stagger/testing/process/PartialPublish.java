@@ -1,10 +1,13 @@
 package io.stagger.testing.process;
 
+import com.sun.jdi.ArrayReference;
 import com.sun.jdi.IntegerValue;
+import com.sun.jdi.LongValue;
 import com.sun.jdi.Value;
 import io.stagger.cli.launcher.Node;
 import io.stagger.testing.process.WorkerDebugger.Call;
-import java.util.BitSet;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -12,6 +15,9 @@ import java.util.stream.IntStream;
  * Kills member 0 after members 1 to 5 have each started a task after receiving its output, which
  * the other members never get. To hold that state until the kill, its later calls that send to
  * those members return without effect.
+ *
+ * <p>It needs breakpoints in {@code send} and {@code compute}. One at each delivery would make a
+ * member handle heartbeats more slowly than its children send them.
  */
 final class PartialPublish implements WorkerDebugger.Condition {
   static final int WORKER_COUNT = 8;
@@ -21,12 +27,18 @@ final class PartialPublish implements WorkerDebugger.Condition {
   /** The ordinal of the first lost payload on a link. Earlier ones include the stage's set-up. */
   private static final int FIRST_LOST_PAYLOAD = 6;
 
+  /**
+   * A send that returns without effect is a legal fault only if the sender then dies. It can keep
+   * the other members from their next task, so member 0 is killed after this time in any case.
+   */
+  private static final Duration MAX_LOSS_DURATION = Duration.ofSeconds(10);
+
   private final ProcessCluster cluster;
-  private final int[] sentCounts = new int[WORKER_COUNT];
-  private final int[] receivedCounts = new int[WORKER_COUNT];
-  private final int[] receivedCountsAtTaskStart = new int[WORKER_COUNT];
-  private final BitSet unfedMembers = new BitSet();
-  private int[] sentCountsAtFirstLoss;
+  private final int[] sentMessageCounts = new int[WORKER_COUNT];
+  private final int[] sentPayloadCounts = new int[WORKER_COUNT];
+  private final int[] requiredMessageCounts = new int[WORKER_COUNT];
+  private final long[] receivedMessageCountsAtTaskStart = new long[WORKER_COUNT];
+  private Instant firstLossTime;
   private Node victim;
 
   PartialPublish(ProcessCluster cluster) {
@@ -40,39 +52,54 @@ final class PartialPublish implements WorkerDebugger.Condition {
     }
     int member = Call.readIntField(call.attempt(), "memberIndex");
     if (call.methodName().equals("compute")) {
-      receivedCountsAtTaskStart[member] = receivedCounts[member];
-    } else if (call.methodName().equals("send") && member == 0) {
+      receivedMessageCountsAtTaskStart[member] = countMessagesFromVictim(call);
+    } else if (member == 0) {
       handleSend(call);
-    } else if (call.methodName().equals("deliver") && getPeer(call) == 0 && hasPayload(call)) {
-      receivedCounts[member]++;
     }
-    boolean isPartlyFed =
-        !unfedMembers.isEmpty()
-            && IntStream.rangeClosed(1, LAST_FED_MEMBER)
-                .allMatch(fed ->
-                    receivedCountsAtTaskStart[fed]
-                        >= Math.max(FIRST_LOST_PAYLOAD, sentCountsAtFirstLoss[fed]));
-    if (isPartlyFed) {
+    boolean kills =
+        isPartlyPublished()
+            || (firstLossTime != null
+                && Instant.now().isAfter(firstLossTime.plus(MAX_LOSS_DURATION)));
+    if (kills) {
       cluster.killNodes(List.of(victim));
     }
-    return isPartlyFed;
+    return kills;
+  }
+
+  boolean isPartlyPublished() {
+    return firstLossTime != null
+        && IntStream.rangeClosed(1, LAST_FED_MEMBER)
+            .allMatch(fed ->
+                sentPayloadCounts[fed] >= FIRST_LOST_PAYLOAD
+                    && receivedMessageCountsAtTaskStart[fed] >= requiredMessageCounts[fed]);
   }
 
   private void handleSend(Call call) throws Exception {
     victim = call.worker();
-    int receiver = getPeer(call);
-    sentCounts[receiver] += hasPayload(call) ? 1 : 0;
-    if (receiver > LAST_FED_MEMBER && sentCounts[receiver] >= FIRST_LOST_PAYLOAD) {
-      if (unfedMembers.isEmpty()) {
-        sentCountsAtFirstLoss = sentCounts.clone();
+    int receiver = ((IntegerValue) call.arguments().getFirst()).value();
+    sentMessageCounts[receiver]++;
+    if (hasPayload(call)) {
+      sentPayloadCounts[receiver]++;
+      if (firstLossTime == null || sentPayloadCounts[receiver] <= FIRST_LOST_PAYLOAD) {
+        requiredMessageCounts[receiver] = sentMessageCounts[receiver];
       }
-      unfedMembers.set(receiver);
+    }
+    if (receiver > LAST_FED_MEMBER && sentPayloadCounts[receiver] >= FIRST_LOST_PAYLOAD) {
+      if (firstLossTime == null) {
+        firstLossTime = Instant.now();
+      }
       call.thread().forceEarlyReturn(call.thread().virtualMachine().mirrorOfVoid());
     }
   }
 
-  private static int getPeer(Call call) {
-    return ((IntegerValue) call.arguments().getFirst()).value();
+  /** Reads the counter of the link to member 0, which is alone in its bucket of the hash map. */
+  private static long countMessagesFromVictim(Call call) {
+    Value links = Call.readField(Call.readField(call.attempt(), "links"), "links");
+    var buckets = (ArrayReference) Call.readField(links, "table");
+    Value entry = buckets == null ? null : buckets.getValue(0);
+    return entry == null
+        ? 0
+        : ((LongValue) Call.readField(Call.readField(entry, "value"), "receivedCount")).value();
   }
 
   private static boolean hasPayload(Call call) {
