@@ -6,9 +6,11 @@ import io.stagger.formats.store.FileStore;
 import io.stagger.formats.store.NameFilter;
 import io.stagger.formats.store.StoreRequest;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -25,16 +27,17 @@ final class TransactionLogs {
   private static final NameFilter ICEBERG_METADATA =
       new NameFilter("*.metadata.json{,.gz}", _ -> {});
 
-  /** Spark Structured Streaming also writes text, with a UUID in each name. */
+  /**
+   * Spark Structured Streaming also writes text, and Trino uses no suffix. Both put a UUID in each
+   * name.
+   */
   private static final Pattern DATA_FILE_NAME =
-      Pattern.compile(".*(\\.parquet|/part-\\d+-\\p{XDigit}{8}-[^/]*)");
+      Pattern.compile(".*(\\.parquet|\\p{XDigit}{8}-\\p{XDigit}{4}[^/]*)");
 
   private static final Pattern PARTITIONS_AND_FILE_NAME =
       Pattern.compile("(/[^/=]*=[^/]*)*/[^/]*$");
 
-  private interface Check {
-    void run() throws IOException;
-  }
+  private static final Pattern PARTITION_DIRECTORY = Pattern.compile("=[^/]*$");
 
   private TransactionLogs() {}
 
@@ -54,25 +57,33 @@ final class TransactionLogs {
   static void checkFiles(FileStore store, String location, List<InputFile> files)
       throws IOException {
     Set<String> sampledDirectories = new HashSet<>();
-    Set<String> checkedAncestors = new HashSet<>();
-    List<Check> checks = new ArrayList<>();
+    Set<String> ancestors = new LinkedHashSet<>();
+    Set<String> probableRoots = new HashSet<>();
+    List<InputFile> samples = new ArrayList<>();
     for (InputFile file : files) {
       if (DATA_FILE_NAME.matcher(file.name()).matches()
           && sampledDirectories.add(
               PARTITIONS_AND_FILE_NAME.matcher(file.name()).replaceFirst(""))) {
-        for (String directory : store.listAncestors(file.name())) {
-          if (checkedAncestors.add(directory)) {
-            // The listing of a whole directory has already refused any log below it.
-            if (!directory.startsWith(location)) {
-              checks.add(() -> checkLogs(store, directory));
-            }
-            checks.add(() -> checkIcebergMetadata(store, directory));
-          }
-        }
-        checks.add(() -> checkFooter(file));
+        List<String> directories = store.listAncestors(file.name());
+        ancestors.addAll(directories);
+        directories.stream()
+            .dropWhile(PARTITION_DIRECTORY.asPredicate())
+            .findFirst()
+            .ifPresent(probableRoots::add);
+        samples.add(file);
       }
     }
-    StoreRequest.sendConcurrently(checks, Check::run);
+    String listedPrefix = location.replaceFirst("/*$", "/");
+    StoreRequest.sendConcurrently(
+        List.copyOf(ancestors),
+        directory -> {
+          // The listing of a whole directory has already refused any log below it.
+          if (!(directory + "/").startsWith(listedPrefix)) {
+            checkLogs(store, directory, probableRoots.contains(directory));
+          }
+          checkIcebergMetadata(store, directory);
+        });
+    StoreRequest.sendConcurrently(samples, TransactionLogs::checkFooter);
   }
 
   private static void checkFooter(InputFile file) throws IOException {
@@ -82,22 +93,38 @@ final class TransactionLogs {
     }
   }
 
-  private static void checkLogs(FileStore store, String directory) throws IOException {
+  /** A bucket policy often denies listing above a table, so a denial matters only at its root. */
+  private static void checkLogs(FileStore store, String directory, boolean isProbableRoot)
+      throws IOException {
     for (String name : LOG_NAMES) {
-      if (store.hasDirectory(directory + "/" + name)) {
-        throw createError(directory + "/" + name);
+      String log = directory + "/" + name;
+      try {
+        if (store.hasDirectory(log)) {
+          throw createError(log);
+        }
+      } catch (AccessDeniedException e) {
+        if (isProbableRoot) {
+          throw StaggerException.invalidInput(
+              ("listing %s was denied, so the input may belong to a table whose files hold deleted or uncommitted rows;"
+                      + " allow listing %s/ and all prefixes below it, or copy plain files to a prefix without '='")
+                  .formatted(log, directory));
+        }
       }
     }
   }
 
   private static void checkIcebergMetadata(FileStore store, String directory) throws IOException {
-    if (directory.endsWith("/data")) {
-      String metadata = directory.replaceFirst("data$", "metadata");
-      if (store.hasDirectory(metadata)
+    // The bucket s3://data is no subdirectory of a table.
+    String metadata = directory.replaceFirst("(?<!/)/data$", "/metadata");
+    try {
+      if (!metadata.equals(directory)
+          && store.hasDirectory(metadata)
           && store.isVisible(metadata)
           && !store.listFiles(metadata, ICEBERG_METADATA).isEmpty()) {
         throw createError(metadata);
       }
+    } catch (AccessDeniedException ignored) {
+      // The footer identifies Iceberg's files too.
     }
   }
 

@@ -66,7 +66,7 @@ final class ArrayFile {
     file.commit();
   }
 
-  /** Keeps no channel open between calls, since nobody closes an abandoned export. */
+  /** Keeps no channel open between calls, so deleting the temporary file frees its space. */
   private void writeBytes(long position, ByteBuffer bytes) throws IOException {
     try (FileChannel channel =
         FileChannel.open(file.getTemporaryPath(), StandardOpenOption.WRITE)) {

@@ -11,12 +11,15 @@ import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.store.PendingFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -26,12 +29,14 @@ import java.util.stream.LongStream;
  * <p>A file's content depends only on its name and appears atomically, so several processes may
  * write the same file. A writer that outlives the publication can no longer reach the output.
  */
-public final class ResultWriter {
+public final class ResultWriter implements AutoCloseable {
   private final FileAccess files;
   private final String stagingLocation;
   private final OutputFormat format;
   private final double scale;
   private final Map<String, ArrayFile> arrays = new LinkedHashMap<>();
+  private final Queue<Path> temporaryPaths = new ConcurrentLinkedQueue<>();
+  private volatile boolean isClosed;
 
   /** {@code resultScale} is the factor for every float64 value of a table; 0 means none. */
   public ResultWriter(
@@ -88,6 +93,8 @@ public final class ResultWriter {
     } catch (IOException e) {
       throw createWriteError(stagingLocation, e);
     }
+    // Writing a table creates its file again if close has just deleted it.
+    checkOpen();
     return written;
   }
 
@@ -198,7 +205,26 @@ public final class ResultWriter {
   }
 
   private PendingFile createFile(String name) throws IOException {
-    return files.createFile(stagingLocation, name);
+    PendingFile file = files.createFile(stagingLocation, name);
+    temporaryPaths.add(file.getTemporaryPath());
+    checkOpen();
+    return file;
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      close();
+      throw createWriteError(stagingLocation, new IOException("the export has ended"));
+    }
+  }
+
+  /**
+   * Deletes the temporary files that were not committed, and makes later writes fail. Idempotent.
+   */
+  @Override
+  public void close() {
+    isClosed = true;
+    temporaryPaths.forEach(path -> path.toFile().delete());
   }
 
   static StaggerException createWriteError(String location, IOException cause) {

@@ -18,7 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /** An output directory that is written under a hidden name and then appears whole. */
 public final class StagedOutput implements AutoCloseable {
   /** The file that marks a directory as the complete output of a job. */
-  public static final String JOB_FILE = "job.json";
+  public static final String JOB_FILE = StagingArea.MARKER_NAME;
 
   /**
    * A field of {@link #JOB_FILE}, which distinguishes it from another program's file of that name.
@@ -86,7 +86,7 @@ public final class StagedOutput implements AutoCloseable {
       Files.write(file.getTemporaryPath(), jobJson);
       file.commit();
       checkReplaceable();
-      staging.replaceTarget(JOB_FILE);
+      staging.replaceTarget();
     } catch (IOException e) {
       throw ResultWriter.createWriteError(location, e);
     }

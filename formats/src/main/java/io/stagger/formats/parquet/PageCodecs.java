@@ -53,7 +53,8 @@ final class PageCodecs implements CompressionCodecFactory {
     private byte[] decompressPage(BytesInput page, int size) throws IOException {
       if (codec == CompressionCodecName.GZIP) {
         try (InputStream stream = new GZIPInputStream(page.toInputStream(), 64 * 1024)) {
-          return stream.readNBytes(size);
+          // Reading past the content makes the stream verify its checksum.
+          return stream.readNBytes(size + 1);
         }
       }
       byte[] compressed = new byte[Math.toIntExact(page.size())];

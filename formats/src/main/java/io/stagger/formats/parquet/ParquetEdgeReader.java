@@ -10,6 +10,7 @@ import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.OpenSplit;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -28,6 +29,11 @@ final class ParquetEdgeReader implements EdgeReader {
     table = new ParquetTable(split);
     List<String> names =
         options.columns().isEmpty() ? table.listDataColumnNames() : table.listColumnNames();
+    // Beside one other column, the unnamed index of pandas holds the ids.
+    if (names.size() == 1 && shape.getColumnCount() == 2) {
+      names =
+          table.listColumnNames().stream().sorted(Comparator.comparing(names::contains)).toList();
+    }
     if (options.columns().isEmpty() && names.size() != shape.getColumnCount()) {
       throw split.createError(
           "expected %d columns, but found %s%s"
@@ -37,7 +43,8 @@ final class ParquetEdgeReader implements EdgeReader {
                   names.size() > shape.getColumnCount() ? shape.getExtraColumnAdvice() : ""));
     }
     columns =
-        table.selectColumns(EdgeColumns.resolveIndexes(split, shape, options, names, names.size()));
+        table.selectColumns(
+            names, EdgeColumns.resolveIndexes(split, shape, options, names, names.size()));
     for (ParquetColumn column : columns.subList(0, shape.getIdCount())) {
       boolean isText = column.getKind() == ParquetColumn.Kind.TEXT;
       if (column.isList() || (!isText && column.getKind() != ParquetColumn.Kind.INTEGER)) {

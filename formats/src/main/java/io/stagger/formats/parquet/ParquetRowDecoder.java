@@ -25,6 +25,7 @@ final class ParquetRowDecoder implements RowDecoder {
     }
     columns =
         table.selectColumns(
+            names,
             readsAllColumns
                 ? IntStream.range(0, names.size()).toArray()
                 : ColumnSelection.resolveIndexes(

@@ -5,10 +5,11 @@ import io.stagger.api.StaggerException;
 import io.stagger.formats.file.OpenSplit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -21,21 +22,22 @@ import org.apache.parquet.hadoop.metadata.ColumnPath;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 
-/** The row groups of a Parquet file whose midpoints lie in a split. */
+/** The row groups of a Parquet file that belong to a split. */
 final class ParquetTable {
   private static final List<String> SPARK_VECTOR_FIELDS =
       List.of("type", "size", "indices", "values");
   private static final String SPARK_DENSE_TYPE = "1";
 
-  /** A range index is a JSON object in this list, and has no column. */
-  private static final Pattern PANDAS_INDEX_NAMES =
-      Pattern.compile("\"index_columns\":\\s*\\[([^]{]*)");
-
   private final OpenSplit split;
   private final ParquetFileReader file;
   private final MessageType schema;
+  private final PandasIndex pandasIndex;
+  private final List<BlockMetaData> groups = new ArrayList<>();
+
+  /** The file's index of each unread element of {@link #groups}. */
+  private final Queue<Integer> unreadGroupIndexes = new ArrayDeque<>();
+
   private List<ParquetColumn> columns = List.of();
-  private int nextGroup;
   private long rowIndex = -1;
   private long remainingGroupRowCount;
 
@@ -45,13 +47,9 @@ final class ParquetTable {
       throw split.createError("a Parquet file must not be compressed as a whole");
     }
     this.split = split;
-    // A midpoint comes from a size in the footer that nothing verifies, so it can exceed the file
-    // size.
-    long end = split.getEnd() < split.getStoredSize() ? split.getEnd() : Long.MAX_VALUE;
-    long start = split.getStart() < split.getStoredSize() ? split.getStart() : end;
+
     ParquetReadOptions options =
         ParquetReadOptions.builder(new PlainParquetConfiguration())
-            .withRange(start, end)
             .withCodecFactory(new PageCodecs())
             .usePageChecksumVerification()
             .build();
@@ -61,6 +59,30 @@ final class ParquetTable {
       throw new UncheckedIOException(e);
     }
     schema = file.getFileMetaData().getSchema();
+    pandasIndex = PandasIndex.parse(file.getFileMetaData().getKeyValueMetaData());
+    selectRowGroups();
+  }
+
+  /**
+   * A group's position is that of its middle row, if all rows had the same size. The range filter
+   * of parquet-java uses offsets and sizes that some writers state wrongly, so it can drop or
+   * reorder groups.
+   */
+  private void selectRowGroups() {
+    double rowBytes = (double) split.getStoredSize() / file.getRecordCount();
+    long firstRow = 0;
+    for (int index = 0; index < file.getRowGroups().size(); index++) {
+      BlockMetaData group = file.getRowGroups().get(index);
+      long middleRow = firstRow + group.getRowCount() / 2;
+      long position = Math.min((long) (middleRow * rowBytes), split.getStoredSize() - 1);
+      firstRow += group.getRowCount();
+      if (position < split.getStart()) {
+        rowIndex = firstRow - 1;
+      } else if (position < split.getEnd() && group.getRowCount() > 0) {
+        groups.add(group);
+        unreadGroupIndexes.add(index);
+      }
+    }
   }
 
   /**
@@ -88,30 +110,27 @@ final class ParquetTable {
     return schema.getFields().stream().map(Type::getName).toList();
   }
 
-  /** Returns the column names without the unnamed row index that pandas appends. */
+  /** Returns the columns that are read without {@code --columns}. */
   List<String> listDataColumnNames() {
-    return listColumnNames().reversed().stream()
-        .dropWhile(name -> name.matches("__index_level_\\d+__"))
-        .toList()
-        .reversed();
+    return pandasIndex.listDataColumnNames(listColumnNames());
   }
 
   /** Returns whether pandas stored the row labels of a data frame in the column {@code name}. */
   boolean isPandasIndex(String name) {
-    String metadata = file.getFileMetaData().getKeyValueMetaData().get("pandas");
-    Matcher matcher = PANDAS_INDEX_NAMES.matcher(metadata == null ? "" : metadata);
-    return matcher.find() && matcher.group(1).contains('"' + name + '"');
+    return pandasIndex.columnNames().contains(name);
   }
 
   /** Returns the number of rows in the split. */
   long getRowCount() {
-    return file.getRecordCount();
+    return groups.stream().mapToLong(BlockMetaData::getRowCount).sum();
   }
 
-  /** Returns the cursors of the top-level columns at {@code indexes}. No other column is read. */
-  List<ParquetColumn> selectColumns(int[] indexes) {
-    columns = IntStream.of(indexes).mapToObj(index -> new ParquetColumn(findLeaf(index))).toList();
-    List<Type> fields = IntStream.of(indexes).distinct().mapToObj(schema::getType).toList();
+  /** Returns the cursors of the columns at {@code indexes} of {@code names}. No other is read. */
+  List<ParquetColumn> selectColumns(List<String> names, int[] indexes) {
+    List<String> selectedNames = IntStream.of(indexes).mapToObj(names::get).toList();
+    columns = selectedNames.stream().map(name -> new ParquetColumn(findLeaf(name))).toList();
+    List<Type> fields =
+        selectedNames.stream().distinct().map(name -> schema.getType(name)).toList();
     // Two cursors on one column would share its page reader, and each would skip the other's pages.
     if (fields.size() < indexes.length) {
       throw split.createError("--columns selects a column more than once");
@@ -120,8 +139,7 @@ final class ParquetTable {
     return columns;
   }
 
-  private ColumnDescriptor findLeaf(int index) {
-    String name = schema.getFieldName(index);
+  private ColumnDescriptor findLeaf(String name) {
     List<ColumnDescriptor> leaves =
         schema.getColumns().stream().filter(leaf -> leaf.getPath()[0].equals(name)).toList();
     if (leaves.size() == 1 && leaves.getFirst().getMaxRepetitionLevel() <= 1) {
@@ -131,7 +149,7 @@ final class ParquetTable {
       throw split.createError(
           "column '%s' is nested, but must be a primitive or a list of numbers".formatted(name));
     }
-    for (BlockMetaData group : file.getRowGroups()) {
+    for (BlockMetaData group : groups) {
       if (!SPARK_DENSE_TYPE.equals(
           findChunk(group, leaves.getFirst()).getStatistics().minAsString())) {
         throw split.createError(
@@ -156,7 +174,7 @@ final class ParquetTable {
       return 1;
     }
     long valueCount =
-        file.getRowGroups().stream()
+        groups.stream()
             .mapToLong(group -> findChunk(group, column.getDescriptor()).getValueCount())
             .sum();
     return Math.round((double) valueCount / Math.max(1, getRowCount()));
@@ -173,19 +191,14 @@ final class ParquetTable {
   }
 
   private boolean startRowGroup() {
+    if (unreadGroupIndexes.isEmpty()) {
+      return false;
+    }
     try {
-      List<BlockMetaData> groups = file.getRowGroups();
-      // Arrow writes empty row groups, which parquet-java refuses to read.
-      while (nextGroup < groups.size() && groups.get(nextGroup++).getRowCount() == 0) {
-        file.skipNextRowGroup();
-      }
-      PageReadStore pages = file.readNextRowGroup();
-      if (pages == null) {
-        return false;
-      }
+      PageReadStore pages = file.readRowGroup(unreadGroupIndexes.remove());
       columns.forEach(column -> column.startRowGroup(pages));
       remainingGroupRowCount = pages.getRowCount();
-      rowIndex = pages.getRowIndexOffset().orElse(rowIndex + 1) - 1;
+
       return true;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

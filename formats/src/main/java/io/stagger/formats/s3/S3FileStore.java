@@ -9,12 +9,10 @@ import io.stagger.formats.store.PendingFile;
 import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,13 +39,7 @@ public final class S3FileStore implements FileStore {
 
   @Override
   public boolean hasDirectory(String location) throws IOException {
-    S3Location parsed = S3Location.parse(location);
-    try {
-      return !parsed.key().isEmpty() && getObjects().hasObjectsBelow(parsed);
-    } catch (AccessDeniedException e) {
-      // A bucket policy can limit listing to the input's own prefix.
-      return false;
-    }
+    return getObjects().hasObjectsBelow(S3Location.parse(location));
   }
 
   @Override
@@ -65,8 +57,7 @@ public final class S3FileStore implements FileStore {
     S3Location parsed = parseAllowed(location);
     List<S3Objects.Entry> entries = getObjects().listObjectsBelow(parsed);
     if (entries.isEmpty()) {
-      Optional<S3Objects.Entry> file = getObjects().findObject(parsed);
-      return file.map(this::describeFile).stream().toList();
+      return getObjects().findObject(parsed).map(this::describeFile).stream().toList();
     }
     int prefixLength = parsed.getPrefix().length();
     return entries.stream()

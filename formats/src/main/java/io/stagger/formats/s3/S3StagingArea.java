@@ -39,7 +39,7 @@ final class S3StagingArea implements StagingArea {
   @Override
   public List<String> listTargetNames() throws IOException {
     List<String> names = listNames(target);
-    return names.contains(INCOMPLETE_NAME) ? List.of() : names;
+    return names.contains(INCOMPLETE_NAME) && !names.contains(MARKER_NAME) ? List.of() : names;
   }
 
   @Override
@@ -50,7 +50,7 @@ final class S3StagingArea implements StagingArea {
   }
 
   @Override
-  public void replaceTarget(String markerName) throws IOException {
+  public void replaceTarget() throws IOException {
     S3Location content = directory.resolveName(CONTENT_DIRECTORY);
     StoreRequest<String> copy =
         name -> objects.copyObject(content.resolveName(name), target.resolveName(name));
@@ -60,11 +60,11 @@ final class S3StagingArea implements StagingArea {
     deleteOtherStagingAreas();
     checkIntact();
     objects.putEmptyObject(target.resolveName(INCOMPLETE_NAME));
-    delete.send(markerName);
+    delete.send(MARKER_NAME);
     StoreRequest.sendConcurrently(excludeName(listNames(target), INCOMPLETE_NAME), delete);
-    StoreRequest.sendConcurrently(excludeName(contentNames, markerName), copy);
+    StoreRequest.sendConcurrently(excludeName(contentNames, MARKER_NAME), copy);
     checkIntact();
-    copy.send(markerName);
+    copy.send(MARKER_NAME);
     delete.send(INCOMPLETE_NAME);
   }
 

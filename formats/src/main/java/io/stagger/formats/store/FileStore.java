@@ -3,6 +3,7 @@ package io.stagger.formats.store;
 import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.InputFile;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
 
 /** One kind of storage. Each operation rejects a location outside the allowed roots. */
@@ -11,8 +12,10 @@ public interface FileStore {
   boolean isVisible(String location) throws IOException;
 
   /**
-   * Returns whether the directory {@code location} is known to exist. This alone ignores the
-   * allowed roots, because the log of a table may lie above the root that holds its files.
+   * Returns whether the directory {@code location} exists. This alone ignores the allowed roots,
+   * because the log of a table may lie above the root that holds its files.
+   *
+   * @throws AccessDeniedException if the store does not tell
    */
   boolean hasDirectory(String location) throws IOException;
 

@@ -90,7 +90,7 @@ final class LocalStagingArea implements StagingArea {
   }
 
   @Override
-  public void replaceTarget(String markerName) throws IOException {
+  public void replaceTarget() throws IOException {
     Path content = directory.resolve(CONTENT_DIRECTORY);
     try (Stream<Path> entries = Files.walk(content)) {
       for (Path subdirectory : entries.filter(Files::isDirectory).toList()) {
@@ -98,7 +98,7 @@ final class LocalStagingArea implements StagingArea {
       }
     }
     Path previous = directory.resolve("previous");
-    boolean hasPrevious = Files.exists(target.resolve(markerName));
+    boolean hasPrevious = Files.exists(target.resolve(MARKER_NAME));
     if (hasPrevious) {
       Files.move(target, previous, StandardCopyOption.ATOMIC_MOVE);
     }

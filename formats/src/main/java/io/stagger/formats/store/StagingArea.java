@@ -7,6 +7,9 @@ import java.util.List;
 public interface StagingArea {
   String CONTENT_DIRECTORY = "content";
 
+  /** Whenever the target has this file, it is complete. */
+  String MARKER_NAME = "job.json";
+
   String getLocation();
 
   /** Returns the names in the target directory. Throws if the target cannot be written. */
@@ -15,8 +18,8 @@ public interface StagingArea {
   /** Creates the location and its content directory. Returns false if it already exists. */
   boolean create() throws IOException;
 
-  /** Replaces the target. Whenever the target has the file {@code markerName}, it is complete. */
-  void replaceTarget(String markerName) throws IOException;
+  /** Replaces the target with the content, which must have the file {@link #MARKER_NAME}. */
+  void replaceTarget() throws IOException;
 
   /** Deletes the location. Idempotent. */
   void delete() throws IOException;

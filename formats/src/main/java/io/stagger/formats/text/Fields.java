@@ -6,8 +6,10 @@ import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.stagger.formats.Delimiter;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The fields of one line, as ranges of its bytes. Reusable.
@@ -145,6 +147,15 @@ final class Fields {
 
   String getText(int field) {
     return new String(bytes, starts[field], getLength(field), UTF_8);
+  }
+
+  /** Returns the first {@link #getTrimmedCount} fields. */
+  List<String> listTexts() {
+    return IntStream.range(0, getTrimmedCount()).mapToObj(this::getText).toList();
+  }
+
+  boolean hasContent(int field, byte[] expected) {
+    return Arrays.equals(bytes, starts[field], ends[field], expected, 0, expected.length);
   }
 
   /** Returns the field for an error message: in quotes, short, and free of control characters. */

@@ -5,19 +5,22 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/**
- * Decides whether the first row of a file holds column names, and refuses to guess when in doubt.
- */
+/** Decides whether the first row of a file holds column names, and throws if that is ambiguous. */
 final class HeaderDetector {
   private static final Pattern ID_COLUMN_NAME =
       Pattern.compile(
           "(?i)(?=.)(source|src|from|target|dst|dest|destination|to)?[ _.-]?"
               + "(node|vertex|page|url|host|domain|user)?[ _.-]?(id|name)?");
   private static final Pattern IDENTIFIER = Pattern.compile("[\\p{L}_].*");
-  private static final Pattern WORDS = Pattern.compile("[\\p{L}_ ]+");
+  private static final Pattern WORDS = Pattern.compile("[\\p{L}_ ()-]+");
+
+  /** A generated name of a first column, such as {@code _c0} of Spark or {@code V1} of R. */
+  private static final Pattern FIRST_NUMBERED_NAME = Pattern.compile("([\\p{L}_ ]+)([01])");
 
   private HeaderDetector() {}
 
@@ -51,51 +54,71 @@ final class HeaderDetector {
                     row -> row.getTrimmedCount() > columnCount || row.getCount() < columnCount))) {
       return false;
     }
-    if (matchesAll(Math.min(2, columnCount), column -> matches(ID_COLUMN_NAME, first, column))
-        || IntStream.range(0, columnCount)
-            .mapToObj(first::getText)
-            .anyMatch(options.columns()::contains)
+    if (matchesAll(Math.min(2, columnCount), column -> matchesField(ID_COLUMN_NAME, first, column))
+        || (first.getLength(0) == 0 && isMostlyNumeric(others, 0))
+        || first.listTexts().stream().anyMatch(options.columns()::contains)
         || IntStream.range(idCount, columnCount)
             .anyMatch(column ->
                 others.isEmpty()
-                    ? matches(IDENTIFIER, first, column)
+                    ? matchesField(IDENTIFIER, first, column)
                     : isMostlyNumeric(others, column))) {
       return true;
     }
     boolean hasNumericIds = matchesAll(columnCount, column -> isMostlyNumeric(others, column));
-    if (hasNumericIds ? options.idType() == IdType.STRING : hasOnlyUniqueWords(first, others)) {
+    if (hasNumericIds ? options.idType() == IdType.STRING : mayNameStringIds(first, others)) {
       throw createAmbiguityError(file, first, "a header");
     }
     return hasNumericIds;
   }
 
+  private static boolean mayNameStringIds(Fields first, List<Fields> others) {
+    return !others.isEmpty()
+        && (hasOnlyUniqueWords(first, others)
+            || hasUniqueNumberedNames(first, others)
+            || (others.size() > 1
+                && IntStream.range(0, first.getTrimmedCount())
+                    .anyMatch(column -> others.stream().allMatch(row -> isNumeric(row, column)))));
+  }
+
   /** A word that a later row repeats is an id. Without one, a row of words may be a header. */
   private static boolean hasOnlyUniqueWords(Fields first, List<Fields> others) {
-    List<String> words =
-        IntStream.range(0, first.getTrimmedCount()).mapToObj(first::getText).toList();
+    List<String> words = first.listTexts();
     return words.stream().allMatch(WORDS.asMatchPredicate())
-        && !others.isEmpty()
-        && others.stream()
-            .allMatch(
-                row -> matchesAll(row.getCount(), column -> !words.contains(row.getText(column))));
+        && streamTexts(others).noneMatch(words::contains);
+  }
+
+  /** A row such as {@code node1,node2} may be a header, unless a later id has the same prefix. */
+  private static boolean hasUniqueNumberedNames(Fields first, List<Fields> others) {
+    Matcher name = FIRST_NUMBERED_NAME.matcher(first.getText(0));
+    if (!name.matches()) {
+      return false;
+    }
+    String prefix = name.group(1);
+    int firstNumber = Integer.parseInt(name.group(2));
+    return matchesAll(
+            first.getTrimmedCount(),
+            column -> first.getText(column).equals(prefix + (firstNumber + column)))
+        && streamTexts(others).noneMatch(text -> text.startsWith(prefix));
+  }
+
+  private static Stream<String> streamTexts(List<Fields> rows) {
+    return rows.stream().flatMap(row -> row.listTexts().stream());
   }
 
   private static boolean isMostlyNumeric(List<Fields> rows, int column) {
-    return 2 * rows.stream().filter(row -> column < row.getCount() && row.isNumeric(column)).count()
-        > rows.size();
+    return 2 * rows.stream().filter(row -> isNumeric(row, column)).count() > rows.size();
   }
 
-  private static boolean matches(Pattern pattern, Fields row, int column) {
+  private static boolean isNumeric(Fields row, int column) {
+    return column < row.getCount() && row.isNumeric(column);
+  }
+
+  private static boolean matchesField(Pattern pattern, Fields row, int column) {
     return pattern.matcher(row.getText(column)).matches();
   }
 
   private static boolean matchesAll(int columnCount, IntPredicate predicate) {
-    for (int column = 0; column < columnCount; column++) {
-      if (!predicate.test(column)) {
-        return false;
-      }
-    }
-    return true;
+    return IntStream.range(0, columnCount).allMatch(predicate);
   }
 
   private static RuntimeException createAmbiguityError(

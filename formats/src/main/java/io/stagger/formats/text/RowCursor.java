@@ -94,7 +94,8 @@ final class RowCursor {
             .formatted(column + 1, fields.quoteField(column), expected));
   }
 
-  private StaggerException createError(String problem) {
+  /** Returns an input error for the current row. */
+  StaggerException createError(String problem) {
     return lines.createError(rowPosition, problem);
   }
 }

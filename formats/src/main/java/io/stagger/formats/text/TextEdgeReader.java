@@ -1,5 +1,7 @@
 package io.stagger.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
@@ -21,6 +23,9 @@ final class TextEdgeReader implements EdgeReader {
   private final int[] columns;
   private final RowCursor rows;
   private final boolean hasIntegerPairs;
+
+  /** The header's names of the id columns, if ids are strings. */
+  private final byte[][] idColumnNames;
 
   TextEdgeReader(OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
     this.split = split;
@@ -60,6 +65,12 @@ final class TextEdgeReader implements EdgeReader {
             && idType == IdType.INTEGER
             && columnCount == 2
             && columns[0] < columns[1];
+    idColumnNames =
+        IntStream.of(columns)
+            .limit(idType == IdType.STRING ? shape.getIdCount() : 0)
+            .filter(column -> column < layout.columnNames().size())
+            .mapToObj(column -> layout.columnNames().get(column).getBytes(UTF_8))
+            .toArray(byte[][]::new);
   }
 
   @Override
@@ -77,6 +88,13 @@ final class TextEdgeReader implements EdgeReader {
   }
 
   private void appendRow(Fields fields, EdgeBatch batch) {
+    // One name alone can be a real id, but both mean that files were concatenated.
+    if (idColumnNames.length == 2
+        && fields.hasContent(columns[0], idColumnNames[0])
+        && fields.hasContent(columns[1], idColumnNames[1])) {
+      throw rows.createError(
+          "the row repeats the header; remove it, or put '# ' before the header if the row is an edge");
+    }
     for (int idIndex = 0; idIndex < shape.getIdCount(); idIndex++) {
       int column = columns[idIndex];
       if (idType == IdType.INTEGER) {

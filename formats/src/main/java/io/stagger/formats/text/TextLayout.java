@@ -1,11 +1,9 @@
 package io.stagger.formats.text;
 
-import io.stagger.formats.ColumnSelection;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The structure of a delimited file. Every split derives the same one from the file's first lines.
@@ -23,8 +21,8 @@ record TextLayout(
     List<Fields> sampleRows) {
 
   /**
-   * Detects what {@code options} leave open, for rows that start with {@code idCount} ids and
-   * probably have {@code minColumnCount} or more columns.
+   * Detects each setting that is null in {@code options}, for rows that start with {@code idCount}
+   * ids and probably have {@code minColumnCount} or more columns.
    */
   static TextLayout detect(OpenSplit file, ReadOptions options, int idCount, int minColumnCount) {
     TextSample sample = new TextSample(file);
@@ -39,7 +37,7 @@ record TextLayout(
     return new TextLayout(
         delimiter,
         rows.getFirst().end(),
-        IntStream.range(0, columnCount).mapToObj(fields.getFirst()::getText).toList(),
+        fields.getFirst().listTexts(),
         columnCount,
         fields.subList(1, fields.size()));
   }
@@ -47,11 +45,5 @@ record TextLayout(
   /** Returns whether the first column is the unnamed row index that pandas and R write. */
   boolean hasIndexColumn() {
     return columnNames.size() > 1 && columnNames.getFirst().matches("(Unnamed: 0)?");
-  }
-
-  /** Returns the indexes of the columns that {@code --columns} names. */
-  int[] selectColumns(OpenSplit file, ReadOptions options) {
-    return ColumnSelection.resolveIndexes(
-        options.columns(), file.getName(), columnNames, columnCount);
   }
 }

@@ -1,5 +1,6 @@
 package io.stagger.formats.text;
 
+import io.stagger.formats.ColumnSelection;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.point.RowDecoder;
@@ -22,7 +23,9 @@ final class TextRowDecoder implements RowDecoder {
           _ -> false);
       columns = IntStream.range(firstColumn, layout.columnCount()).toArray();
     } else {
-      columns = layout.selectColumns(split, options);
+      columns =
+          ColumnSelection.resolveIndexes(
+              options.columns(), split.getName(), layout.columnNames(), layout.columnCount());
     }
     headerNames = layout.columnNames();
     if (columns.length > 0) {

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /** The first lines of a text file that are neither blank nor comments. */
 final class TextSample {
-  /** Settles an ambiguous first row in a file that {@code --header} does not apply to. */
+  /** Resolves an ambiguous first row in a file that {@code --header} does not apply to. */
   static final String NO_HEADER_COMMENT = "# no header";
 
   private static final int MAX_LINE_COUNT = 24;

@@ -115,7 +115,12 @@ class FileAccessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a.parquet", "part-00000-12b82414-9456.c000.csv"})
+  @ValueSource(
+      strings = {
+        "a.parquet",
+        "part-00000-12b82414-9456.c000.csv",
+        "20260102_030405_00001_abcde_12b82414-9456-4bbe-9329-8150be01c739"
+      })
   void findsALogOutsideTheAllowedRootsAndInALaterDirectoryOfAGlob(String name) throws IOException {
     for (String table : List.of("lake/a", "lake/b")) {
       Files.createFile(Files.createDirectories(root.resolve(table + "/day=1")).resolve(name));

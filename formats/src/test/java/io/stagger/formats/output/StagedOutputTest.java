@@ -15,6 +15,7 @@ import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.npy.NpyArray;
 import io.stagger.formats.store.PendingFile;
+import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ class StagedOutputTest {
   @TempDir Path directory;
 
   @Test
-  void everyDoubleAndIdSurvivesTheTextFormat() throws IOException {
+  void everyDoubleAndIdRoundTripsThroughText() throws IOException {
     Random random = new Random(5);
     double[] values =
         DoubleStream.concat(
@@ -80,7 +81,7 @@ class StagedOutputTest {
   }
 
   @Test
-  void incompleteArrayLeavesNothingBehind() {
+  void incompleteArrayLeavesNoFiles() {
     assertThatThrownBy(() -> publishParts(false, createSlice("a", 0), createSlice("a", 3)))
         .hasMessageContaining("cover each row once");
 
@@ -88,7 +89,7 @@ class StagedOutputTest {
   }
 
   @Test
-  void overwritesOnlyTheOutputOfAJobAndOnlyWhenTold() throws IOException {
+  void overwritesOnlyTheOutputOfAJobAndOnlyWithOverwrite() throws IOException {
     publishParts(false, createSlice("old", 0));
     assertThatThrownBy(() -> publishParts(false, createSlice("new", 0)))
         .hasMessageContaining("pass --overwrite");
@@ -158,6 +159,26 @@ class StagedOutputTest {
     }
     assertThat(directory.toFile().list()).containsOnly("out");
     assertThat(directory.resolve("out").toFile().list()).containsOnly("job.json");
+  }
+
+  @Test
+  void closingAWriterDeletesItsUncommittedFiles() {
+    List<ResultPart> parts =
+        List.of(
+            createSlice("a", 0),
+            new ResultPart.Table(
+                "b", new VertexIds.Numeric(new long[1]), ResultValues.of(new long[1])));
+    try (StagedOutput output = StagedOutput.create(directory + "/out", false)) {
+      ResultWriter writer = createWriter(output);
+      writer.writeTables(parts, 0, 0, 1);
+      writer.writeArraySlices(ResultCodec.decode(ResultCodec.encode(parts)));
+      writer.close();
+
+      assertThatThrownBy(() -> writer.writeTables(parts, 1, 0, 1))
+          .hasMessageContaining("has ended");
+      assertThat(Path.of(output.getStagingLocation()).toFile().list())
+          .containsOnly(StagingArea.CONTENT_DIRECTORY);
+    }
   }
 
   private static ResultPart createSlice(String name, long firstRow) {

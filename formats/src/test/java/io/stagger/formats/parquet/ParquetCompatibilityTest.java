@@ -1,5 +1,6 @@
 package io.stagger.formats.parquet;
 
+import static io.stagger.formats.TestFiles.compressGzip;
 import static io.stagger.formats.TestFiles.createFile;
 import static io.stagger.formats.TestFiles.findFile;
 import static io.stagger.formats.TestFiles.readEdges;
@@ -24,6 +25,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -35,11 +37,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.LongStream;
+import java.util.zip.ZipException;
+import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.format.Util;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParquetCompatibilityTest {
   @TempDir Path directory;
@@ -60,22 +66,52 @@ class ParquetCompatibilityTest {
   }
 
   @Test
-  void readsARowGroupWhoseStatedSizeExceedsTheFile() throws IOException {
-    byte[] original = readResource("spark-edges.parquet");
+  void readsRowGroupsInOrderWhateverTheirStatedOffsetsAndSizes() throws IOException, SQLException {
+    InputFile written =
+        writeQuery("SELECT range::FLOAT AS x FROM range(4200)", ", ROW_GROUP_SIZE 2048");
+    byte[] original = Files.readAllBytes(Path.of(written.name()));
     ByteBuffer tail =
         ByteBuffer.wrap(original, original.length - 8, 8).slice().order(ByteOrder.LITTLE_ENDIAN);
     int footerStart = original.length - 8 - tail.getInt(0);
     var footer =
         Util.readFileMetaData(new ByteArrayInputStream(original, footerStart, tail.getInt(0)));
-    footer.getRow_groups().getLast().setTotal_compressed_size(3L * original.length);
+    // Some writers state the offset 0 for a chunk without a dictionary.
+    footer
+        .getRow_groups()
+        .forEach(
+            group -> group.getColumns().getFirst().getMeta_data().setDictionary_page_offset(0));
+    footer.getRow_groups().get(1).setTotal_compressed_size(3L * original.length);
     var content = new ByteArrayOutputStream();
     content.write(original, 0, footerStart);
     Util.writeFileMetaData(footer, content);
     tail.putInt(0, content.size() - footerStart);
     content.write(original, original.length - 8, 8);
 
-    InputFile file = createFile("edges", content.toByteArray());
-    assertThat(readEdges(file, RowShape.WEIGHTED_EDGE, Map.of(), 100)).hasSize(2);
+    assertThat(readPoints(createFile("points", content.toByteArray()), Map.of(), 2000))
+        .isEqualTo(LongStream.range(0, 4200).mapToObj(row -> "[" + row + ".0]").toList());
+  }
+
+  @Test
+  void verifiesTheChecksumOfAGzipPage() throws IOException {
+    byte[] page = compressGzip(new byte[8]);
+    page[page.length - 8] ^= 1;
+    var decompressor = new PageCodecs().getDecompressor(CompressionCodecName.GZIP);
+
+    assertThatThrownBy(() -> decompressor.decompress(BytesInput.from(page), 8))
+        .isInstanceOf(ZipException.class);
+  }
+
+  @Test
+  void readsTheNamedIndexOfADataFrameAsItsFirstColumn() throws SQLException {
+    InputFile file =
+        writeQuery(
+            "SELECT 2 AS link, 1 AS page",
+            ", KV_METADATA {pandas: '{\"index_columns\": [\"page\"]}'}");
+
+    assertThat(readEdges(file, RowShape.EDGE, Map.of(), 100)).containsExactly("1|2");
+    assertThat(readEdges(file, RowShape.VERTEX_VALUE, Map.of(), 100)).containsExactly("1|2.0");
+    assertThat(readEdges(file, RowShape.EDGE, Map.of("columns", "1,2"), 100))
+        .containsExactly("2|1");
   }
 
   @Test
@@ -101,9 +137,13 @@ class ParquetCompatibilityTest {
         .containsExactly("[0.0, 0.5, 7.0]", "[1.0, 0.5, 7.0]");
   }
 
-  @Test
-  void skipsTheUnnamedIndexOfADataFrame() throws SQLException {
-    InputFile file = writeQuery("SELECT 1 AS a, 2 AS b, 7 AS __index_level_0__", "");
+  @ParameterizedTest
+  @ValueSource(strings = {"__index_level_0__", "index"})
+  void skipsTheUnnamedIndexOfADataFrameUnlessItHoldsTheIds(String name) throws SQLException {
+    String metadata = ", KV_METADATA {pandas: '{\"index_columns\": [\"%s\"]}'}".formatted(name);
+    InputFile series = writeQuery("SELECT 2 AS b, 7 AS " + name, metadata);
+    assertThat(readEdges(series, RowShape.VERTEX_VALUE, Map.of(), 100)).containsExactly("7|2.0");
+    InputFile file = writeQuery("SELECT 1 AS a, 2 AS b, 7 AS " + name, metadata);
 
     assertThat(readEdges(file, RowShape.EDGE, Map.of(), 100)).containsExactly("1|2");
     assertThat(readPoints(file, Map.of(), 100)).containsExactly("[1.0, 2.0]");
@@ -113,8 +153,9 @@ class ParquetCompatibilityTest {
 
   @Test
   void doesNotReadRowLabelsAsCoordinates() throws SQLException {
-    String metadata = ", KV_METADATA {pandas: '{\"index_columns\": [\"doc\"]}'}";
-    for (String name : List.of("doc", "docId", "Unnamed: 0")) {
+    String metadata =
+        ", KV_METADATA {pandas: '{\"index_columns\": [\"doc\", \"a\\u00f1o\", \"d[x]\"]}'}";
+    for (String name : List.of("doc", "a\u00f1o", "d[x]", "docId", "Unnamed: 0")) {
       InputFile file = writeQuery("SELECT 0.5 AS acid, 7 AS \"%s\"".formatted(name), metadata);
       assertThatThrownBy(() -> readPoints(file, Map.of(), 100))
           .hasMessageContaining("'%s' does not look like a coordinate", name);

@@ -70,7 +70,7 @@ class PointReaderTest {
   }
 
   @Test
-  void asksWhetherNumberedColumnsAboveIntegerRowsAreAHeader() {
+  void rejectsNumberedColumnsThatMayBeAHeader() {
     InputFile file = createFile("0,1,2,3\n9,8,7,6\n");
 
     assertThatThrownBy(() -> readPoints(file, Map.of(), 100)).hasMessageContaining("--header");
@@ -92,7 +92,9 @@ class PointReaderTest {
         "1,2/3|line 2: expected 2 comma-separated columns, but found 1",
         "1,5;2,5|line 1: column 1 is '1,5'",
         "id,x/1,0.5|column 'id' does not look like a coordinate",
-        "0,1/0.5,0.25|--header"
+        "0,1/0.5,0.25|--header",
+        "0/0.5/0.25|--header",
+        "0,1/1,2/2,3|--header"
       })
   void rejectsBadText(String lines, String expectedMessage) {
     assertThatThrownBy(() -> readPoints(createFile(lines.replace('/', '\n')), Map.of(), 100))

@@ -141,6 +141,27 @@ class S3FileStoreTest {
   }
 
   @Test
+  void refusesAPartitionIfListingItsTableIsDenied() throws IOException {
+    putEmptyObjects("limited/day=1/a.parquet", "limited/table/day=1/a.parquet");
+    Map<String, String> environment = new HashMap<>(server.getEnvironment());
+    environment.put("AWS_ACCESS_KEY_ID", "limited-key");
+    var limited = new FileAccess(List.of(ROOT), List.of(), environment);
+
+    assertThatThrownBy(() -> limited.listFiles(ROOT + "/limited/day=1"))
+        .hasMessageContaining("allow listing " + ROOT + "/limited/");
+    assertThat(limited.listFiles(ROOT + "/limited/table/day=1")).hasSize(1);
+  }
+
+  @Test
+  void keepsACompleteOutputWhoseExportWasInterrupted() throws IOException {
+    publishTable(ROOT + "/interrupted", OutputFormat.TSV, 0, 1);
+    putEmptyObjects("interrupted/_stagger-incomplete");
+
+    assertThatThrownBy(() -> StagedOutput.create(files, ROOT + "/interrupted", false, "1"))
+        .hasMessageContaining("pass --overwrite");
+  }
+
+  @Test
   void keepsAPrefixThatAnotherProgramMarkedAsIncomplete() throws IOException {
     putEmptyObjects("foreign/_INCOMPLETE", "foreign/rows.csv");
 

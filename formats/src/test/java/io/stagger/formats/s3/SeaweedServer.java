@@ -24,7 +24,10 @@ final class SeaweedServer implements AutoCloseable {
   private static final String IDENTITIES =
       """
       {"identities": [{"name": "test", "actions": ["Admin", "Read", "List", "Write"],
-        "credentials": [{"accessKey": "test-key", "secretKey": "test-secret"}]}]}
+        "credentials": [{"accessKey": "test-key", "secretKey": "test-secret"}]},
+        {"name": "limited",
+        "actions": ["Read", "List:bucket/root/limited/day=1/*", "List:bucket/root/limited/table/*"],
+        "credentials": [{"accessKey": "limited-key", "secretKey": "test-secret"}]}]}
       """;
 
   private final Process process;

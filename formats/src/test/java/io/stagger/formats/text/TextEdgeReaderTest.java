@@ -19,11 +19,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TextEdgeReaderTest {
@@ -127,7 +125,7 @@ class TextEdgeReaderTest {
   }
 
   @Test
-  void asksWhetherAnUnknownFirstRowIsAHeader() {
+  void rejectsAnUnknownFirstRowThatMayBeAHeader() {
     InputFile file = createFile("origin,link\na.io,b.io\n");
 
     assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 5))
@@ -143,32 +141,34 @@ class TextEdgeReaderTest {
   @ValueSource(
       strings = {
         "0,1\n",
-        "0,1\n0,1\n1,0\n1,0\n",
         "0\t1\n0\t1\n1\t0\n",
-        "0,1\n0,57\n0,12\n",
-        "0,1\n2,3\n1,2\n",
-        "0,1\n57,1\n12,2\n",
-        "0,1\n7,57\n8,12\n",
-        "# edges\n0,1\n57,12\n33,90\n",
+        "# source,target\n0,1\n57,12\n33,90\n",
         "0 1\n57 12\n33 90\n",
         "0\t1\n57\t12\n33\t90\n"
       })
-  void readsZeroOneAsAnEdgeWhereTheFileSupportsIt(String text) {
+  void readsZeroOneAsAnEdgeInTheDefaultFormatOrAfterAComment(String text) {
     assertThat(readText(text, RowShape.EDGE)).startsWith("0|1");
   }
 
-  static Stream<String> listFilesWithAnIsolatedZeroOne() {
-    return Stream.of(
-        "0,1\n0,1\n0,2\n",
-        "0,1\n57,12\n33,0\n",
-        "0 1\na b\nb c\n",
-        "0,1\n1000,1001\n1000,1002\n",
-        "0\t1\n" + "57\t12\n33\t0\n".repeat(8));
+  @ParameterizedTest
+  @ValueSource(strings = {" ", "\t"})
+  void readsZeroOneAboveAnyIntegerPairsInTheDefaultFormat(String separator) {
+    String text = "0 1\n" + "5700 1200\n3300 9000\n".repeat(20);
+
+    assertThat(readText(text.replace(" ", separator), RowShape.EDGE)).hasSize(41);
   }
 
   @ParameterizedTest
-  @MethodSource("listFilesWithAnIsolatedZeroOne")
-  void asksWhetherAnIsolatedZeroOneIsAHeader(String text) {
+  @ValueSource(
+      strings = {
+        "0,1\n0,5\n",
+        "0;1\n1;2\n2;0\n",
+        "0,1\n0,1\n0,2\n",
+        "0,1\n57,12\n33,0\n",
+        "0 1\na b\nb c\n",
+        "0\t1\n0.0\t5.0\n"
+      })
+  void rejectsZeroOneThatMayBeAHeader(String text) {
     assertThatThrownBy(() -> readText(text, RowShape.EDGE))
         .hasMessageContainingAll("pandas", "--header");
     assertThat(readEdges(createFile(text), RowShape.EDGE, Map.of("header", "true"), 5))
@@ -185,8 +185,49 @@ class TextEdgeReaderTest {
         .hasMessageContaining("pandas");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "_c0,_c1",
+        "column_0,column_1",
+        "V1,V2",
+        "node1,node2",
+        "linking-page,linked-page"
+      })
+  void neverReadsColumnNamesAsAnEdgeOfStringIds(String header) {
+    assertThatThrownBy(() -> readText(header + "\na.io,b.io\n", RowShape.EDGE))
+        .hasMessageContaining("may be a header or data");
+  }
+
+  @Test
+  void neverReadsANameAboveNumbersAsAStringId() {
+    assertThatThrownBy(() -> readText("user.name,item.id\na,1\nb,2\n", RowShape.EDGE))
+        .hasMessageContaining("may be a header or data");
+  }
+
+  @Test
+  void readsNumberedNamesAsIdsIfLaterRowsShareTheirPrefix() {
+    assertThat(readText("v0,v1\nv7,v9\n", RowShape.EDGE)).containsExactly("v0|v1", "v7|v9");
+  }
+
+  @Test
+  void rejectsARepeatedHeaderAmongStringIds() {
+    assertThatThrownBy(() -> readText("src,dst\na,b\nsrc,b\nsrc,dst\nb,a\n", RowShape.EDGE))
+        .hasMessageContaining("line 4: the row repeats the header");
+  }
+
+  @Test
+  void neverReadsColumnsInAnOrderThatTheirNamesContradict() {
+    assertThat(readText("weight,a,b\n5,1,2\n", RowShape.WEIGHTED_EDGE)).containsExactly("1|2|5.0");
+    assertThat(readText("weight,id\n5,1\n", RowShape.VERTEX_VALUE)).containsExactly("1|5.0");
+    assertThat(readText("origin,target\n1,2\n", RowShape.EDGE)).containsExactly("1|2");
+    assertThatThrownBy(() -> readText("target,origin\n2,1\n", RowShape.EDGE))
+        .hasMessageContaining("pass --columns SOURCE,TARGET");
+  }
+
   @Test
   void skipsAnIndexColumnUnlessItHoldsTheIds() {
+    assertThat(readText(",src,dst\n0,a,b\n", RowShape.EDGE)).containsExactly("a|b");
     assertThat(readText(",0\n0,7\n", RowShape.VERTEX)).containsExactly("7");
     assertThat(readText(",0\n7,0.5\n", RowShape.VERTEX_VALUE)).containsExactly("7|0.5");
     assertThat(readText(",0,1,2\n0,7,8,0.5\n", RowShape.WEIGHTED_EDGE)).containsExactly("7|8|0.5");
@@ -195,7 +236,7 @@ class TextEdgeReaderTest {
   }
 
   @Test
-  void readsAThirdColumnOnlyWhenTold() {
+  void readsAThirdColumnOnlyWithAnOption() {
     String text = "a,b,w\n1,2,0.5\n";
 
     assertThatThrownBy(() -> readText(text, RowShape.EDGE)).hasMessageContaining("--weighted");
@@ -233,10 +274,11 @@ class TextEdgeReaderTest {
 
       assertThat(readEdges(createFile("input", bytes.toByteArray()), RowShape.EDGE, Map.of(), 7))
           .containsExactly("1|2", "3|4", "1|2", "3|4");
-      InputFile truncated =
-          createFile("input", Arrays.copyOf(bytes.toByteArray(), bytes.size() - 3));
-      assertThatThrownBy(() -> readEdges(truncated, RowShape.EDGE, Map.of(), WHOLE_FILE))
-          .hasMessageContaining("cannot read input");
+      for (int length = stream.length + 1; length < bytes.size(); length++) {
+        InputFile truncated = createFile("input", Arrays.copyOf(bytes.toByteArray(), length));
+        assertThatThrownBy(() -> readEdges(truncated, RowShape.EDGE, Map.of(), WHOLE_FILE))
+            .hasMessageContaining("cannot read input");
+      }
     }
   }
 
