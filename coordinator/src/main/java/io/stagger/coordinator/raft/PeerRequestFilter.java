@@ -7,6 +7,9 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos;
@@ -24,6 +27,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +39,17 @@ import org.jspecify.annotations.Nullable;
  * and an acknowledged entry could be lost.
  */
 final class PeerRequestFilter {
+  /** A request never returns if Ratis has stopped its log writer before that request's write. */
+  private static final int CLOSE_TIMEOUT_SECONDS = 10;
+
   private final PeerIdentity identity;
   private final VoteGuard guard;
   private final LogDirectorySync directorySync;
   private final Supplier<PeerStatus> status;
   private final Consumer<Throwable> failureListener;
   private final SnapshotInstaller snapshotInstaller = new SnapshotInstaller();
+  private final Lock requestLock = new ReentrantLock();
+  private volatile boolean closed;
 
   PeerRequestFilter(
       PeerIdentity identity,
@@ -60,10 +69,13 @@ final class PeerRequestFilter {
     InvocationHandler handler =
         (_, method, arguments) ->
             switch (arguments == null ? null : arguments[0]) {
-              case RequestVoteRequestProto request -> handleVote(server, request);
+              case RequestVoteRequestProto request ->
+                  runExclusively(() -> handleVote(server, request));
               case AppendEntriesRequestProto request ->
-                  CompletableFuture.completedFuture(handleAppend(server, request));
-              case InstallSnapshotRequestProto request -> handleSnapshot(server, request);
+                  CompletableFuture.completedFuture(
+                      runExclusively(() -> handleAppend(server, request)));
+              case InstallSnapshotRequestProto request ->
+                  runExclusively(() -> handleSnapshot(server, request));
               case RaftClientRequest request
                   when request.is(RaftProtos.RaftClientRequestProto.TypeCase.STALEREAD) ->
                   handleStatusRequest(request);
@@ -82,8 +94,31 @@ final class PeerRequestFilter {
     }
   }
 
-  private synchronized RequestVoteReplyProto handleVote(
-      RaftServer server, RequestVoteRequestProto request) throws IOException {
+  /**
+   * Rejects later requests and waits for the running one. Ratis closes without doing so, and a
+   * snapshot would then be written to a directory that this process has unlocked.
+   */
+  void close() throws InterruptedException {
+    closed = true;
+    if (requestLock.tryLock(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      requestLock.unlock();
+    }
+  }
+
+  private <T> T runExclusively(CheckedSupplier<T, IOException> handler) throws IOException {
+    requestLock.lock();
+    try {
+      if (closed) {
+        throw new IOException("%s is closed".formatted(identity.value()));
+      }
+      return handler.get();
+    } finally {
+      requestLock.unlock();
+    }
+  }
+
+  private RequestVoteReplyProto handleVote(RaftServer server, RequestVoteRequestProto request)
+      throws IOException {
     checkRecipient(request.getServerRequest());
     checkCandidate(request);
     RequestVoteReplyProto reply = server.requestVote(request);
@@ -96,8 +131,8 @@ final class PeerRequestFilter {
   }
 
   /** The gRPC transport calls only the asynchronous form. */
-  private synchronized AppendEntriesReplyProto handleAppend(
-      RaftServer server, AppendEntriesRequestProto request) throws IOException {
+  private AppendEntriesReplyProto handleAppend(RaftServer server, AppendEntriesRequestProto request)
+      throws IOException {
     checkLeader(request.getServerRequest(), request.getLeaderTerm());
     try {
       AppendEntriesReplyProto reply = server.appendEntries(request);
@@ -114,7 +149,7 @@ final class PeerRequestFilter {
     }
   }
 
-  private synchronized InstallSnapshotReplyProto handleSnapshot(
+  private InstallSnapshotReplyProto handleSnapshot(
       RaftServer server, InstallSnapshotRequestProto request) throws IOException {
     checkLeader(request.getServerRequest(), request.getLeaderTerm());
     return snapshotInstaller.installChunk(server, request);

@@ -33,6 +33,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
   private final ConfigurationBackup configurationBackup;
   private final Runnable roleListener;
   private final Consumer<Throwable> failureListener;
+  private final PeerRequestFilter filter;
   private final RaftServer server;
 
   /**
@@ -58,7 +59,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
         storageDirectory.resolve(RatisProperties.GROUP_ID.getUuid().toString(), "current");
     directorySync = new LogDirectorySync(logDirectory);
     configurationBackup = new ConfigurationBackup(logDirectory);
-    var filter =
+    filter =
         new PeerRequestFilter(identity, guard, directorySync, this::getPeerStatus, this::onFailure);
     server =
         RaftServer.newBuilder()
@@ -217,6 +218,10 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
 
   @Override
   public void close() throws IOException {
-    server.close();
+    try (server) {
+      filter.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

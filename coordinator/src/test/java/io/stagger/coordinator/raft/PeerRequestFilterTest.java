@@ -18,6 +18,7 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -64,6 +65,8 @@ class PeerRequestFilterTest {
   @TempDir Path root;
   @AutoClose private RaftServer server;
   private RaftServer.Division division;
+  private PeerRequestFilter filter;
+  private Runnable onPause = () -> {};
 
   /** Loads a snapshot without files, at {@link #SNAPSHOT}. */
   private final class EmptyStateMachine extends BaseStateMachine {
@@ -77,6 +80,7 @@ class PeerRequestFilterTest {
 
     @Override
     public void pause() {
+      onPause.run();
       snapshot = new FileListSnapshotInfo(List.of(), SNAPSHOT);
     }
 
@@ -108,7 +112,7 @@ class PeerRequestFilterTest {
             16);
     var guard = new VoteGuard(1);
     guard.compareLogs(List.of(), false);
-    var filter =
+    filter =
         new PeerRequestFilter(
             new PeerIdentity("follower"),
             guard,
@@ -172,9 +176,7 @@ class PeerRequestFilterTest {
   void snapshotOfADeposedLeaderLeavesTheConfigurationUnchanged() throws IOException {
     assertThat(appendEntries(2, TermIndex.valueOf(1, 0), 1)).isTrue();
     var request =
-        InstallSnapshotRequestProto.newBuilder()
-            .setServerRequest(HEADER)
-            .setLeaderTerm(1)
+        createSnapshotRequest(1)
             .setSnapshotChunk(InstallSnapshotRequestProto.SnapshotChunkProto.getDefaultInstance())
             .setLastRaftConfigurationLogEntryProto(
                 LogEntryProto.newBuilder()
@@ -188,8 +190,7 @@ class PeerRequestFilterTest {
 
   @Test
   void snapshotChunkOutOfOrderLeavesNoOperationOutstanding() {
-    var request =
-        InstallSnapshotRequestProto.newBuilder().setServerRequest(HEADER).setLeaderTerm(1);
+    var request = createSnapshotRequest(1);
     request.getSnapshotChunkBuilder().setRequestIndex(3);
     assertThat(catchThrowable(() -> server.installSnapshot(request.build())))
         .isInstanceOf(IOException.class);
@@ -200,8 +201,7 @@ class PeerRequestFilterTest {
   @Test
   void snapshotTruncatesALongerLogOnlyIfItConflicts() throws IOException {
     assertThat(appendEntries(1, TermIndex.valueOf(1, 0), 40)).isTrue();
-    var request =
-        InstallSnapshotRequestProto.newBuilder().setServerRequest(HEADER).setLeaderTerm(2);
+    var request = createSnapshotRequest(2);
     request.getSnapshotChunkBuilder().setTermIndex(TermIndex.valueOf(1, 15).toProto());
     server.installSnapshot(request.build());
     assertThat(division.getRaftLog().getLastEntryTermIndex().getIndex()).isEqualTo(40);
@@ -214,8 +214,7 @@ class PeerRequestFilterTest {
   @Test
   void snapshotTruncatesTheLogOnlyInTheTermOfItsSender() throws IOException {
     assertThat(appendEntries(1, TermIndex.valueOf(1, 0), 40)).isTrue();
-    var request =
-        InstallSnapshotRequestProto.newBuilder().setServerRequest(HEADER).setLeaderTerm(2);
+    var request = createSnapshotRequest(2);
     request.getSnapshotChunkBuilder().setTermIndex(TermIndex.valueOf(2, 31).toProto());
     server.installSnapshot(request.build());
     assertThat(termsAtTruncation).containsExactly(2L);
@@ -225,11 +224,31 @@ class PeerRequestFilterTest {
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void appendSucceedsAfterASnapshotThatEndsWithinTheLog() throws IOException {
     assertThat(appendEntries(1, TermIndex.valueOf(1, 0), 40)).isTrue();
-    var request =
-        InstallSnapshotRequestProto.newBuilder().setServerRequest(HEADER).setLeaderTerm(1);
+    var request = createSnapshotRequest(1);
     request.getSnapshotChunkBuilder().setTermIndex(SNAPSHOT.toProto()).setDone(true);
     server.installSnapshot(request.build());
     assertThat(appendEntries(1, TermIndex.valueOf(1, 40), 1)).isTrue();
+  }
+
+  @Test
+  void closeWaitsForTheRunningSnapshotAndRejectsLaterRequests() throws Exception {
+    var closing =
+        new FutureTask<>(() -> {
+          filter.close();
+          return division.getRaftLog().getSnapshotIndex();
+        });
+    onPause =
+        () -> {
+          Thread thread = Thread.ofPlatform().start(closing);
+          RaftCluster.waitUntil(
+              () -> closing.isDone() || thread.getState() == Thread.State.TIMED_WAITING);
+        };
+    var request = createSnapshotRequest(1);
+    request.getSnapshotChunkBuilder().setTermIndex(SNAPSHOT.toProto()).setDone(true);
+    server.installSnapshot(request.build());
+    assertThat(closing.get()).isEqualTo(SNAPSHOT.getIndex());
+    assertThat(catchThrowable(() -> appendEntries(1, SNAPSHOT, 1)))
+        .hasMessage("follower is closed");
   }
 
   @Test
@@ -249,6 +268,12 @@ class PeerRequestFilterTest {
     assertThat(catchThrowable(() -> server.appendEntriesAsync(request.build())))
         .isNotNull()
         .isIn(failures);
+  }
+
+  private static InstallSnapshotRequestProto.Builder createSnapshotRequest(long leaderTerm) {
+    return InstallSnapshotRequestProto.newBuilder()
+        .setServerRequest(HEADER)
+        .setLeaderTerm(leaderTerm);
   }
 
   /** The request starts when a second one is submitted. */
