@@ -133,6 +133,8 @@
               <importPath>${maven.multiModuleProjectDirectory}/transport/src/main/protobuf</importPath>
             </importPaths>
             <ignoreProjectDependencies>true</ignoreProjectDependencies>
+            <!-- With protobuf.compiler.incremental=false, deletes the classes of removed messages. -->
+            <cleanOutputDirectories>true</cleanOutputDirectories>
           </configuration>
           <executions>
             <execution>

@@ -59,7 +59,13 @@ build_module() {
     is_build_stale "${inputs[@]}" || exit 0
     echo "Building Stagger in $STAGGER_HOME"
     cd "$STAGGER_HOME"
-    ./mvnw -B -q -T 1C -Dlint.skip -Dmaven.test.skip -pl "$1" -am package </dev/null 9>&-
+    # An incremental build would keep the class of a removed message, which no longer compiles.
+    incremental=true
+    for schema in */src/main/protobuf/stagger{,/*}; do
+      if [[ $schema -nt ${inputs[0]} ]]; then incremental=false; fi
+    done
+    ./mvnw -B -q -T 1C -Dlint.skip -Dmaven.test.skip -Dprotobuf.compiler.incremental=$incremental \
+      -pl "$1" -am package </dev/null 9>&-
   ) >&2 9>"$STAGGER_HOME/target/build.lock"
 }
 
