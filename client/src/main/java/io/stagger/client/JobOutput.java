@@ -1,5 +1,6 @@
 package io.stagger.client;
 
+import io.stagger.formats.output.ExportOptions;
 import java.util.Map;
 
 /**
@@ -14,11 +15,8 @@ public record JobOutput(String location, Map<String, String> options, boolean ov
     options = Map.copyOf(options);
   }
 
-  /**
-   * Returns whether each worker writes its parts to its own disk, by the option {@code on-workers}.
-   */
   boolean isOnWorkers() {
-    return Boolean.parseBoolean(options.get("on-workers"));
+    return ExportOptions.parse(options).onWorkers();
   }
 
   public static JobOutput of(String location) {

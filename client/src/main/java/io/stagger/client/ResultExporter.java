@@ -11,6 +11,7 @@ import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
 import io.stagger.client.model.OpenResult;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.formats.output.StagedOutput;
@@ -86,8 +87,8 @@ final class ResultExporter {
 
   private JobStatus exportToWorkerDisks() {
     Map<String, String> options = new TreeMap<>(output.options());
-    options.put("overwrite", Boolean.toString(output.overwrite()));
-    options.put("job-json", Json.formatIndented(job) + "\n");
+    options.put(ExportOptions.OVERWRITE, Boolean.toString(output.overwrite()));
+    options.put(ExportOptions.JOB_JSON, Json.formatIndented(job) + "\n");
     JobStatus export =
         runExportJob(JobSubmitter.resolveLocation(output.location()), options, _ -> false);
     if (export.state() != JobState.COMPLETE) {

@@ -2,6 +2,7 @@ package io.stagger.cli.job;
 
 import io.stagger.api.StaggerException;
 import io.stagger.client.JobOutput;
+import io.stagger.formats.output.ExportOptions;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +36,10 @@ final class OutputOptions {
     }
     Map<String, String> options = new HashMap<>();
     if (format != null) {
-      options.put("format", format);
+      options.put(ExportOptions.FORMAT, format);
     }
     if (onWorkers) {
-      options.put("on-workers", "true");
+      options.put(ExportOptions.ON_WORKERS, "true");
     }
     return new JobOutput(location, options, overwrite);
   }

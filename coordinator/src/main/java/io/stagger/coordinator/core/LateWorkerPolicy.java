@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.WorkerTable;
+import io.stagger.formats.output.ExportOptions;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.StageKind;
@@ -67,8 +68,7 @@ final class LateWorkerPolicy {
 
   /** An export to a shared location hedges each task in a second failure domain. */
   private static int getToleratedDomainCount(JobSpec spec) {
-    return spec.hasExport()
-            && !Boolean.parseBoolean(spec.getExport().getOptionsMap().get("on-workers"))
+    return spec.hasExport() && !ExportOptions.parse(spec.getExport().getOptionsMap()).onWorkers()
         ? 1
         : 0;
   }

@@ -9,6 +9,7 @@ import io.stagger.client.model.InputKind;
 import io.stagger.client.model.JobSubmission;
 import io.stagger.client.model.ListingSubmission;
 import io.stagger.client.model.Sync;
+import io.stagger.formats.output.ExportOptions;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.ExportSpec;
@@ -33,9 +34,13 @@ final class JobSpecs {
   private static final Set<String> INPUT_OPTIONS =
       Set.of("columns", "delimiter", "header", "ids", "undirected", "weighted");
   private static final Set<String> EXPORT_OPTIONS =
-      Set.of("format", "job-json", "on-workers", "overwrite");
+      Set.of(
+          ExportOptions.FORMAT,
+          ExportOptions.JOB_JSON,
+          ExportOptions.ON_WORKERS,
+          ExportOptions.OVERWRITE);
   private static final List<String> BOOLEAN_OPTIONS =
-      List.of("on-workers", "overwrite", "undirected");
+      List.of(ExportOptions.ON_WORKERS, ExportOptions.OVERWRITE, "undirected");
 
   private JobSpecs() {}
 

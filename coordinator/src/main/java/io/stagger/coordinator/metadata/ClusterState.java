@@ -10,7 +10,9 @@ import io.stagger.transport.proto.StageKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the coordinators replicate. Only this package changes it. */
@@ -23,6 +25,7 @@ public final class ClusterState {
   private final JobTable jobs = new JobTable(blocks);
   private final Map<String, DatasetRecord> datasets = new TreeMap<>();
   private final Map<Long, LeaseRecord> leases = new TreeMap<>();
+  private final Set<Long> outputPathHashes = new TreeSet<>();
   private long version;
   private long nextScope;
   private long entryMillis;
@@ -37,6 +40,7 @@ public final class ClusterState {
     snapshot.getDatasetsList().forEach(state::addDataset);
     snapshot.getLeasesList().forEach(state::putLease);
     snapshot.getBlocksList().forEach(state.blocks::restoreHolders);
+    state.outputPathHashes.addAll(snapshot.getOutputPathHashesList());
     return state;
   }
 
@@ -58,6 +62,7 @@ public final class ClusterState {
         .addAllDatasets(datasets.values())
         .addAllLeases(leases.values())
         .addAllBlocks(blocks.snapshotHolders())
+        .addAllOutputPathHashes(outputPathHashes)
         .build();
   }
 
@@ -135,6 +140,15 @@ public final class ClusterState {
 
   long allocateScope() {
     return nextScope++;
+  }
+
+  /** Records that an export publishes an output on the hosts' own disks. */
+  void addOutputPathHash(long pathHash) {
+    outputPathHashes.add(pathHash);
+  }
+
+  List<Long> listOutputPathHashes() {
+    return List.copyOf(outputPathHashes);
   }
 
   boolean hasDataset(String name) {

@@ -89,6 +89,9 @@ public final class CommitRule {
     if (manifest.hasEstimate()) {
       job.setReservation(manifest.getEstimate());
     }
+    if (manifest.hasOutputPathHash()) {
+      state.addOutputPathHash(manifest.getOutputPathHash());
+    }
     boolean accepted =
         job.getAccepted() || job.getStagesList().stream().noneMatch(CommitRule::needsInputFiles);
     state.getJobs().putJob(job.setAccepted(accepted));

@@ -11,7 +11,7 @@ public enum OutputFormat {
 
   /** Reads the option {@code format}. */
   public static OutputFormat parse(Map<String, String> options) {
-    String name = options.getOrDefault("format", TSV.getExtension());
+    String name = options.getOrDefault(ExportOptions.FORMAT, TSV.getExtension());
     for (OutputFormat format : values()) {
       if (format.getExtension().equals(name)) {
         return format;

@@ -3,6 +3,7 @@ package io.stagger.testing.simulator;
 import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.core.Coordinator;
 import io.stagger.coordinator.core.CoordinatorSettings;
+import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.simulation.SimulatedNetwork;
 import io.stagger.simulation.SimulatedProcess;
@@ -153,6 +154,10 @@ final class SimulatedCluster {
 
     ClusterService getService() {
       return Objects.requireNonNull(coordinator).getService();
+    }
+
+    ClusterState getState() {
+      return Objects.requireNonNull(coordinator).getState();
     }
 
     private boolean claimsLeadership() {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.core.CoordinatorSettings;
+import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.WorkerState;
 import io.stagger.coordinator.proto.WorkerView;
+import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.simulation.Simulator;
 import io.stagger.testing.disk.SimulatedDisk;
@@ -27,6 +29,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -350,6 +353,57 @@ class CoordinatorScenarioTest {
     assertThat(rows)
         .doesNotHaveDuplicates()
         .hasSize((int) job.getSummary().getMetricsOrThrow("vertexCount"));
+  }
+
+  @Test
+  void aCancelledExportOnWorkersLeavesNoStagingDirectory(@TempDir Path directory) {
+    startCluster(4, 1L << 32);
+    String exportId =
+        submitExportOnWorkers(awaitEnd(submitJob(workload.createSpec())), directory.resolve("out"));
+    simulator.runUntil(
+        () -> Objects.requireNonNull(directory.toFile().list()).length > 0, Duration.ofSeconds(1));
+    cluster.listWorkers().forEach(worker -> worker.getProcess().pause());
+    client.call(service -> service.cancelJob(exportId));
+    assertThat(directory).isDirectoryContaining("glob:**/.stagger-staging-*");
+
+    cluster.listWorkers().forEach(worker -> worker.getProcess().resume());
+    simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void anExportWithoutAHostLearnsThePathsOfEarlierOutputs(@TempDir Path directory) {
+    startCluster(4, 1L << 32);
+    JobView job = awaitEnd(submitJob(workload.createSpec()));
+    awaitEnd(submitExportOnWorkers(job, directory.resolve("first")));
+    cluster.listWorkers().get(3).losePower();
+    simulator.runFor(Duration.ofSeconds(4));
+
+    submitExportOnWorkers(job, directory.resolve("second"));
+    ClusterState state = cluster.findLeader().getState();
+    simulator.runUntil(() -> !state.getJobs().listRunningStages().isEmpty(), Duration.ofSeconds(1));
+
+    assertThat(
+            state
+                .getJobs()
+                .listRunningStages()
+                .getFirst()
+                .getAssignment()
+                .getOutputPathHashesList())
+        .hasSize(1)
+        .isEqualTo(
+            ClusterState.fromSnapshot(state.toSnapshot()).toSnapshot().getOutputPathHashesList());
+  }
+
+  private String submitExportOnWorkers(JobView job, Path output) {
+    return submitJob(
+        JobSpec.newBuilder()
+            .setExport(
+                ExportSpec.newBuilder()
+                    .setSourceJobId(job.getId())
+                    .setLocation(output.toString())
+                    .putOptions(ExportOptions.ON_WORKERS, "true")));
   }
 
   private String submitOnDirectory(Path directory) {

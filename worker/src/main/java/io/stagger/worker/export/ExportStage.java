@@ -5,6 +5,7 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.api.result.ResultPart;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.transport.proto.ExportSpec;
@@ -65,7 +66,7 @@ public final class ExportStage implements Stage {
   /** Returns the stage for the option {@code on-workers} of the export. */
   public static Stage createStage(StageContext context) {
     ExportSpec spec = context.getAssignment().getSpec().getExport();
-    return Boolean.parseBoolean(spec.getOptionsMap().get("on-workers"))
+    return ExportOptions.parse(spec.getOptionsMap()).onWorkers()
         ? new WorkerDiskExportStage(context)
         : new ExportStage(context);
   }

@@ -1,12 +1,11 @@
 package io.stagger.worker.input;
 
 import com.google.protobuf.ByteString;
-import io.stagger.api.ErrorCode;
-import io.stagger.api.StaggerException;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
@@ -20,18 +19,19 @@ import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.stage.StageContext;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 
 /** Lists the inputs as one host sees them. The root also lists S3 and uploaded files, for all. */
 final class HostLister {
+  private static final int CHECKSUM_BUFFER_BYTES = 256 * 1024;
+
   private final StageContext context;
   private final List<InputSpec> specs;
   private final Hosts hosts;
@@ -67,6 +67,25 @@ final class HostLister {
         });
   }
 
+  /**
+   * Adds to {@code own} the checksums of its files that have unequal times in {@code merged}.
+   * Blocks.
+   */
+  Listing addChecksums(Listing own, Listing merged) {
+    Set<String> names = ListingRules.listDoubtfulCopies(merged);
+    Listing.Builder listing = own.toBuilder();
+    for (ListedInput.Builder input : listing.getInputsBuilderList()) {
+      for (ListedFile.Builder file : input.getFilesBuilderList()) {
+        if (names.contains(file.getName())) {
+          file.setChecksum(
+              computeChecksum(
+                  files.getFile(file.getName(), file.getSize(), file.getFingerprint())));
+        }
+      }
+    }
+    return listing.build();
+  }
+
   private ListedInput listInput(InputSpec spec) {
     ListedInput.Builder input = ListedInput.newBuilder();
     if (!isLocalPath(spec) && member != MemberTree.ROOT) {
@@ -99,21 +118,31 @@ final class HostLister {
               .setHosts(hostSet));
     }
     if (isLocalPath(spec) && !found.isEmpty()) {
-      input.setFirstFileIdentity(readFileIdentity(Path.of(found.getFirst().name())));
+      input.setFirstFileIdentity(computeIdentity(spec.getLocation(), found.getFirst()));
     }
     return input.setVisible(true).build();
   }
 
-  /** Clients of a network file system agree on this value. No copy can preserve a change time. */
-  private static long readFileIdentity(Path file) {
+  private static long computeIdentity(String location, InputFile file) {
     try {
-      long changeNanos =
-          ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
-      return HashCommon.mix((Long) Files.getAttribute(file, "unix:ino")) ^ changeNanos;
+      return FileIdentity.THIS_MACHINE.computeHash(Path.of(location), Path.of(file.name()));
     } catch (IOException e) {
-      throw new StaggerException(
-          ErrorCode.INVALID_INPUT, "cannot read %s: %s".formatted(file, e), e);
+      throw InputFile.createReadError(file.name(), e);
     }
+  }
+
+  private static int computeChecksum(InputFile file) {
+    CRC32C checksum = new CRC32C();
+    ByteBuffer buffer = ByteBuffer.allocate(CHECKSUM_BUFFER_BYTES);
+    try (ByteSource source = file.opener().open()) {
+      for (long position = 0; position < file.size(); position += buffer.capacity()) {
+        source.read(position, buffer.clear());
+        checksum.update(buffer.flip());
+      }
+    } catch (IOException e) {
+      throw InputFile.createReadError(file.name(), e);
+    }
+    return (int) checksum.getValue();
   }
 
   /** Adds the properties of the main input's first file with rows, from {@code fileIndex} on. */

@@ -148,7 +148,8 @@ public final class InputListing {
   public byte[] computeDigest() throws NoSuchAlgorithmException {
     MessageDigest digest = MessageDigest.getInstance("SHA-256");
     streamFiles()
-        .forEach(file -> digest.update(file.toBuilder().clearHosts().build().toByteArray()));
+        .map(file -> ListingRules.copyStableFields(file).setModifiedNanos(file.getModifiedNanos()))
+        .forEach(file -> digest.update(file.build().toByteArray()));
     return digest.digest();
   }
 

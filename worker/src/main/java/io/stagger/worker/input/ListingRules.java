@@ -15,7 +15,9 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Merges the listings of hosts, and rejects a listing that may be only a part of the input. */
@@ -55,7 +57,9 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
   }
 
   private ListedFile mergeFiles(ListedFile first, ListedFile second) {
-    if (first.getSize() != second.getSize() || first.getFingerprint() != second.getFingerprint()) {
+    if (first.getSize() != second.getSize()
+        || first.getFingerprint() != second.getFingerprint()
+        || first.getChecksum() != second.getChecksum()) {
       throw StaggerException.invalidInput(
           "%s has different content on hosts %s and %s; give each shard its own file name"
               .formatted(
@@ -66,7 +70,28 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
     return first.toBuilder()
         .setHosts(Hosts.mergeSets(first.getHosts(), second.getHosts()))
         .setModifiedNanos(Math.max(first.getModifiedNanos(), second.getModifiedNanos()))
+        .setHasUnequalTimes(
+            first.getHasUnequalTimes()
+                || second.getHasUnequalTimes()
+                || first.getModifiedNanos() != second.getModifiedNanos())
         .build();
+  }
+
+  /** Returns the names whose files may differ between hosts outside the fingerprint's samples. */
+  static Set<String> listDoubtfulCopies(Listing merged) {
+    return merged.getInputsList().stream()
+        .flatMap(input -> input.getFilesList().stream())
+        .filter(ListedFile::getHasUnequalTimes)
+        .map(ListedFile::getName)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the fields of {@code file} that do not depend on the hosts that have listed it. */
+  static ListedFile.Builder copyStableFields(ListedFile file) {
+    return ListedFile.newBuilder()
+        .setName(file.getName())
+        .setSize(file.getSize())
+        .setFingerprint(file.getFingerprint());
   }
 
   /** Returns the checkpoint of the merged listing of all hosts, or throws if it is unusable. */
@@ -156,7 +181,7 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
     ListingCheckpoint.Builder checkpoint = ListingCheckpoint.newBuilder();
     for (ListedInput input : listing.getInputsList()) {
       for (ListedFile file : input.getFilesList()) {
-        digest.update(file.toBuilder().clearHosts().clearModifiedNanos().build().toByteArray());
+        digest.update(copyStableFields(file).build().toByteArray());
         checkpoint.setFileCount(checkpoint.getFileCount() + 1);
         checkpoint.setTotalBytes(checkpoint.getTotalBytes() + file.getSize());
       }

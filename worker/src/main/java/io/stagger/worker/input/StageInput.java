@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * One member's access to the input files of a stage. Runs on the event loop.
  *
  * <p>One member of each host lists the inputs, and the listings merge on their way up the {@link
- * MemberTree}. The root commits the result as the checkpoint with sequence 0, and sends it down.
+ * MemberTree}. If copies of a file may differ, a second pass compares their checksums. The root
+ * commits the result as the checkpoint with sequence 0, and sends it down.
  */
 public final class StageInput {
   private static final int SPLITS_PER_THREAD = 16;
@@ -32,6 +33,8 @@ public final class StageInput {
 
   private record Callbacks(
       Function<InputListing, ResourceEstimate> estimator, Consumer<InputListing> onListed) {}
+
+  private record Merged(ByteBuffer encoded, boolean hasDoubtfulCopies) {}
 
   private record Committed(Listing listing, InputListing plan) {}
 
@@ -42,9 +45,12 @@ public final class StageInput {
   private final Hosts hosts;
   private final ListingRules rules;
   private final SplitResolver resolver;
+  private final HostLister lister;
   private final List<Listing> partialListings = new ArrayList<>();
   private final List<Consumer<WorkQueue<FileRange>>> earlyMessages = new ArrayList<>();
   private @Nullable Callbacks callbacks;
+  private @Nullable Listing ownListing;
+  private boolean hasChecksums;
   private @Nullable Committed committed;
   private @Nullable WorkQueue<FileRange> queue;
 
@@ -58,6 +64,7 @@ public final class StageInput {
     hosts = new Hosts(context.getAssignment().getMembersList());
     rules = new ListingRules(context.getAssignment(), List.copyOf(specs), hosts);
     resolver = new SplitResolver(context, rules.specs());
+    lister = new HostLister(context, rules.specs(), hosts, resolver);
   }
 
   /**
@@ -69,17 +76,27 @@ public final class StageInput {
       Function<InputListing, ResourceEstimate> estimator, Consumer<InputListing> onListed) {
     callbacks = new Callbacks(estimator, onListed);
     if (isLister(member)) {
-      new HostLister(context, rules.specs(), hosts, resolver).listInputs(this::addPartialListing);
+      lister.listInputs(listing -> {
+        ownListing = listing;
+        addPartialListing(listing);
+      });
     }
   }
 
   public void onMessage(int sender, InputMessage message, ByteBuffer payload) {
     if (message.hasPartialListing()) {
       context.runBlocking(() -> Listing.parseFrom(payload), this::addPartialListing);
-    } else if (message.hasCommittedListing()) {
-      for (int child : tree.listChildren(member)) {
-        context.send(child, wrapper.apply(message), payload.duplicate());
+    } else if (message.hasChecksumRequest()) {
+      sendToChildren(message, payload);
+      hasChecksums = true;
+      Listing own = ownListing;
+      if (own != null) {
+        context.runBlocking(
+            () -> lister.addChecksums(own, Listing.parseFrom(payload.duplicate())),
+            this::addPartialListing);
       }
+    } else if (message.hasCommittedListing()) {
+      sendToChildren(message, payload);
       context.compute("plan splits", () -> planSplits(payload), this::onCommitted);
     } else if (queue == null) {
       earlyMessages.add(created -> SplitStealing.deliverMessage(created, sender, message));
@@ -110,6 +127,12 @@ public final class StageInput {
         split -> onSplit.accept(new InputSplit(range.getInputIndex(), split)));
   }
 
+  private void sendToChildren(InputMessage message, ByteBuffer payload) {
+    for (int child : tree.listChildren(member)) {
+      context.send(child, wrapper.apply(message), payload.duplicate());
+    }
+  }
+
   private boolean isLister(int candidate) {
     return candidate == MemberTree.ROOT
         || (hosts.isLister(candidate) && rules.specs().stream().anyMatch(HostLister::isLocalPath));
@@ -124,17 +147,31 @@ public final class StageInput {
     if (partialListings.size() < reportingChildCount + (isLister(member) ? 1 : 0)) {
       return;
     }
+    List<Listing> listings = List.copyOf(partialListings);
+    partialListings.clear();
     context.compute(
         "merge listings",
-        () -> ByteBuffer.wrap(rules.mergeListings(partialListings).toByteArray()),
-        merged -> {
-          if (member == MemberTree.ROOT) {
-            commitListing(merged);
-          } else {
-            InputMessage message = InputMessage.newBuilder().setPartialListing(true).build();
-            context.send(tree.getParent(member), wrapper.apply(message), merged);
-          }
-        });
+        () -> {
+          Listing merged = rules.mergeListings(listings);
+          return new Merged(
+              ByteBuffer.wrap(merged.toByteArray()),
+              !ListingRules.listDoubtfulCopies(merged).isEmpty());
+        },
+        this::onMerged);
+  }
+
+  private void onMerged(Merged merged) {
+    if (member != MemberTree.ROOT) {
+      InputMessage message = InputMessage.newBuilder().setPartialListing(true).build();
+      context.send(tree.getParent(member), wrapper.apply(message), merged.encoded());
+    } else if (merged.hasDoubtfulCopies()
+        && !hasChecksums
+        && !context.getAssignment().getSpec().getListingOnly()) {
+      onMessage(
+          member, InputMessage.newBuilder().setChecksumRequest(true).build(), merged.encoded());
+    } else {
+      commitListing(merged.encoded());
+    }
   }
 
   private void commitListing(ByteBuffer encoded) {

@@ -59,6 +59,7 @@ final class AttemptTable {
             .toList();
     for (StageAttempt attempt : ended) {
       attempt.close();
+      attempt.closeResources();
       finalReports.add(attempt.takeReport());
       attempts.remove(attempt.getAssignment().getAttemptId());
       String jobId = attempt.getAssignment().getJobId();

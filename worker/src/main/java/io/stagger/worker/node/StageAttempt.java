@@ -67,6 +67,7 @@ final class StageAttempt implements StageContext {
   private final AttemptBlocks blocks;
   private final AttemptReport.Builder report = AttemptReport.newBuilder();
   private final List<Runnable> eventsBeforeStart = new ArrayList<>();
+  private final List<AutoCloseable> resources = new ArrayList<>();
   private Placement placement;
   private @Nullable JobParameters parameters;
   private @Nullable Algorithm algorithm;
@@ -203,6 +204,28 @@ final class StageAttempt implements StageContext {
     } catch (RuntimeException e) {
       LOG.warn("attempt {} failed while closing", assignment.getAttemptId(), e);
     }
+  }
+
+  /** The leader has ended the attempt, so no failure of another member counts any more. */
+  void closeResources() {
+    for (AutoCloseable resource : resources) {
+      environment
+          .blockingPool()
+          .submit(
+              () -> {
+                resource.close();
+                return resource;
+              },
+              _ -> {},
+              cause ->
+                  LOG.warn(
+                      "attempt {} failed to close a resource", assignment.getAttemptId(), cause));
+    }
+  }
+
+  @Override
+  public void closeAfterAttempt(AutoCloseable resource) {
+    resources.add(resource);
   }
 
   @Override

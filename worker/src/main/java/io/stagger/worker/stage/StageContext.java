@@ -88,6 +88,9 @@ public interface StageContext {
   /** Runs a task that mostly waits for a file or an object store, on an I/O thread. */
   <T> void runBlocking(Callable<T> task, Consumer<T> onResult);
 
+  /** Closes {@code resource} on an I/O thread, once the leader has ended the attempt. */
+  void closeAfterAttempt(AutoCloseable resource);
+
   /** Counts {@code nanos} of compute time whose result was thrown away. */
   void recordDiscardedWork(long nanos);
 

@@ -6,6 +6,7 @@ import io.stagger.api.graph.VertexIds;
 import io.stagger.api.result.ResultCodec;
 import io.stagger.api.result.ResultPart;
 import io.stagger.api.result.ResultValues;
+import io.stagger.files.FileOperations;
 import io.stagger.formats.npy.NpyArray;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.transport.proto.BlockRef;
@@ -40,6 +41,7 @@ class ExportStageTest {
   private static final int ROW_COUNT = BLOCK_COUNT * ROWS_PER_BLOCK;
 
   @TempDir Path directory;
+  private final List<Long> earlierPathHashes = new ArrayList<>();
   private final StageHarness harness = new StageHarness(3, MEMBER_COUNT);
 
   @ParameterizedTest
@@ -103,6 +105,20 @@ class ExportStageTest {
   }
 
   @Test
+  void anOutputThatOnlyAnAbsentHostStillHoldsIsNotReplaced() throws IOException {
+    startDiskExport("first", member -> "disk-" + member);
+    harness.awaitFinalCommit();
+    earlierPathHashes.add(harness.listCommits().getFirst().manifest().getOutputPathHash());
+    for (int member = 0; member < MEMBER_COUNT; member++) {
+      FileOperations.deleteTree(directory.resolve("disk-" + member));
+    }
+
+    startDiskExport("second", member -> "./disk-" + member, "host-down");
+
+    assertThat(harness.awaitFailure().getMessage()).contains("no worker answers in [host-down]");
+  }
+
+  @Test
   void anAbsentHostDoesNotPreventReplacingASharedOutput() {
     for (String jobId : List.of("first", "second")) {
       startDiskExport(jobId, _ -> "shared", "host-down");
@@ -143,7 +159,9 @@ class ExportStageTest {
             .putOptions("overwrite", "true")
             .putOptions("job-json", "{\"id\": \"" + jobId + "\", \"globalRounds\": 1}");
     harness.startAttempt(
-        createAssignment(harness, spec).addAllAbsentHosts(List.of(absentHosts)),
+        createAssignment(harness, spec)
+            .addAllAbsentHosts(List.of(absentHosts))
+            .addAllOutputPathHashes(earlierPathHashes),
         context ->
             new WorkerDiskExportStage(
                 replaceLocation(

@@ -16,14 +16,19 @@ import io.stagger.worker.node.StageHarness;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StageInputTest {
   private static final int FILE_BYTES = 100_000;
@@ -54,6 +59,61 @@ class StageInputTest {
 
     assertThat(readCountsByByte).containsOnly(1);
     assertThat(slowMemberBytes).isLessThan(FILE_BYTES / memberCount / 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void comparesAllBytesOfCopiesWithUnequalTimes(boolean areEqual) {
+    int memberCount = 7;
+    Path file = directory.resolve("edges.tsv");
+    String content = "a.io\tb.io\n".repeat(FILE_BYTES / 10);
+    // No sample of the fingerprint covers this offset.
+    String lastContent =
+        new StringBuilder(content).replace(20_000, 20_001, areEqual ? "a" : "c").toString();
+    StageHarness harness = new StageHarness(memberCount, memberCount, 1, 2);
+    JobSpec.Builder spec =
+        JobSpec.newBuilder().setInput(InputSpec.newBuilder().setLocation(file.toString()));
+
+    harness.startAttempt(
+        StageAssignment.newBuilder().setKind(StageKind.STAGE_KIND_IMPORT).setSpec(spec),
+        context ->
+            new ReadingStage(
+                addPrivateFile(
+                    context,
+                    file,
+                    context.getMemberIndex() == memberCount - 1 ? lastContent : content)));
+
+    if (areEqual) {
+      harness.runUntil(() -> exhaustedThreadCount == memberCount);
+      assertThat(readCountsByByte).containsOnly(1);
+    } else {
+      assertThat(harness.awaitFailure().getMessage())
+          .contains(file + " has different content", "host-0003");
+    }
+  }
+
+  /**
+   * Models a member's own disk by writing its copy of {@code file} before each of its I/O tasks.
+   */
+  private static StageContext addPrivateFile(StageContext context, Path file, String content) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("runBlocking")) {
+            Callable<?> task = (Callable<?>) arguments[0];
+            arguments[0] =
+                (Callable<?>)
+                    () -> {
+                      Files.setLastModifiedTime(
+                          Files.writeString(file, content),
+                          FileTime.fromMillis(context.getMemberIndex()));
+                      return task.call();
+                    };
+          }
+          return method.invoke(context, arguments);
+        };
+    return (StageContext)
+        Proxy.newProxyInstance(
+            StageContext.class.getClassLoader(), new Class<?>[] {StageContext.class}, handler);
   }
 
   private final class ReadingStage implements Stage {

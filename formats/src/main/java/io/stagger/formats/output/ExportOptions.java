@@ -1,0 +1,26 @@
+package io.stagger.formats.output;
+
+import java.util.Map;
+
+/**
+ * The options of an export, apart from its {@link OutputFormat}.
+ *
+ * @param onWorkers whether each worker writes its parts to its own disk, and publishes them
+ * @param overwrite whether such workers may replace an earlier output
+ * @param jobJson the content that such workers write to {@code job.json}
+ */
+public record ExportOptions(boolean onWorkers, boolean overwrite, String jobJson) {
+  public static final String FORMAT = "format";
+  public static final String ON_WORKERS = "on-workers";
+  public static final String OVERWRITE = "overwrite";
+  public static final String JOB_JSON = "job-json";
+
+  private static final String MINIMAL_JOB_JSON = "{\"" + StagedOutput.JOB_FILE_FIELD + "\": null}";
+
+  public static ExportOptions parse(Map<String, String> options) {
+    return new ExportOptions(
+        Boolean.parseBoolean(options.get(ON_WORKERS)),
+        Boolean.parseBoolean(options.get(OVERWRITE)),
+        options.getOrDefault(JOB_JSON, MINIMAL_JOB_JSON));
+  }
+}

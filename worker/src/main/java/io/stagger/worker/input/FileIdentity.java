@@ -1,0 +1,75 @@
+package io.stagger.worker.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Tells a location that hosts share from equal copies on their own disks.
+ *
+ * @param kernelDirectory the directory with the running kernel's boot id and host name
+ */
+record FileIdentity(Path kernelDirectory) {
+  static final FileIdentity THIS_MACHINE = new FileIdentity(Path.of("/proc/sys/kernel"));
+
+  /** Any other type counts as machine-local, which costs only a wait for an absent host. */
+  private static final Set<String> NETWORK_FILE_SYSTEM_TYPES =
+      Set.of(
+          "beegfs",
+          "ceph",
+          "cifs",
+          "fuse.ceph-fuse",
+          "fuse.glusterfs",
+          "fuse.juicefs",
+          "gfs2",
+          "gpfs",
+          "lustre",
+          "nfs",
+          "nfs4",
+          "ocfs2",
+          "panfs",
+          "smb3",
+          "wekafs");
+
+  /**
+   * Returns a hash on which hosts agree only if they share {@code location} and its {@code file}.
+   * No copy preserves an inode's change time. A cloned disk image does, so the hash of a
+   * machine-local location also covers the machine.
+   */
+  long computeHash(Path location, Path file) throws IOException {
+    List<Object> parts = new ArrayList<>();
+    parts.add(Files.getAttribute(file, "unix:ino"));
+    parts.add(Files.getAttribute(file, "unix:ctime"));
+    Path root = findListingRoot(location, file);
+    if (!isOnNetworkFileSystem(root)) {
+      parts.add(Files.getAttribute(root, "unix:dev"));
+      // Machines that were restored from one memory snapshot have the same boot id.
+      for (String name : List.of("random/boot_id", "hostname")) {
+        Path kernelFile = kernelDirectory.resolve(name);
+        parts.add(Files.exists(kernelFile) ? Files.readAllLines(kernelFile) : UUID.randomUUID());
+      }
+    }
+    return UUID.nameUUIDFromBytes(parts.toString().getBytes(UTF_8)).getLeastSignificantBits();
+  }
+
+  /** Removes the glob, if any, from the end of {@code location}. */
+  private static Path findListingRoot(Path location, Path file) {
+    Path parent = location.getParent();
+    return parent == null || file.startsWith(location) ? location : findListingRoot(parent, file);
+  }
+
+  private static boolean isOnNetworkFileSystem(Path path) {
+    try {
+      return NETWORK_FILE_SYSTEM_TYPES.contains(Files.getFileStore(path).type());
+    } catch (IOException e) {
+      // The mount table has no entry for the root of a chroot.
+      return false;
+    }
+  }
+}
