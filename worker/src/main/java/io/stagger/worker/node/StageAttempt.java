@@ -4,16 +4,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
-import io.stagger.api.StaggerException;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.BlockId;
-import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.CommitKind;
-import io.stagger.transport.proto.Failure;
-import io.stagger.transport.proto.FailureKind;
-import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.PlacementChange;
 import io.stagger.transport.proto.StageAssignment;
@@ -29,17 +24,12 @@ import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageBlocks;
 import io.stagger.worker.stage.StageContext;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -53,7 +43,6 @@ import org.slf4j.LoggerFactory;
  */
 final class StageAttempt implements StageContext {
   private static final Logger LOG = LoggerFactory.getLogger(StageAttempt.class);
-  private static final int MAX_FAILURE_TEXT_LENGTH = 32_000;
 
   private final WorkerEnvironment environment;
   private final AttemptHost host;
@@ -69,8 +58,7 @@ final class StageAttempt implements StageContext {
   private final List<Runnable> eventsBeforeStart = new ArrayList<>();
   private final List<AutoCloseable> resources = new ArrayList<>();
   private Placement placement;
-  private @Nullable JobParameters parameters;
-  private @Nullable Algorithm algorithm;
+  private @Nullable LoadedAlgorithm loadedAlgorithm;
   private @Nullable Stage stage;
 
   StageAttempt(
@@ -102,36 +90,18 @@ final class StageAttempt implements StageContext {
   void start() {
     loop.runGuarded(
         assignment.getKind() == StageKind.STAGE_KIND_ITERATE
-            ? this::readAttachments
+            ? this::loadAlgorithm
             : this::startStage);
   }
 
-  private void readAttachments() {
-    Map<String, BlockRef> attachments = new TreeMap<>(assignment.getSpec().getAttachmentsMap());
-    Map<String, ByteBuffer> contents = new HashMap<>();
-    attachments.forEach((name, block) ->
-        blocks.read(
-            block,
-            content -> {
-              contents.put(name, content.asByteBuffer());
-              loadAlgorithmIfReady(contents);
-            }));
-    loadAlgorithmIfReady(contents);
-  }
-
-  private void loadAlgorithmIfReady(Map<String, ByteBuffer> attachments) {
-    JobSpec spec = assignment.getSpec();
-    if (attachments.size() == spec.getAttachmentsCount()) {
-      JobParameters loaded = new JobParameters(spec.getParametersMap(), attachments);
-      parameters = loaded;
-      runBlocking(
-          () -> host.loadAlgorithm(spec.getAlgorithm(), loaded),
-          found -> {
-            AlgorithmLoader.checkArgumentNames(found, spec);
-            algorithm = found;
-            startStage();
-          });
-    }
+  private void loadAlgorithm() {
+    LoadedAlgorithm.loadAlgorithm(
+        this,
+        host,
+        loaded -> {
+          loadedAlgorithm = loaded;
+          startStage();
+        });
   }
 
   private void startStage() {
@@ -250,12 +220,14 @@ final class StageAttempt implements StageContext {
 
   @Override
   public Algorithm getAlgorithm() {
-    return Objects.requireNonNull(algorithm, "only an ITERATE stage has an algorithm");
+    return Objects.requireNonNull(loadedAlgorithm, "only an ITERATE stage has an algorithm")
+        .algorithm();
   }
 
   @Override
   public JobParameters getParameters() {
-    return Objects.requireNonNull(parameters, "only an ITERATE stage has parameters");
+    return Objects.requireNonNull(loadedAlgorithm, "only an ITERATE stage has parameters")
+        .parameters();
   }
 
   @Override
@@ -324,17 +296,6 @@ final class StageAttempt implements StageContext {
     pool.submit(task, result -> loop.runGuarded(() -> onResult.accept(result)), this::failJob);
   }
 
-  /** A task that is skipped if its attempt ends before it starts. */
-  record AttemptTask<T>(String name, AttemptLoop loop, Callable<T> body) implements Callable<T> {
-    @Override
-    public T call() throws Exception {
-      if (loop.isClosed()) {
-        throw new CancellationException("the attempt of task " + name + " has ended");
-      }
-      return body.call();
-    }
-  }
-
   @Override
   public void recordDiscardedWork(long nanos) {
     activity.recordDiscardedWork(nanos);
@@ -366,7 +327,7 @@ final class StageAttempt implements StageContext {
   public void failJob(Throwable cause) {
     if (!loop.isClosed()) {
       LOG.warn("job {} failed", assignment.getJobId(), cause);
-      report.setFailure(describeFailure(cause));
+      report.setFailure(JobFailures.describeFailure(cause));
       report.setNeedsAbsentHosts(cause instanceof AbsentHostsException);
       close();
       host.onAttemptAborted();
@@ -385,37 +346,5 @@ final class StageAttempt implements StageContext {
       close();
       host.onAttemptAborted();
     }
-  }
-
-  private static Failure describeFailure(Throwable cause) {
-    FailureKind kind = FailureKind.FAILURE_KIND_JOB_ERROR;
-    String message = cause.toString();
-    if (cause instanceof AbsentHostsException) {
-      message = String.valueOf(cause.getMessage());
-      kind = FailureKind.FAILURE_KIND_REFUSED;
-    } else if (cause instanceof StaggerException known) {
-      message = String.valueOf(known.getMessage());
-      kind =
-          switch (known.getCode()) {
-            case INVALID_INPUT, NOT_FOUND, CONFLICT -> FailureKind.FAILURE_KIND_INVALID_INPUT;
-            case PATH_NOT_VISIBLE -> FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE;
-            case REFUSED -> FailureKind.FAILURE_KIND_REFUSED;
-            case DATA_LOST -> FailureKind.FAILURE_KIND_DATA_LOST;
-            default -> FailureKind.FAILURE_KIND_JOB_ERROR;
-          };
-    }
-    StringWriter stackTrace = new StringWriter();
-    if (kind == FailureKind.FAILURE_KIND_JOB_ERROR) {
-      cause.printStackTrace(new PrintWriter(stackTrace));
-    }
-    return Failure.newBuilder()
-        .setKind(kind)
-        .setMessage(truncateText(message))
-        .setStackTrace(truncateText(stackTrace.toString()))
-        .build();
-  }
-
-  private static String truncateText(String text) {
-    return text.substring(0, Math.min(text.length(), MAX_FAILURE_TEXT_LENGTH));
   }
 }

@@ -75,10 +75,6 @@ class ExactRoundLimitsTest {
     scenario.deliveries.clear();
     scenario.harness.getProcess(1).setSlowdown(10);
     scenario.finishAndVerify();
-    assertThat(
-            scenario.deliveries.stream()
-                .mapToInt(delivery -> delivery.message().getGrant().getSlicesCount())
-                .max())
-        .hasValue(2);
+    assertThat(scenario.getLargestGrantSize()).isEqualTo(2);
   }
 }

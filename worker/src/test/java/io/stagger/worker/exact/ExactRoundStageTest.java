@@ -113,6 +113,20 @@ class ExactRoundStageTest {
   }
 
   @Test
+  void firstForecastOfARoundDrawsNoLargeGrant() {
+    ExactScenario scenario = new ExactScenario(15, MEMBER_COUNT, 8);
+    scenario.harness.getProcess(5).setSlowdown(20);
+    scenario.startAttempt();
+    scenario.runUntilRound(6);
+    scenario.deliveries.clear();
+    scenario.harness.getProcess(5).setSlowdown(1);
+    scenario.setDeliveryFilter(
+        delivery -> delivery.sender() == 5 || !delivery.message().hasForecast());
+    scenario.finishAndVerify();
+    assertThat(scenario.getLargestGrantSize()).isEqualTo(1);
+  }
+
+  @Test
   void speculatesOneRoundAheadWhileMemberIsLate() {
     ExactScenario scenario = new ExactScenario(5, 8, 10);
     scenario.spec.putTuning("reassignment", "false").putTuning("max-staleness", "1");

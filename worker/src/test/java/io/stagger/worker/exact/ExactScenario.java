@@ -111,6 +111,14 @@ final class ExactScenario {
     harness.runUntil(() -> newestRound >= round);
   }
 
+  /** Returns the most slices in one delivered grant. */
+  int getLargestGrantSize() {
+    return deliveries.stream()
+        .mapToInt(delivery -> delivery.message().getGrant().getSlicesCount())
+        .max()
+        .orElse(0);
+  }
+
   int getNewestRound() {
     return newestRound;
   }

@@ -101,7 +101,7 @@ public final class StageHarness {
             process,
             process.createTaskPool(
                 worker.getThreadCount(),
-                task -> taskDuration.apply(((StageAttempt.AttemptTask<?>) task).name())),
+                task -> taskDuration.apply(((AttemptTask<?>) task).name())),
             process.createTaskPool(4),
             endpoint,
             storage.createStore(worker, process),

@@ -22,15 +22,28 @@ record RoundProjection(
     long balancedNanos,
     long roundNanos,
     long meanSliceNanos) {
+  /** This member's speed, and its position in the round. */
+  record OwnLoad(int threadCount, long sliceNanos, long elapsedNanos, long remainingNanos) {}
+
   static RoundProjection create(StageServices services, SliceScheduler<?> scheduler) {
     RoundProgress progress = scheduler.getProgress();
-    List<Forecast> forecasts = scheduler.getQueue().listForecasts();
-    long nowNanos = services.getNanoTime();
-    long remainingNanos = scheduler.estimateRemainingNanos();
-    long sliceNanos = Math.max(1, progress.getSliceNanos());
+    return create(
+        scheduler.getQueue().listForecasts(),
+        scheduler.getQueue().getPeerCount(),
+        services.getNanoTime(),
+        new OwnLoad(
+            services.context().getThreadCount(),
+            progress.getSliceNanos(),
+            progress.getElapsedNanos(),
+            scheduler.estimateRemainingNanos()));
+  }
+
+  static RoundProjection create(
+      List<Forecast> forecasts, int peerCount, long nowNanos, OwnLoad own) {
+    long remainingNanos = own.remainingNanos();
+    long sliceNanos = Math.max(1, own.sliceNanos());
     // A peer whose forecast has yet to arrive is assumed to equal this member.
-    int peerCount = scheduler.getQueue().getPeerCount();
-    int threadCount = services.context().getThreadCount() * (1 + peerCount - forecasts.size());
+    int threadCount = own.threadCount() * (1 + peerCount - forecasts.size());
     double totalSpeed = threadCount / (double) sliceNanos;
     double sliceCount = totalSpeed * (double) remainingNanos;
     for (Forecast forecast : forecasts) {
@@ -46,7 +59,7 @@ record RoundProjection(
         nowNanos,
         remainingNanos,
         balancedNanos,
-        progress.getElapsedNanos() + balancedNanos,
+        own.elapsedNanos() + balancedNanos,
         (long) (threadCount / totalSpeed));
   }
 

@@ -1,0 +1,56 @@
+package io.stagger.worker.node;
+
+import io.stagger.api.StaggerException;
+import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.worker.stage.AbsentHostsException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+
+/** Converts a stage's exception to the failure that the user sees. */
+final class JobFailures {
+  private static final int MAX_TEXT_LENGTH = 32_000;
+
+  private JobFailures() {}
+
+  static Failure describeFailure(Throwable cause) {
+    FailureKind kind = getKind(cause);
+    StringWriter stackTrace = new StringWriter();
+    if (kind == FailureKind.FAILURE_KIND_JOB_ERROR) {
+      cause.printStackTrace(new PrintWriter(stackTrace));
+    }
+    return Failure.newBuilder()
+        .setKind(kind)
+        .setMessage(truncateText(formatMessage(cause)))
+        .setStackTrace(truncateText(stackTrace.toString()))
+        .build();
+  }
+
+  private static FailureKind getKind(Throwable cause) {
+    return switch (cause) {
+      case AbsentHostsException _ -> FailureKind.FAILURE_KIND_REFUSED;
+      case StaggerException known ->
+          switch (known.getCode()) {
+            case INVALID_INPUT, NOT_FOUND, CONFLICT -> FailureKind.FAILURE_KIND_INVALID_INPUT;
+            case PATH_NOT_VISIBLE -> FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE;
+            case REFUSED -> FailureKind.FAILURE_KIND_REFUSED;
+            case DATA_LOST -> FailureKind.FAILURE_KIND_DATA_LOST;
+            default -> FailureKind.FAILURE_KIND_JOB_ERROR;
+          };
+      default -> FailureKind.FAILURE_KIND_JOB_ERROR;
+    };
+  }
+
+  private static String formatMessage(Throwable cause) {
+    return switch (cause) {
+      case AbsentHostsException _, StaggerException _ -> String.valueOf(cause.getMessage());
+      case OutOfMemoryError _ ->
+          "a worker ran out of memory (%s); add workers or raise --worker-memory".formatted(cause);
+      default -> cause.toString();
+    };
+  }
+
+  private static String truncateText(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH));
+  }
+}

@@ -1,0 +1,53 @@
+package io.stagger.worker.node;
+
+import io.stagger.api.Algorithm;
+import io.stagger.api.JobParameters;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.worker.stage.StageContext;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A job's algorithm and its parameters, whose attachments are in memory. */
+record LoadedAlgorithm(Algorithm algorithm, JobParameters parameters) {
+  /** Reads the job's attachments, and then loads its algorithm, which may be in one of them. */
+  static void loadAlgorithm(
+      StageContext context, AttemptHost host, Consumer<LoadedAlgorithm> onLoaded) {
+    JobSpec spec = context.getAssignment().getSpec();
+    readAttachments(
+        context,
+        attachments -> {
+          JobParameters parameters = new JobParameters(spec.getParametersMap(), attachments);
+          context.runBlocking(
+              () -> host.loadAlgorithm(spec.getAlgorithm(), parameters),
+              algorithm -> {
+                AlgorithmLoader.checkArgumentNames(algorithm, spec);
+                onLoaded.accept(new LoadedAlgorithm(algorithm, parameters));
+              });
+        });
+  }
+
+  private static void readAttachments(
+      StageContext context, Consumer<Map<String, ByteBuffer>> onContents) {
+    Map<String, BlockRef> blocks =
+        new TreeMap<>(context.getAssignment().getSpec().getAttachmentsMap());
+    Map<String, ByteBuffer> contents = new HashMap<>();
+    if (blocks.isEmpty()) {
+      onContents.accept(contents);
+    }
+    blocks.forEach((name, block) ->
+        context
+            .getBlocks()
+            .read(
+                block,
+                content -> {
+                  contents.put(name, content.asByteBuffer());
+                  if (contents.size() == blocks.size()) {
+                    onContents.accept(contents);
+                  }
+                }));
+  }
+}
