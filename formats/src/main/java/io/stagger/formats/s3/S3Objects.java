@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -26,6 +28,8 @@ import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -41,6 +45,9 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 final class S3Objects {
   /** An object. {@code fingerprint} changes with its content. */
   record Entry(S3Location location, long size, int fingerprint) {}
+
+  /** With the backoff below, a request outlasts an outage of about 45 s. */
+  private static final int MAX_ATTEMPT_COUNT = 36;
 
   private final S3Client client;
 
@@ -62,13 +69,31 @@ final class S3Objects {
     return builder
         .httpClientBuilder(UrlConnectionHttpClient.builder())
         .defaultsMode(DefaultsMode.STANDARD)
-        .overrideConfiguration(
-            overrides -> overrides.defaultProfileFile(ProfileFile.aggregator().build()))
+        .overrideConfiguration(overrides ->
+            overrides
+                .defaultProfileFile(ProfileFile.aggregator().build())
+                .retryStrategy(createRetryStrategy()))
         .region(region.isEmpty() ? Region.US_EAST_1 : Region.of(region))
         .credentialsProvider(createCredentials(environment))
         // Many S3-compatible servers reject the SDK's optional checksum trailers.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+        .build();
+  }
+
+  /**
+   * The SDK's default fails within a second, and its circuit breaker ends retries during an outage.
+   */
+  private static RetryStrategy createRetryStrategy() {
+    BackoffStrategy backoff =
+        BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(50), Duration.ofSeconds(2));
+    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+        .maxAttempts(MAX_ATTEMPT_COUNT)
+        .backoffStrategy(backoff)
+        .throttlingBackoffStrategy(backoff)
+        .circuitBreakerEnabled(false)
+        // A truncated listing arrives as the cause of an XML parse error.
+        .retryOnRootCauseInstanceOf(IOException.class)
         .build();
   }
 

@@ -20,6 +20,7 @@ import io.stagger.formats.output.ResultWriter;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.store.PendingFile;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -111,7 +112,16 @@ class S3FileStoreTest {
   }
 
   @Test
-  void uploadsAndCopiesALargeFileInParts() throws IOException {
+  void uploadsCopiesAndReadsALargeFileDespiteDisconnections() throws IOException {
+    Map<String, String> environment = new HashMap<>(server.getEnvironment());
+    try (var proxy =
+        new DisconnectingProxy(URI.create(environment.get("AWS_ENDPOINT_URL")).getPort())) {
+      environment.put("AWS_ENDPOINT_URL", proxy.getUrl());
+      checkLargeFileRoundTrip(new FileAccess(List.of(ROOT), List.of(), environment));
+    }
+  }
+
+  private static void checkLargeFileRoundTrip(FileAccess files) throws IOException {
     byte[] content = new byte[S3MultipartUpload.PART_BYTES + 7];
     new Random(1).nextBytes(content);
     try (StagedOutput output = StagedOutput.create(files, ROOT + "/large", false, "1")) {
