@@ -1,6 +1,7 @@
 package io.stagger.worker.pointimport;
 
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.transport.proto.StageProgress;
 import io.stagger.worker.input.InputListing;
@@ -67,9 +68,9 @@ final class PartitionProducer {
     initialRunCount = runs.size();
     unreadRuns = new UnreadRuns(context, listing, runs);
     List<String> names = listing.listFileNames();
-    // The row groups of a few Parquet files fall to few members, whatever their byte ranges are.
+    // The row groups of a few files fall to few members, whatever their byte ranges are.
     owners =
-        names.size() < 4 * memberCount && names.getFirst().endsWith(".parquet")
+        names.size() < 4 * memberCount && hasRowGroups(names.getFirst())
             ? OwnerSelector.createScattering(capacities)
             : OwnerSelector.createBalancing(member, readBytes, capacities);
     initialPartitionBytes =
@@ -78,6 +79,11 @@ final class PartitionProducer {
                 listing.getMinSplitBytes(),
                 listing.estimatePointBytes() / PARTITIONS_PER_MEMBER / memberCount)
             : MAX_PARTITION_BYTES;
+  }
+
+  /** Returns whether the format itself compresses the rows, as Parquet does. */
+  private static boolean hasRowGroups(String fileName) {
+    return FileFormat.isEncoded(fileName) && !FileFormat.hasCompressionSuffix(fileName);
   }
 
   /** Divides {@code run} wherever it skips a file that is on another machine. */
@@ -114,7 +120,9 @@ final class PartitionProducer {
 
   private void resolveSplits(List<FileRange> run, List<FileSplit> splits) {
     if (splits.size() == run.size()) {
-      readNextPartition(new RunReader(run.getFirst(), splits, options));
+      RunReader reader = new RunReader(run.getFirst(), splits, options);
+      context.closeAfterAttempt(reader);
+      readNextPartition(reader);
       return;
     }
     input.resolveRange(

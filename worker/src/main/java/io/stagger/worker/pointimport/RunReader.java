@@ -18,7 +18,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a run, which is a sequence of splits with consecutive rows, as partitions. */
-final class RunReader {
+final class RunReader implements AutoCloseable {
   /** A partition whose description has no block reference yet. */
   record Partition(ImportedPartition description, MemorySegment block) {}
 
@@ -48,7 +48,7 @@ final class RunReader {
   }
 
   /** Reads the next partition of about {@code maxBytes} at most. Empty after the last one. */
-  Optional<Partition> readPartition(long maxBytes) {
+  synchronized Optional<Partition> readPartition(long maxBytes) {
     if (nextSplit == 0) {
       remainingRowCount = countRows();
     }
@@ -74,6 +74,22 @@ final class RunReader {
             .setMaxExponent(exponentRange.maxExponent())
             .build();
     return Optional.of(new Partition(description, block));
+  }
+
+  /**
+   * Closes the file that an error or the end of the attempt left open. Waits for a running read.
+   */
+  @Override
+  public synchronized void close() {
+    nextSplit = splits.size();
+    closeReader();
+  }
+
+  private void closeReader() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
   }
 
   private long countRows() {
@@ -139,8 +155,7 @@ final class RunReader {
         checkSchema(reader.getSchema());
         return true;
       }
-      reader.close();
-      reader = null;
+      closeReader();
     }
     return false;
   }

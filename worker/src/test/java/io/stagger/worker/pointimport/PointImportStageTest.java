@@ -17,6 +17,7 @@ import io.stagger.transport.proto.SyncMode;
 import io.stagger.transport.proto.UploadedFile;
 import io.stagger.worker.node.StageHarness;
 import io.stagger.worker.stage.StageContext;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
@@ -32,6 +33,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -182,6 +185,20 @@ class PointImportStageTest {
     assertImportFails(
         FailureKind.FAILURE_KIND_INVALID_INPUT,
         "points.npy: row index 4321, column index 2 is NaN");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void closesTheInputAfterAFailure() throws IOException {
+    points[4321 * DIMENSION_COUNT] = Float.NaN;
+    File input = writeNpy("points.npy", 0, ROW_COUNT).toFile().getCanonicalFile();
+    assertImportFails(FailureKind.FAILURE_KIND_INVALID_INPUT, "NaN");
+    harness.endAttempt();
+    harness.getSimulator().runFor(Duration.ofSeconds(1));
+
+    for (File descriptor : new File("/proc/self/fd").listFiles()) {
+      assertThat(descriptor.getCanonicalFile()).isNotEqualTo(input);
+    }
   }
 
   @Test
