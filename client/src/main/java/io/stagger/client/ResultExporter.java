@@ -103,7 +103,7 @@ final class ResultExporter {
   private JobStatus runExportJob(
       String location, Map<String, String> options, Predicate<JobStatus> abandonCondition) {
     ApiRequest request =
-        ApiRequest.of("POST", "/v1/jobs/%s/exports", job.id())
+        ApiRequest.of("POST", "/v1/jobs/%s/exports?staged=%s", job.id(), !output.isOnWorkers())
             .withJson(new ExportSubmission(UUID.randomUUID().toString(), location, options));
     Supplier<JobStatus> submission = () -> leader.sendRequest(request, JobStatus.class);
     // No download can replace an export to the workers' disks, so its refusal is an outage.
@@ -149,7 +149,7 @@ final class ResultExporter {
       writer.finish();
       return publishOutput(staged, result.job());
     } finally {
-      leader.trySendRequest(ApiRequest.of("DELETE", "/v1/leases/%s", result.leaseId()));
+      leader.trySendRequest(ApiRequest.of("DELETE", "/v1/leases/%s?staged=true", result.leaseId()));
     }
   }
 
@@ -175,6 +175,10 @@ final class ResultExporter {
   private JobStatus publishOutput(StagedOutput staged, JobStatus exportedRound) {
     JobStatus status = addExportTime(exportedRound);
     staged.publish((Json.formatIndented(status) + "\n").getBytes(UTF_8));
+    if (status.state() == JobState.COMPLETE) {
+      // If this request is lost, the cluster keeps the result until its job is deleted.
+      leader.trySendRequest(ApiRequest.of("POST", "/v1/jobs/%s/exported", job.id()));
+    }
     return status;
   }
 }

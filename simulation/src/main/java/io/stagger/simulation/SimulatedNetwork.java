@@ -97,10 +97,7 @@ public final class SimulatedNetwork {
     @Override
     public void send(Peer target, Service service, byte[] header, ByteBuffer payload) {
       long byteCount = (long) header.length + payload.remaining();
-      if (byteCount > MAX_MESSAGE_BYTES) {
-        throw new IllegalArgumentException(
-            "message of %d bytes exceeds %d".formatted(byteCount, MAX_MESSAGE_BYTES));
-      }
+      Network.checkMessageLength(byteCount);
       // The copy is made on arrival, so a sender that reuses its buffer too early is caught.
       ByteBuffer view = payload.slice();
       Runnable arrival = () -> deliver(target, service, header, view);

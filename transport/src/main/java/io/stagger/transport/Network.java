@@ -21,6 +21,14 @@ public interface Network {
     void onMessage(Peer sender, byte[] header, ByteBuffer payload);
   }
 
+  /** Throws if a message of {@code byteCount} bytes cannot be sent. */
+  static void checkMessageLength(long byteCount) {
+    if (byteCount > MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "A message of %d bytes exceeds the limit of %d".formatted(byteCount, MAX_MESSAGE_BYTES));
+    }
+  }
+
   Peer getLocalPeer();
 
   void setReceiver(Service service, Receiver receiver);

@@ -74,13 +74,9 @@ public final class ReliableLink {
   /** Sends a message. {@code onDelivered} runs once the peer has handled it or the link closes. */
   public void send(byte[] header, ByteBuffer payload, @Nullable Runnable onDelivered) {
     Message message = new Message(header, payload.slice(), onDelivered);
-    if (message.getByteCount() + prefix.length > Network.MAX_MESSAGE_BYTES) {
-      throw new IllegalArgumentException(
-          "message of %d bytes exceeds the limit of %d bytes"
-              .formatted(message.getByteCount(), Network.MAX_MESSAGE_BYTES));
-    }
+    Network.checkMessageLength(message.getByteCount() + prefix.length);
     if (closed) {
-      release(message);
+      notifyDelivery(message);
     } else {
       unsent.add(message);
       fillWindow();
@@ -96,15 +92,15 @@ public final class ReliableLink {
     long sequence = header.getLong();
     long peerReceivedCount = header.getLong();
     int generation = header.getInt();
-    acknowledge(peerReceivedCount);
+    handleAcknowledgement(peerReceivedCount);
     switch (type) {
       case DATA, DATA_REQUESTING_ACK -> {
         receiveData(sequence, header, payload);
         if (ackOwed && (type == DATA_REQUESTING_ACK || receivedCount > sequence + 1)) {
-          transmit(ACK, 0, 0, EMPTY);
+          transmitFrame(ACK, 0, 0, EMPTY);
         }
       }
-      case PROBE -> transmit(PROBE_REPLY, sequence, generation, EMPTY);
+      case PROBE -> transmitFrame(PROBE_REPLY, sequence, generation, EMPTY);
       case PROBE_REPLY -> {
         // The generation keeps a burst of replies to old probes from each resending the window.
         if (generation == retransmissionCount && acknowledgedCount < sequence) {
@@ -119,8 +115,8 @@ public final class ReliableLink {
   /** Drops all messages and runs their delivery callbacks. */
   public void close() {
     closed = true;
-    inFlight.forEach(this::release);
-    unsent.forEach(this::release);
+    inFlight.forEach(this::notifyDelivery);
+    unsent.forEach(this::notifyDelivery);
     inFlight.clear();
     unsent.clear();
     outOfOrder.clear();
@@ -141,17 +137,17 @@ public final class ReliableLink {
     }
   }
 
-  private void acknowledge(long peerReceivedCount) {
+  private void handleAcknowledgement(long peerReceivedCount) {
     while (acknowledgedCount < peerReceivedCount && !inFlight.isEmpty()) {
       Message message = inFlight.remove();
       inFlightBytes -= message.getByteCount();
       acknowledgedCount++;
       ticksWithoutProgress = 0;
-      release(message);
+      notifyDelivery(message);
     }
   }
 
-  private void release(Message message) {
+  private void notifyDelivery(Message message) {
     if (message.onDelivered() != null) {
       loop.execute(message.onDelivered());
     }
@@ -162,7 +158,7 @@ public final class ReliableLink {
       Message message = unsent.remove();
       inFlightBytes += message.getByteCount();
       boolean urgent = message.onDelivered() != null || inFlightBytes > WINDOW_BYTES / 4;
-      transmit(urgent ? DATA_REQUESTING_ACK : DATA, getSentCount(), 0, message);
+      transmitFrame(urgent ? DATA_REQUESTING_ACK : DATA, getSentCount(), 0, message);
       inFlight.add(message);
     }
     scheduleTick();
@@ -173,7 +169,7 @@ public final class ReliableLink {
     ticksWithoutProgress = 0;
     long sequence = acknowledgedCount;
     for (Message message : inFlight) {
-      transmit(DATA_REQUESTING_ACK, sequence++, 0, message);
+      transmitFrame(DATA_REQUESTING_ACK, sequence++, 0, message);
     }
   }
 
@@ -187,9 +183,9 @@ public final class ReliableLink {
   private void onTick() {
     tickScheduled = false;
     if (!inFlight.isEmpty() && ++ticksWithoutProgress % PROBE_INTERVAL_TICKS == FIRST_PROBE_TICK) {
-      transmit(PROBE, getSentCount(), retransmissionCount, EMPTY);
+      transmitFrame(PROBE, getSentCount(), retransmissionCount, EMPTY);
     } else if (ackOwed) {
-      transmit(ACK, 0, 0, EMPTY);
+      transmitFrame(ACK, 0, 0, EMPTY);
     }
     scheduleTick();
   }
@@ -198,7 +194,7 @@ public final class ReliableLink {
     return acknowledgedCount + inFlight.size();
   }
 
-  private void transmit(byte type, long sequence, int generation, Message message) {
+  private void transmitFrame(byte type, long sequence, int generation, Message message) {
     ackOwed = false;
     ByteBuffer header =
         ByteBuffer.allocate(prefix.length + ENVELOPE_BYTES + message.header().length);

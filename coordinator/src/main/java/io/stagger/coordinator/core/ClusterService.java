@@ -33,6 +33,9 @@ public interface ClusterService {
   /** Deletes a job that has ended, with its result. */
   CompletableFuture<Void> deleteJob(String jobId);
 
+  /** Marks the result of a complete job as exported, so that it may expire. */
+  CompletableFuture<Void> confirmExport(String jobId);
+
   CompletableFuture<JobTimeline> getTimeline(String jobId);
 
   CompletableFuture<List<DatasetView>> listDatasets();
@@ -59,6 +62,10 @@ public interface ClusterService {
   /** Reads the block of the entry at {@code entryIndex} in the manifest of a result lease. */
   CompletableFuture<MemorySegment> readResultBlock(long leaseId, int entryIndex);
 
-  /** Closes an upload or result lease. Idempotent. */
-  CompletableFuture<Void> closeLease(long leaseId);
+  /**
+   * Closes an upload or result lease. Idempotent.
+   *
+   * @param exported whether a result whose blocks were all read counts as exported
+   */
+  CompletableFuture<Void> closeLease(long leaseId, boolean exported);
 }

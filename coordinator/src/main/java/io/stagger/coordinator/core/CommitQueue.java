@@ -1,5 +1,7 @@
 package io.stagger.coordinator.core;
 
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
 import io.stagger.coordinator.metadata.CommitRule;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.LogEntry;
@@ -28,15 +30,17 @@ final class CommitQueue {
 
   private final Term term;
   private final Admission admission;
-  private final JobScheduler scheduler;
+  private final JobMonitor monitor;
+  private final JobAborter aborter;
   private final CommitRule rule;
   private final Map<Long, Request> requests = new LinkedHashMap<>();
   private final Set<Long> proposedIds = new HashSet<>();
 
-  CommitQueue(Term term, Admission admission, JobScheduler scheduler) {
+  CommitQueue(Term term, Admission admission, JobMonitor monitor, JobAborter aborter) {
     this.term = term;
     this.admission = admission;
-    this.scheduler = scheduler;
+    this.monitor = monitor;
+    this.aborter = aborter;
     rule = new CommitRule(term.getState());
   }
 
@@ -68,15 +72,31 @@ final class CommitQueue {
       case ACCEPTABLE -> {
         if (isAdmitted(request.commit().getRequest())) {
           proposedIds.add(request.getId());
-          term.propose(
+          term.proposeEntry(
               LogEntry.newBuilder().setCommit(request.commit()),
               _ -> {
                 proposedIds.remove(request.getId());
                 processRequest(request);
               },
-              _ -> proposedIds.remove(request.getId()));
+              failure -> onProposalFailed(request, failure));
         }
       }
+    }
+  }
+
+  /** The next reconciliation proposes the request again, unless the log can never take it. */
+  private void onProposalFailed(Request request, Throwable failure) {
+    proposedIds.remove(request.getId());
+    CommitRequest commit = request.commit().getRequest();
+    JobStage stage = term.getState().getJobs().findAttempt(commit.getAttemptId());
+    if (stage != null
+        && failure instanceof StaggerException e
+        && e.getCode() == ErrorCode.REFUSED) {
+      aborter.failJob(
+          stage.job(),
+          FailureKind.FAILURE_KIND_REFUSED,
+          "a manifest of %d blocks is too large (%s); lower partitions-per-worker"
+              .formatted(commit.getManifest().getEntriesCount(), e.getMessage()));
     }
   }
 
@@ -84,7 +104,7 @@ final class CommitQueue {
     requests.remove(request.getId());
     LeaderReply.Builder reply =
         LeaderReply.newBuilder().setRequestId(request.getId()).setCommitted(committed);
-    term.send(request.sender(), LeaderMessage.newBuilder().setReply(reply));
+    term.sendMessage(request.sender(), LeaderMessage.newBuilder().setReply(reply));
   }
 
   /** An import's first commit carries the job's estimate, and waits until that fits. */
@@ -98,10 +118,10 @@ final class CommitQueue {
     String shortage = admission.findShortage(estimate, stage.listLiveWorkers());
     if (shortage != null) {
       Failure.Builder refusal = Failure.newBuilder().setKind(FailureKind.FAILURE_KIND_REFUSED);
-      scheduler.failAttempt(stage, refusal.setMessage(shortage).build(), false);
+      aborter.failAttempt(stage, refusal.setMessage(shortage).build(), false);
       return false;
     }
-    return scheduler.proceedUnlessBlocked(
+    return monitor.proceedUnlessBlocked(
         stage.job(), admission.reserveMemory(stage.job(), estimate, stage.listLiveWorkers()));
   }
 }

@@ -126,7 +126,7 @@ final class DirectiveSender {
         directive.setMembership(Membership.MEMBERSHIP_SUPERSEDED);
       }
     }
-    term.send(worker, LeaderMessage.newBuilder().setDirective(directive));
+    term.sendMessage(worker, LeaderMessage.newBuilder().setDirective(directive));
   }
 
   private void sendDirective(Peer worker, boolean replyRequested) {
@@ -150,7 +150,7 @@ final class DirectiveSender {
                 .addAllChanges(changes.stream().skip(epoch).toList()));
       }
     });
-    term.send(worker, LeaderMessage.newBuilder().setDirective(directive));
+    term.sendMessage(worker, LeaderMessage.newBuilder().setDirective(directive));
   }
 
   private Directive.Builder createDirective() {

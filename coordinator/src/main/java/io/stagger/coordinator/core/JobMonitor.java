@@ -67,6 +67,14 @@ final class JobMonitor {
     waitReasons.put(jobId, reason);
   }
 
+  /** Returns true if there is no {@code waitReason}, and otherwise shows it with the job. */
+  boolean proceedUnlessBlocked(JobRecord job, @Nullable String waitReason) {
+    if (waitReason != null) {
+      setWaitReason(job.getId(), waitReason);
+    }
+    return waitReason == null;
+  }
+
   @Nullable String findWaitReason(String jobId) {
     return waitReasons.get(jobId);
   }

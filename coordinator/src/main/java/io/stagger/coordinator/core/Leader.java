@@ -48,9 +48,20 @@ final class Leader {
     domainProbe = new FailureDomainProbe(term, sessions, directives, waiters);
     admission = new Admission(term, sessions);
     repair = new RepairScheduler(term, sessions, random);
+    var deferredFailures = new DeferredFailures(term.getState().getWorkers(), sessions);
+    var aborter = new JobAborter(term, sessions, monitor, deferredFailures);
+    var confirmer = new ResultConfirmer(term, sessions, monitor, aborter, repair);
     scheduler =
-        new JobScheduler(term, sessions, monitor, admission, repair, settings.maxRunningJobs());
-    commits = new CommitQueue(term, admission, scheduler);
+        new JobScheduler(
+            term,
+            sessions,
+            monitor,
+            admission,
+            deferredFailures,
+            aborter,
+            confirmer,
+            settings.maxRunningJobs());
+    commits = new CommitQueue(term, admission, monitor, aborter);
     leases = new LeaseTracker(term, sessions, blockClient, random);
     views = new ViewBuilder(term.getState(), sessions, monitor);
   }
@@ -132,14 +143,14 @@ final class Leader {
         LeaderReply.newBuilder()
             .setRequestId(request.getRequestId())
             .addAllHolders(term.getState().getBlocks().listLiveHolders(request.getBlock()));
-    term.send(sender, LeaderMessage.newBuilder().setReply(reply));
+    term.sendMessage(sender, LeaderMessage.newBuilder().setReply(reply));
   }
 
   private void collectGarbage(Peer sender, BlockList inventory) {
     ClusterState state = term.getState();
     BlockList.Builder garbage =
         BlockList.newBuilder().addAllBlocks(state.selectGarbage(inventory.getBlocksList()));
-    term.send(sender, LeaderMessage.newBuilder().setGarbage(garbage));
+    term.sendMessage(sender, LeaderMessage.newBuilder().setGarbage(garbage));
   }
 
   /** Schedules one reconciliation for a burst of events. The delay grows with its cost. */

@@ -54,10 +54,10 @@ final class LeaderService implements ClusterService {
               refusal -> runAsLeader(_ -> future.completeExceptionally(refusal)));
     }
 
-    void propose(Leader leader, LogEntry.Builder entry, Function<EntryReply, T> toResult) {
+    void proposeEntry(Leader leader, LogEntry.Builder entry, Function<EntryReply, T> toResult) {
       leader
           .getTerm()
-          .propose(
+          .proposeEntry(
               entry,
               reply -> runStep(() -> future.complete(toResult.apply(reply))),
               future::completeExceptionally);
@@ -78,13 +78,13 @@ final class LeaderService implements ClusterService {
     return call.future;
   }
 
-  private <T> CompletableFuture<T> read(Function<Leader, T> query) {
+  private <T> CompletableFuture<T> runQuery(Function<Leader, T> query) {
     return startCall((leader, call) -> call.future.complete(query.apply(leader)));
   }
 
-  private CompletableFuture<Void> write(Function<Leader, LogEntry.Builder> createEntry) {
+  private CompletableFuture<Void> runCommand(Function<Leader, LogEntry.Builder> createEntry) {
     return this.<EntryReply>startCall(
-            (leader, call) -> call.propose(leader, createEntry.apply(leader), reply -> reply))
+            (leader, call) -> call.proposeEntry(leader, createEntry.apply(leader), reply -> reply))
         .thenAccept(_ -> {});
   }
 
@@ -93,7 +93,7 @@ final class LeaderService implements ClusterService {
     return startCall((leader, call) -> {
       Consumer<Leader> submit =
           current ->
-              call.propose(
+              call.proposeEntry(
                   current,
                   LogEntry.newBuilder().setSubmitJob(spec),
                   reply -> current.getViews().describeJob(reply.getJobId()));
@@ -110,7 +110,7 @@ final class LeaderService implements ClusterService {
 
   @Override
   public CompletableFuture<JobView> getJob(String jobId) {
-    return read(leader -> leader.getViews().describeJob(jobId));
+    return runQuery(leader -> leader.getViews().describeJob(jobId));
   }
 
   @Override
@@ -132,14 +132,14 @@ final class LeaderService implements ClusterService {
 
   @Override
   public CompletableFuture<List<JobView>> listJobs() {
-    return read(leader -> leader.getViews().listJobs());
+    return runQuery(leader -> leader.getViews().listJobs());
   }
 
   @Override
   public CompletableFuture<JobView> cancelJob(String jobId) {
     return startCall((leader, call) -> {
       JobRecord job = leader.getTerm().getState().getJobs().getJob(jobId);
-      call.propose(
+      call.proposeEntry(
           leader,
           LogEntry.newBuilder()
               .setEndJob(leader.getMonitor().createEndCommand(job, JobState.JOB_STATE_CANCELLED)),
@@ -149,12 +149,17 @@ final class LeaderService implements ClusterService {
 
   @Override
   public CompletableFuture<Void> deleteJob(String jobId) {
-    return write(_ -> LogEntry.newBuilder().setDeleteJob(jobId));
+    return runCommand(_ -> LogEntry.newBuilder().setDeleteJob(jobId));
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmExport(String jobId) {
+    return runCommand(_ -> LogEntry.newBuilder().setConfirmExport(jobId));
   }
 
   @Override
   public CompletableFuture<JobTimeline> getTimeline(String jobId) {
-    return read(leader -> {
+    return runQuery(leader -> {
       JobRecord job = leader.getTerm().getState().getJobs().getJob(jobId);
       return leader.getMonitor().getActivity(job.getId()).buildTimeline();
     });
@@ -162,27 +167,27 @@ final class LeaderService implements ClusterService {
 
   @Override
   public CompletableFuture<List<DatasetView>> listDatasets() {
-    return read(leader -> leader.getViews().listDatasets());
+    return runQuery(leader -> leader.getViews().listDatasets());
   }
 
   @Override
   public CompletableFuture<Void> deleteDataset(String name) {
-    return write(_ -> LogEntry.newBuilder().setDeleteDataset(name));
+    return runCommand(_ -> LogEntry.newBuilder().setDeleteDataset(name));
   }
 
   @Override
   public CompletableFuture<ClusterView> getCluster() {
-    return read(leader -> leader.getViews().describeCluster());
+    return runQuery(leader -> leader.getViews().describeCluster());
   }
 
   @Override
   public CompletableFuture<Void> drainWorker(String nodeId) {
-    return write(_ -> LogEntry.newBuilder().setDrainWorker(nodeId));
+    return runCommand(_ -> LogEntry.newBuilder().setDrainWorker(nodeId));
   }
 
   @Override
   public CompletableFuture<Void> removeWorker(String nodeId) {
-    return write(_ -> LogEntry.newBuilder().setRemoveWorker(nodeId));
+    return runCommand(_ -> LogEntry.newBuilder().setRemoveWorker(nodeId));
   }
 
   @Override
@@ -190,7 +195,7 @@ final class LeaderService implements ClusterService {
     LogEntry.Builder entry = LogEntry.newBuilder().setOpenLease(OpenLease.getDefaultInstance());
     return startCall((leader, call) ->
         call.runIfDomainsAnswer(
-            leader, current -> call.propose(current, entry, EntryReply::getLeaseId)));
+            leader, current -> call.proposeEntry(current, entry, EntryReply::getLeaseId)));
   }
 
   @Override
@@ -206,7 +211,7 @@ final class LeaderService implements ClusterService {
   public CompletableFuture<ResultLease> openResult(String jobId, boolean latestRound) {
     OpenLease.Builder open = OpenLease.newBuilder().setJobId(jobId).setLatestRound(latestRound);
     return startCall((leader, call) ->
-        call.propose(
+        call.proposeEntry(
             leader,
             LogEntry.newBuilder().setOpenLease(open),
             reply ->
@@ -228,7 +233,7 @@ final class LeaderService implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<Void> closeLease(long leaseId) {
-    return write(leader -> leader.getLeases().createCloseEntry(leaseId));
+  public CompletableFuture<Void> closeLease(long leaseId, boolean exported) {
+    return runCommand(leader -> leader.getLeases().createCloseEntry(leaseId, exported));
   }
 }

@@ -76,7 +76,7 @@ final class LeaseTracker {
         content,
         candidates,
         block ->
-            term.propose(
+            term.proposeEntry(
                 LogEntry.newBuilder()
                     .setAddLeaseBlock(
                         AddLeaseBlock.newBuilder().setLeaseId(leaseId).setBlock(block)),
@@ -114,9 +114,9 @@ final class LeaseTracker {
         onFailure);
   }
 
-  LogEntry.Builder createCloseEntry(long leaseId) {
+  LogEntry.Builder createCloseEntry(long leaseId, boolean exported) {
     Usage usage = usages.get(leaseId);
-    boolean fullyRead = usage != null && usage.unreadEntries.isEmpty();
+    boolean fullyRead = exported && usage != null && usage.unreadEntries.isEmpty();
     return LogEntry.newBuilder()
         .setCloseLease(CloseLease.newBuilder().setLeaseId(leaseId).setFullyRead(fullyRead));
   }

@@ -105,7 +105,7 @@ final class RepairScheduler {
     }
     List<ReplicaUpdate> updates = List.copyOf(unproposedUpdates);
     unproposedUpdates.clear();
-    term.propose(
+    term.proposeEntry(
         LogEntry.newBuilder().setUpdateReplicas(ReplicaUpdates.newBuilder().addAllUpdates(updates)),
         _ -> updates.forEach(update -> runningCopies.remove(update.getBlock())),
         _ -> {});
@@ -125,7 +125,7 @@ final class RepairScheduler {
         hasRecentResult = true;
       } else {
         BlockTable.listBlockIds(job.getLastRound()).stream()
-            .filter(block -> blocks.countLastingCopies(block) < resultCopyCount)
+            .filter(block -> blocks.countSchedulableCopies(block) < resultCopyCount)
             .forEach(queuedBlocks::add);
       }
     }
@@ -156,7 +156,7 @@ final class RepairScheduler {
 
   private void startCopy(BlockId block, List<WorkerInfo> freeSlots) {
     List<WorkerInfo> holders = blocks.listLiveHolders(block);
-    Set<String> usedDomains = blocks.listLastingDomains(block);
+    Set<String> usedDomains = blocks.listSchedulableDomains(block);
     for (int slot = 0; slot < freeSlots.size() && !holders.isEmpty(); slot++) {
       WorkerInfo target = freeSlots.get(slot);
       if (!usedDomains.contains(target.getFailureDomain())
@@ -165,7 +165,7 @@ final class RepairScheduler {
         runningCopies.put(block, new Copy(freeSlots.remove(slot), term.getLoop().nanoTime()));
         CopyRequest.Builder request =
             CopyRequest.newBuilder().setBlock(block).addAllHolders(holders);
-        term.send(Peer.of(target), LeaderMessage.newBuilder().setCopy(request));
+        term.sendMessage(Peer.of(target), LeaderMessage.newBuilder().setCopy(request));
         return;
       }
     }

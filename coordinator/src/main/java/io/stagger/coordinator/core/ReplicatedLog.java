@@ -4,8 +4,8 @@ import java.util.function.Consumer;
 
 /**
  * The consensus log under the coordinator core. Every method and callback runs on the event loop. A
- * failure is a {@code StaggerException}: {@code UNAVAILABLE} if the request certainly had no
- * effect, and {@code OUTCOME_UNKNOWN} otherwise.
+ * failure is a {@code StaggerException}: {@code REFUSED} for an entry above the size limit, {@code
+ * UNAVAILABLE} if any other request certainly had no effect, and {@code OUTCOME_UNKNOWN} otherwise.
  */
 public interface ReplicatedLog {
   /** What the log replicates. The log calls it on the event loop. */

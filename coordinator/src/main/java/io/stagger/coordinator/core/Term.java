@@ -52,11 +52,11 @@ final class Term {
     return network;
   }
 
-  void send(Peer worker, LeaderMessage.Builder message) {
+  void sendMessage(Peer worker, LeaderMessage.Builder message) {
     network.send(worker, Service.CONTROL, message.build().toByteArray());
   }
 
-  void propose(
+  void proposeEntry(
       LogEntry.Builder entry, Consumer<EntryReply> onApplied, Consumer<Throwable> onFailure) {
     entry.setFormatVersion(ClusterState.FORMAT_VERSION).setTimeMillis(loop.currentTimeMillis());
     log.appendEntry(
@@ -81,7 +81,7 @@ final class Term {
   void proposeDecision(String description, LogEntry.Builder entry) {
     if (pendingDecisions.add(description)) {
       LOG.info("{}", description);
-      propose(
+      proposeEntry(
           entry,
           _ -> pendingDecisions.remove(description),
           _ -> pendingDecisions.remove(description));

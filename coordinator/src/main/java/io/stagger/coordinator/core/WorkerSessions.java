@@ -84,7 +84,7 @@ final class WorkerSessions {
     if (!workers.isUp(worker.getIncarnation())
         && registeringIncarnations.add(worker.getIncarnation())) {
       lastRegistrationTick = tickCount;
-      term.propose(
+      term.proposeEntry(
           LogEntry.newBuilder().setRegisterWorker(registration),
           _ -> {
             registeringIncarnations.remove(worker.getIncarnation());

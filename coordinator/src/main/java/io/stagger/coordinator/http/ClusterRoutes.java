@@ -10,8 +10,6 @@ import io.stagger.coordinator.proto.WorkerView;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Instant;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** The endpoints for nodes, datasets and metrics. */
 final class ClusterRoutes {
@@ -26,21 +24,13 @@ final class ClusterRoutes {
   void addTo(Router router) {
     router.addRoute("GET /v1/coordinator", _ -> Response.ofJson(coordinator.getStatus()));
     router.addRoute("GET /v1/cluster", _ -> getCluster());
-    router.addRoute("POST /v1/workers/*/drain", createCommandHandler(service::drainWorker));
-    router.addRoute("DELETE /v1/workers/*", createCommandHandler(service::removeWorker));
+    router.addCommand("POST /v1/workers/*/drain", service::drainWorker);
+    router.addCommand("DELETE /v1/workers/*", service::removeWorker);
     router.addRoute("GET /v1/datasets", _ -> listDatasets());
-    router.addRoute("DELETE /v1/datasets/*", createCommandHandler(service::deleteDataset));
+    router.addCommand("DELETE /v1/datasets/*", service::deleteDataset);
     router.addRoute(
         "GET /metrics",
         _ -> PrometheusMetrics.collectMetrics(service, coordinator.raftStatus().get()));
-  }
-
-  private static Router.Handler createCommandHandler(
-      Function<String, CompletableFuture<Void>> command) {
-    return request -> {
-      ServiceCalls.awaitReply(command.apply(request.getPathParameter(0)));
-      return Response.ofSuccess();
-    };
   }
 
   private Response getCluster() {

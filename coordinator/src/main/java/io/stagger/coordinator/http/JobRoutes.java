@@ -23,11 +23,12 @@ final class JobRoutes {
     router.addRoute("GET /v1/jobs", _ -> listJobs());
     router.addRoute("POST /v1/jobs", this::submitJob);
     router.addRoute("GET /v1/jobs/*", this::getJob);
-    router.addRoute("DELETE /v1/jobs/*", this::deleteJob);
+    router.addCommand("DELETE /v1/jobs/*", service::deleteJob);
     router.addRoute(
         "POST /v1/jobs/*/cancel",
         request -> respondWithJob(service.cancelJob(request.getPathParameter(0))));
     router.addRoute("POST /v1/jobs/*/exports", this::submitExport);
+    router.addCommand("POST /v1/jobs/*/exported", service::confirmExport);
     router.addRoute("POST /v1/listings", this::submitListing);
     router.addRoute(
         "GET /v1/jobs/*/timeline",
@@ -59,7 +60,9 @@ final class JobRoutes {
     return respondWithJob(
         service.submitJob(
             JobSpecs.convertExport(
-                request.getPathParameter(0), request.readJson(ExportSubmission.class))));
+                request.getPathParameter(0),
+                request.readJson(ExportSubmission.class),
+                request.isStaged())));
   }
 
   private Response submitListing(Request request) throws IOException {
@@ -75,11 +78,6 @@ final class JobRoutes {
             .map(value -> Request.parseInteger("waitMillis", value, 0, MAX_WAIT_MILLIS))
             .map(millis -> service.awaitJob(jobId, Duration.ofMillis(millis)))
             .orElseGet(() -> service.getJob(jobId)));
-  }
-
-  private Response deleteJob(Request request) {
-    ServiceCalls.awaitReply(service.deleteJob(request.getPathParameter(0)));
-    return Response.ofSuccess();
   }
 
   private static Response respondWithJob(CompletableFuture<JobView> job) {

@@ -90,12 +90,13 @@ final class JobSpecs {
     }
   }
 
-  static JobSpec convertExport(String jobId, ExportSubmission export) {
+  static JobSpec convertExport(String jobId, ExportSubmission export, boolean staged) {
     return JobSpec.newBuilder()
         .setIdempotencyKey(resolveKey(export.idempotencyKey()))
         .setExport(
             ExportSpec.newBuilder()
                 .setSourceJobId(jobId)
+                .setStaged(staged)
                 .setLocation(requireField("location", export.location()))
                 .putAllOptions(checkOptions(export.options(), EXPORT_OPTIONS)))
         .build();

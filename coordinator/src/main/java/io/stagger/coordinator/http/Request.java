@@ -41,6 +41,21 @@ record Request(URI target, long declaredLength, InputStream content, List<String
         .findFirst();
   }
 
+  /** Returns the value of a query parameter that has two valid values. */
+  String getQueryChoice(String name, String defaultValue, String otherValue) {
+    String value = findQueryParameter(name).orElse(defaultValue);
+    if (!value.equals(defaultValue) && !value.equals(otherValue)) {
+      throw StaggerException.invalidInput(
+          "%s must be '%s' or '%s', but is '%s'".formatted(name, defaultValue, otherValue, value));
+    }
+    return value;
+  }
+
+  /** Returns whether the client confirms the export itself, after it has published the output. */
+  boolean isStaged() {
+    return Boolean.parseBoolean(getQueryChoice("staged", "false", "true"));
+  }
+
   static long parseInteger(String name, String value, long min, long max) {
     String message =
         "%s must be an integer from %d to %d, but is '%s'".formatted(name, min, max, value);

@@ -13,6 +13,8 @@ import java.net.URI;
 import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -39,6 +41,16 @@ public final class Router implements EmbeddedApi {
   /** Adds a route such as {@code GET /v1/jobs/*}, in which a star matches one path segment. */
   void addRoute(String methodAndPath, Handler handler) {
     routes.add(new Route(Pattern.compile(methodAndPath.replace("*", "([^/]*)")), handler));
+  }
+
+  /** Adds a route that passes its one path parameter to {@code command}, and has no result. */
+  void addCommand(String methodAndPath, Function<String, CompletableFuture<Void>> command) {
+    addRoute(
+        methodAndPath,
+        request -> {
+          ServiceCalls.awaitReply(command.apply(request.getPathParameter(0)));
+          return Response.ofSuccess();
+        });
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.stagger.coordinator.http;
 
-import io.stagger.api.StaggerException;
 import io.stagger.api.result.ResultCodec;
 import io.stagger.client.model.OpenResult;
 import io.stagger.client.model.UploadLease;
@@ -54,11 +53,7 @@ final class TransferRoutes {
   }
 
   private Response openResult(Request request) {
-    String round = request.findQueryParameter("round").orElse("final");
-    if (!round.equals("final") && !round.equals("latest")) {
-      throw StaggerException.invalidInput(
-          "round must be 'final' or 'latest', but is '%s'".formatted(round));
-    }
+    String round = request.getQueryChoice("round", "final", "latest");
     ResultLease lease =
         ServiceCalls.awaitReply(
             service.openResult(request.getPathParameter(0), round.equals("latest")));
@@ -95,7 +90,7 @@ final class TransferRoutes {
   }
 
   private Response closeLease(Request request) {
-    ServiceCalls.awaitReply(service.closeLease(parseLeaseId(request)));
+    ServiceCalls.awaitReply(service.closeLease(parseLeaseId(request), !request.isStaged()));
     return Response.ofSuccess();
   }
 

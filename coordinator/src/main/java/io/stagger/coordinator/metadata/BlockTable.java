@@ -80,7 +80,7 @@ public final class BlockTable {
   }
 
   /** Lists the failure domains of the holders that are up and not being drained. */
-  public Set<String> listLastingDomains(BlockId id) {
+  public Set<String> listSchedulableDomains(BlockId id) {
     Set<String> domains = new LinkedHashSet<>(4);
     for (WorkerRecord holder : listHolders(id)) {
       if (holder.getUp() && !holder.getDraining()) {
@@ -90,12 +90,12 @@ public final class BlockTable {
     return domains;
   }
 
-  public int countLastingCopies(BlockId id) {
-    return listLastingDomains(id).size();
+  public int countSchedulableCopies(BlockId id) {
+    return listSchedulableDomains(id).size();
   }
 
   public boolean isUnderReplicated(BlockId id) {
-    return countLastingCopies(id) < BlockClient.DURABLE_COPY_COUNT;
+    return countSchedulableCopies(id) < BlockClient.DURABLE_COPY_COUNT;
   }
 
   /** Explains to a user why a block cannot be read. */

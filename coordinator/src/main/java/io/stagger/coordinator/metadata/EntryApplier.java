@@ -45,6 +45,7 @@ public final class EntryApplier {
         case OPEN_LEASE -> reply.setLeaseId(leases.openLease(entry.getOpenLease()));
         case ADD_LEASE_BLOCK -> leases.addBlock(entry.getAddLeaseBlock());
         case CLOSE_LEASE -> leases.closeLease(entry.getCloseLease());
+        case CONFIRM_EXPORT -> termination.confirmExport(entry.getConfirmExport());
         case COMMAND_NOT_SET -> throw new IllegalStateException("log entry has an unknown command");
       }
     } catch (StaggerException e) {

@@ -90,7 +90,7 @@ public final class JobTermination {
     JobSpec spec = job.getSpec();
     Manifest result = JobStage.getLastStage(job).getRecord().getResult();
     if (spec.hasExport()) {
-      if (!spec.getExport().getLatestRound()) {
+      if (!spec.getExport().getLatestRound() && !spec.getExport().getStaged()) {
         recordExport(spec.getExport().getSourceJobId());
       }
     } else if (spec.getAlgorithm().isEmpty()) {
@@ -104,6 +104,13 @@ public final class JobTermination {
     } else {
       ended.setLastRound(result);
     }
+  }
+
+  void confirmExport(String jobId) {
+    if (jobs.getJob(jobId).getState() != JobState.JOB_STATE_COMPLETE) {
+      throw new StaggerException(ErrorCode.CONFLICT, "job '" + jobId + "' has no final result");
+    }
+    recordExport(jobId);
   }
 
   void recordExport(String jobId) {

@@ -119,6 +119,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   public void appendEntry(byte[] entry, Consumer<byte[]> onApplied, Consumer<Throwable> onFailure) {
     if (entry.length > RatisProperties.MAX_ENTRY_BYTES) {
       rejectRequest(
+          ErrorCode.REFUSED,
           "a log entry of %d bytes exceeds the limit of %d"
               .formatted(entry.length, RatisProperties.MAX_ENTRY_BYTES),
           onFailure);
@@ -152,7 +153,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     RaftMember current = member;
     long term = announcedTerm;
     if (current == null || term == 0 || getLeaderTerm() != term) {
-      rejectRequest("coordinator %s is not the leader".formatted(settings.nodeId()), onFailure);
+      rejectRequest(
+          ErrorCode.UNAVAILABLE,
+          "coordinator %s is not the leader".formatted(settings.nodeId()),
+          onFailure);
       return;
     }
     CompletableFuture<?> precondition =
@@ -187,8 +191,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
             });
   }
 
-  private void rejectRequest(String message, Consumer<Throwable> onFailure) {
-    eventLoop.execute(() -> onFailure.accept(new StaggerException(ErrorCode.UNAVAILABLE, message)));
+  private void rejectRequest(ErrorCode code, String message, Consumer<Throwable> onFailure) {
+    eventLoop.execute(() -> onFailure.accept(new StaggerException(code, message)));
   }
 
   private void recoverMember(RaftMember started) {

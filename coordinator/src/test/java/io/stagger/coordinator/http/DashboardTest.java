@@ -119,7 +119,7 @@ class DashboardTest {
   }
 
   @Test
-  void singlesOutStragglersAmongAThousandWorkers() throws IOException {
+  void highlightsStragglersAmongAThousandWorkers() throws IOException {
     addJob("pagerank", "/data/links");
     var cluster =
         ClusterView.newBuilder()

@@ -112,6 +112,11 @@ final class FakeClusterService implements ClusterService {
   }
 
   @Override
+  public CompletableFuture<Void> confirmExport(String jobId) {
+    return recordCommand("confirm export " + jobId);
+  }
+
+  @Override
   public CompletableFuture<JobTimeline> getTimeline(String jobId) {
     return runCall(() -> timeline);
   }
@@ -176,7 +181,7 @@ final class FakeClusterService implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<Void> closeLease(long leaseId) {
-    return recordCommand("close " + leaseId);
+  public CompletableFuture<Void> closeLease(long leaseId, boolean exported) {
+    return recordCommand("close " + leaseId + (exported ? "" : " without export"));
   }
 }

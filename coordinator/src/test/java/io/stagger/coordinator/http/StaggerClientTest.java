@@ -83,7 +83,7 @@ class StaggerClientTest {
   }
 
   @Test
-  void listingOutlastsARefusalOnlyBesideAnUnfinishedJob() {
+  void listingRetriesARefusalOnlyWhileAJobIsUnfinished() {
     JobStatus job = submitJob();
     api.service.inputVisibility = _ -> false;
     api.service.planFailures(List.of(ErrorCode.REFUSED, ErrorCode.REFUSED));
@@ -127,7 +127,7 @@ class StaggerClientTest {
   }
 
   @Test
-  void waitOutlastsTheLeaderTimeoutAndNeverReportsNotAccepted() {
+  void waitContinuesPastTheLeaderTimeoutAndNeverReportsNotAccepted() {
     client = new StaggerClient(api.config, Duration.ZERO);
     String jobId = submitJob().id();
     api.service.planFailures(Collections.nCopies(5, ErrorCode.UNAVAILABLE));
@@ -233,6 +233,20 @@ class StaggerClientTest {
   }
 
   @Test
+  void resultCountsAsExportedOnlyOnceItsOutputIsPublished() {
+    addJobWithResult(JobState.JOB_STATE_COMPLETE);
+    var output = JobOutput.of(directory.resolve("output").toString());
+    api.service.blockReadFailure = ErrorCode.DATA_LOST;
+    assertFailsWith(() -> client.exportResult("job-0", output), ErrorCode.DATA_LOST);
+    assertThat(api.service.submissions.getLast().getExport().getStaged()).isTrue();
+    assertThat(api.service.commands).containsExactly("close 2 without export");
+
+    api.service.blockReadFailure = null;
+    client.exportResult("job-0", output);
+    assertThat(api.service.commands).containsOnlyOnce("confirm export job-0");
+  }
+
+  @Test
   void exportToWorkerDisksNeverFallsBackToTheClientsDisk() {
     addJobWithResult(JobState.JOB_STATE_COMPLETE);
     var output =
@@ -244,7 +258,7 @@ class StaggerClientTest {
   }
 
   @Test
-  void exportToWorkerDisksWaitsOutARefusal() {
+  void exportToWorkerDisksRetriesARefusal() {
     addJobWithResult(JobState.JOB_STATE_COMPLETE);
     api.service.refusedSubmissionCount = 2;
     var output = new JobOutput("/output", Map.of("on-workers", "true"), false);

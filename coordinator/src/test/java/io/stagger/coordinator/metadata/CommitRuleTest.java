@@ -2,9 +2,12 @@ package io.stagger.coordinator.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.api.result.ResultCodec;
 import io.stagger.coordinator.metadata.CommitRule.Verdict;
+import io.stagger.coordinator.proto.EndJob;
 import io.stagger.coordinator.proto.EntryReply;
 import io.stagger.coordinator.proto.IncarnationList;
+import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.StageCommit;
 import io.stagger.coordinator.proto.StartAttempt;
@@ -19,6 +22,7 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.StageStatistics;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,10 +43,10 @@ class CommitRuleTest {
             .setDatasetKind(DatasetKind.DATASET_KIND_GRAPH)
             .setInput(InputSpec.newBuilder().setLocation("/edges"));
     jobId = applyEntry(LogEntry.newBuilder().setSubmitJob(spec)).getJobId();
-    startAttempt(StageKind.STAGE_KIND_IMPORT);
+    startAttempt(jobId, StageKind.STAGE_KIND_IMPORT);
     applyEntry(
         LogEntry.newBuilder().setCommit(createCommit(1, CommitKind.COMMIT_KIND_FINAL, 0, 1L, 2L)));
-    startAttempt(StageKind.STAGE_KIND_ITERATE);
+    startAttempt(jobId, StageKind.STAGE_KIND_ITERATE);
   }
 
   @Test
@@ -77,6 +81,35 @@ class CommitRuleTest {
     assertThat(state.getWorkers().getWorker("worker-4").getInfo().getIncarnation()).isEqualTo(44);
   }
 
+  @Test
+  void aStagedExportCountsOnlyAfterItsConfirmation() {
+    LogEntry.Builder confirmation = LogEntry.newBuilder().setConfirmExport(jobId);
+    assertThat(applyEntry(confirmation).getErrorCode()).isEqualTo("CONFLICT");
+    completeJob(jobId);
+    JobSpec.Builder export = JobSpec.newBuilder();
+    export.getExportBuilder().setSourceJobId(jobId).setStaged(true);
+    String exportId = applyEntry(LogEntry.newBuilder().setSubmitJob(export)).getJobId();
+    startAttempt(exportId, StageKind.STAGE_KIND_EXPORT);
+    completeJob(exportId);
+    assertThat(state.getJobs().getJob(jobId).getExportVersion()).isZero();
+
+    applyEntry(confirmation);
+    assertThat(state.getJobs().getJob(jobId).getExportVersion()).isPositive();
+  }
+
+  private void completeJob(String id) {
+    applyEntry(
+        LogEntry.newBuilder().setCommit(createCommit(1, CommitKind.COMMIT_KIND_FINAL, 0, 1L, 2L)));
+    EndJob.Builder end = EndJob.newBuilder().setJobId(id).setState(JobState.JOB_STATE_COMPLETE);
+    state
+        .getJobs()
+        .getJob(id)
+        .getStagesList()
+        .forEach(_ -> end.addStatistics(StageStatistics.getDefaultInstance()));
+    applyEntry(LogEntry.newBuilder().setEndJob(end));
+    assertThat(state.getJobs().getJob(id).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+  }
+
   private Verdict commitCheckpoint(long sender, long sequence, Long... holders) {
     StageCommit commit = createCommit(sender, CommitKind.COMMIT_KIND_CHECKPOINT, sequence, holders);
     applyEntry(LogEntry.newBuilder().setCommit(commit));
@@ -101,14 +134,15 @@ class CommitRuleTest {
             .setManifest(
                 Manifest.newBuilder()
                     .setSequence(sequence)
-                    .addEntries(ManifestEntry.newBuilder().setBlock(block)));
+                    .addEntries(
+                        ManifestEntry.newBuilder().setBlock(block).setRole(ResultCodec.ROLE)));
     return StageCommit.newBuilder().setIncarnation(sender).setRequest(request).build();
   }
 
-  private void startAttempt(StageKind kind) {
+  private void startAttempt(String id, StageKind kind) {
     applyEntry(
         LogEntry.newBuilder()
-            .setStartAttempt(StartAttempt.newBuilder().setJobId(jobId).setKind(kind)));
+            .setStartAttempt(StartAttempt.newBuilder().setJobId(id).setKind(kind)));
   }
 
   private void registerWorker(String nodeId, long incarnation, long previousIncarnation) {

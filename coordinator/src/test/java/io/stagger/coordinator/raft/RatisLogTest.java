@@ -47,7 +47,7 @@ class RatisLogTest {
     cluster.commitEntry("a" + " ".repeat(RatisProperties.MAX_ENTRY_BYTES - 1));
     assertFailsWith(
         cluster.getMember(0).appendEntry("b".repeat(RatisProperties.MAX_ENTRY_BYTES + 1)),
-        ErrorCode.UNAVAILABLE);
+        ErrorCode.REFUSED);
     cluster.stopAll();
     cluster.startAll();
     cluster.waitUntilAllHold("a");

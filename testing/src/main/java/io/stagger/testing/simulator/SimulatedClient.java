@@ -72,7 +72,7 @@ final class SimulatedClient {
                 call(service -> service.readResultBlock(lease.getLeaseId(), entryIndex))));
       }
     }
-    call(service -> service.closeLease(lease.getLeaseId()));
+    call(service -> service.closeLease(lease.getLeaseId(), true));
     return new Round(lease.getManifest(), parts);
   }
 }

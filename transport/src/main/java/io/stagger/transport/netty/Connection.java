@@ -8,6 +8,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
 import java.io.IOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +75,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       partialFrame = frame;
       channel.writeAndFlush(output, channel.voidPromise());
     }
-    scheduleFlush();
+    // Netty would run a queued task at once. A timer runs after the sockets have been polled.
+    flushScheduled = true;
+    eventLoop.schedule(Duration.ZERO, this::flushFrames);
   }
 
   @Override

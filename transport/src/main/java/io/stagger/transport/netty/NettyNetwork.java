@@ -85,7 +85,7 @@ public final class NettyNetwork implements Network {
     return links.size();
   }
 
-  int getBoundPort() {
+  private int getBoundPort() {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
@@ -106,11 +106,7 @@ public final class NettyNetwork implements Network {
 
   @Override
   public void send(Peer target, Service service, byte[] header, ByteBuffer payload) {
-    long length = (long) header.length + payload.remaining();
-    if (length > MAX_MESSAGE_BYTES) {
-      throw new IllegalArgumentException(
-          "A message of %d bytes exceeds the limit of %d".formatted(length, MAX_MESSAGE_BYTES));
-    }
+    Network.checkMessageLength((long) header.length + payload.remaining());
     getLink(new Link.Key(target.host(), target.port(), service))
         .sendFrame(new OutgoingFrame(target.incarnation(), header, payload));
   }

@@ -36,7 +36,7 @@ public final class ClientCredentials {
     return new ClientCredentials(directory);
   }
 
-  public X509Certificate getCaCertificate() {
+  X509Certificate getCaCertificate() {
     return caCertificate;
   }
 

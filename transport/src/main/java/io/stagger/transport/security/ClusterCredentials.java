@@ -67,11 +67,11 @@ public final class ClusterCredentials {
     return clientCredentials;
   }
 
-  public X509Certificate getNodeCertificate() {
+  X509Certificate getNodeCertificate() {
     return nodeCertificate;
   }
 
-  public PrivateKey getNodeKey() {
+  PrivateKey getNodeKey() {
     return nodeKey;
   }
 

@@ -1,0 +1,77 @@
+package io.stagger.coordinator.core;
+
+import io.stagger.coordinator.metadata.BlockTable;
+import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.proto.EndJob;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.Manifest;
+
+/** Aborts attempts and fails jobs that cannot continue. */
+final class JobAborter {
+  private final Term term;
+  private final BlockTable blocks;
+  private final WorkerSessions sessions;
+  private final JobMonitor monitor;
+  private final DeferredFailures deferredFailures;
+
+  JobAborter(
+      Term term, WorkerSessions sessions, JobMonitor monitor, DeferredFailures deferredFailures) {
+    this.term = term;
+    this.sessions = sessions;
+    this.monitor = monitor;
+    this.deferredFailures = deferredFailures;
+    blocks = term.getState().getBlocks();
+  }
+
+  void abortAttempt(JobStage stage, String reason) {
+    term.proposeDecision(
+        "restarting %s of %s: %s".formatted(stage.getKind(), stage.job().getId(), reason),
+        LogEntry.newBuilder().setAbortAttempt(stage.getAttemptId()));
+  }
+
+  /** Fails the job, unless the workers that the attempt lacks may return and avoid the failure. */
+  void failAttempt(JobStage stage, Failure failure, boolean needsAllHosts) {
+    if (deferredFailures.tryDeferFailure(stage, failure, needsAllHosts)) {
+      abortAttempt(stage, failure.getMessage());
+    } else {
+      failJob(stage.job(), failure);
+    }
+  }
+
+  void failJob(JobRecord job, FailureKind kind, String message) {
+    failJob(job, Failure.newBuilder().setKind(kind).setMessage(message).build());
+  }
+
+  void failJob(JobRecord job, Failure failure) {
+    EndJob.Builder end =
+        monitor.createEndCommand(job, JobState.JOB_STATE_FAILED).setFailure(failure);
+    if (job.getAccepted() && failure.getKind() == FailureKind.FAILURE_KIND_REFUSED) {
+      // A refusal would say that the job was never accepted.
+      end.getFailureBuilder().setKind(FailureKind.FAILURE_KIND_JOB_ERROR);
+    }
+    term.proposeDecision(
+        "failing " + job.getId() + " with " + failure.getKind(),
+        LogEntry.newBuilder().setEndJob(end));
+  }
+
+  /** Fails the job if a block is gone for good, and makes it wait if the holders may return. */
+  boolean checkReadable(JobRecord job, Manifest manifest) {
+    BlockId unavailable = null;
+    for (BlockId block : BlockTable.listBlockIds(manifest)) {
+      if (blocks.listLiveHolders(block).stream().noneMatch(sessions::isResponsive)) {
+        unavailable = block;
+        if (blocks.listHolders(block).isEmpty()) {
+          failJob(job, FailureKind.FAILURE_KIND_DATA_LOST, blocks.describeUnavailable(block));
+          return false;
+        }
+      }
+    }
+    return monitor.proceedUnlessBlocked(
+        job, unavailable == null ? null : blocks.describeUnavailable(unavailable));
+  }
+}
