@@ -1,11 +1,46 @@
-# Assumptions about libraries and formats
+# Assumptions about Ratis, Netty and the HTTP server
 
-The transport and the readers were tested mostly on files and sockets that the tests made themselves. This check compared them with each
-library's source, and with files from other writers. [raft-recovery.md](raft-recovery.md) covers Ratis.
+The coordinators and the transport were compared with the source of each library. [raft-recovery.md](raft-recovery.md) has the earlier
+findings in Ratis, and [format-assumptions.md](format-assumptions.md) covers Parquet, S3 and `.npy`.
+
+## Ratis 3.3.1
+
+Read: `RaftServerImpl`, `ServerState`, `StateMachineUpdater`, `SnapshotInstallationHandler`, `SnapshotManager`, `GrpcLogAppender`,
+`ReadIndexHeartbeats`, `PendingRequests`, the segmented log with its writer, and parts of `LeaderStateImpl` and `RaftServerProxy`.
+
+| Assumption | Finding | Action |
+|---|---|---|
+| A `LINEARIZABLE` read confirms the leader with a majority. | Wrong. Only the first read of each commit index does. A leader without followers kept answering until it stepped down, so it could deny a job that its successor had accepted. | `LeadershipCheck`, see below |
+| A member may truncate its log just before Ratis installs a snapshot. | Wrong. It may still lead its old term and append again, which restores the stale tail that the truncation removes. The test checks the order; the race was not reproduced. | It first follows the sender's term. |
+| No request writes to the directory after `close`. | Wrong. Ratis does not wait for a snapshot that is being installed. `RaftFuzzTest` found it with seed 804. | The filter closes first, and waits up to 10 s. |
+| A member outside the configuration has lost its disk. | It may be a replaced machine. That evicted its running successor, whose restart would have evicted it in turn. | Only a new disk evicts a running member at another address. |
+| A failed proposal succeeds later. | Not above 16 MiB. The leader would have proposed such a manifest without end. | The job fails with the reason. |
+| The largest manifest fits. | Holds. At about 60 bytes a block, the limit is 250,000 blocks or more; 16 partitions on each of 1,000 workers need about 1 MB. Three members committed 16 MiB in 0.2 to 0.4 s on loopback. | None |
+| Committing a snapshot's last entry makes Ratis skip it (b997735). | Holds. Equal term and index imply equal earlier entries. The reply resets the leader's next index to 1, and the end of the transfer corrects it. | None |
+| One submitting thread keeps the order, and the event loop no longer waits (8f9121b). | Holds. The remaining calls on the loop only read the role and the configuration, or signal an appender. | None |
+| An append is acknowledged only after its sync. | After a truncation, Ratis completes some writes early. It holds here because the last write of a request is synced, and requests run one at a time. | None |
+| An installed snapshot is synced before its reply. | Wrong; it is synced when it loads. A power loss in between leaves an old or corrupt disk, from which the member recovers. | Corrected the docs. |
+| gRPC demands a client certificate. | Holds (`ClientAuth.REQUIRE`). | None |
+
+Left as it is: an interrupted transfer of a snapshot leaves its directory under `tmp` until the member is replaced.
+
+### Confirming the leader for each read
+
+The earlier test of a leader without a majority passed because it had not read before the followers stopped. Each figure below is one run
+of three members in one process, on a busy machine, with a heartbeat interval of 150 ms.
+
+| Option | Outcome |
+|---|---|
+| An empty log entry for each read | Not built. Every status poll would cost a sync on each member. |
+| Ratis's `triggerHeartbeat` for each read | A triggered request carries no entries. Beside 32 readers, a write took 25 ms at the median and 1.3 s at the 99th percentile. Not committed. |
+| Any request created after the read counts, and a heartbeat is sent only if there are no entries | Chosen. The same writes took 6 and 17 ms. A read takes 1 to 3 ms. |
+| Keeping Ratis's own check as well | Over 1% of the reads that followed a write waited for a periodic heartbeat, probably because Ratis clears a trigger that arrives during a send. It is off. |
+| A wake-up signal that cannot be lost (948bf7f) | The first guess for those waits, and wrong: it changed nothing. Removed. |
 
 ## Netty 4.2.22
 
-Read: `unix/Errors.java`, `netty_unix_errors.c`, `AbstractChannel`, `SslHandler.handlerRemoved0`, and tcp(7) on `TCP_USER_TIMEOUT`.
+Read: `unix/Errors.java`, `netty_unix_errors.c`, `AbstractChannel`, `SslHandler.handlerRemoved0`, `SingleThreadIoEventLoop`,
+the JDK's `InetAddress`, and tcp(7) on `TCP_USER_TIMEOUT`.
 
 | Assumption | Finding | Action |
 |---|---|---|
@@ -13,57 +48,35 @@ Read: `unix/Errors.java`, `netty_unix_errors.c`, `AbstractChannel`, `SslHandler.
 | An overloaded peer never triggers `TCP_USER_TIMEOUT`. | Wrong. A zero receive window counts too. The cost is a reconnection and a resend. | Corrected the comment and the docs. |
 | `SslHandler` can be removed once the last write has completed. | Holds. Removal fails pending writes, and there are none. | None |
 | A full send queue drops whole messages and recovers. | Holds at both limits; it had no test. | Two tests |
+| A task that queues itself again lets sockets and timers run. | Wrong. Netty 4.2 runs queued tasks for up to 1 s first, so a large message to a fast reader blocked the loop. | The flush continues from a timer. |
+| A name lookup on a virtual thread blocks no other one, even with one core. | Holds. The resolver adds a carrier thread while it blocks. | None |
+
+One node sent 8 MiB messages on loopback while it answered pings from a third. The runs alternated, on a busy machine. The lower
+throughput was accepted, since a link between machines carries a small fraction of it.
+
+| Flush continues from | MB/s | Ping, median ms | Ping, 99th percentile ms |
+|---|--:|--:|--:|
+| A task | 1,563; 1,439; 1,613 | 3.9; 3.6; 5.1 | 191; 105; 111 |
+| A timer | 1,246; 1,420; 1,510 | 1.0; 1.0; 1.0 | 7; 8; 7 |
 
 Treating every `ConnectException` as a refusal was rejected: epoll uses that type for `EADDRNOTAVAIL` too, so port exhaustion would report
 a live peer as exited. The message format is not an API, but `reportsExitWhenPortRefuses` fails if it changes. No translated locale was
 run; the test uses a constructed message.
 
-## parquet-java 1.18.1 and parquet-floor 2.3
+## The JDK's HTTPS server (25)
 
-| Assumption | Finding | Action |
-|---|---|---|
-| Byte ranges that cover a file select every row group. | Only if `total_compressed_size` is right. `filterFileMetaDataByMidpoint` trusts it, and silently drops a group whose midpoint is past the end. No tested writer produces that. | The last split is unbounded. |
-| A column can have two cursors. | They would share one page reader. | An error |
-| The writer stores ids as given. | It takes a `String`. The Latin-1 ids `caf\xE8` and `caf\xE9` both came out as `caf` and U+FFFD. | The export fails and suggests TSV. |
-| Every numeric column of a point file is a coordinate. | pandas stores a named index as a column, so 5-D points were read as 6-D. | The footer's `index_columns` is checked. |
+Read: `ServerImpl`, `ExchangeImpl.close`, `SSLStreams` and the request body streams. No code changed.
 
-## Files from other writers
+| Assumption | Finding |
+|---|---|
+| A body that is shorter than its `Content-Length` is an error, so no truncated block is stored. | Holds. |
+| `Content-Length` is a valid number when the handler runs. | Holds. The server also rejects it beside `Transfer-Encoding`. |
+| `maxReqTime` does not end a long poll. | Holds. It stops counting once the body is read. It does count an upload's wait for one of the eight permits. |
+| A client that disconnects frees one of the 4,096 connections. | Holds. If it disconnects while the server discards a refused body, that takes until `maxReqTime`. |
 
-NumPy 2.5.4, pyarrow 25.0.0, pandas 3.0.6 and Polars 1.44.2 wrote 127 files. Each was read whole and in 13 splits, and compared value by
-value. They cover `.npy` versions 1 to 3 with each dtype, byte order and memory order; both Parquet page versions, five codecs, the
-delta and byte-stream-split encodings, three list layouts and decimals; and multi-member gzip and zstd.
+## A result counted as exported too early
 
-| Outcome | Files | Cases |
-|---|--:|---|
-| Exact | 102 | |
-| Rejected with an input error | 21 | Unsupported dtypes, Brotli, archives, ORC, Feather, truncation, ambiguous headers |
-| Misread, now an error | 2 | The named pandas index; the header `0,1,2,3,4` above integer rows |
-| Misread, now right | 1 | The columns `targetHost,sourceHost` reversed every edge. |
-| Misread, documented | 1 | The pandas header `0,1` above integer edges. Many real edge lists start with that edge; see numbered-header.md. |
-
-NumPy, pyarrow and Polars read Stagger's `.npy` and Parquet labels.
-
-Seven small text files were also rewritten in 253 ways: line endings, delimiters, quotes, titles, number spellings. Each variant gave the same
-rows or an error, apart from those whose data changed and one with reordered point columns. That led to the check across files in
-[design-review.md](design-review.md).
-
-## S3 (AWS SDK 2.59.7)
-
-The tests ran against SeaweedFS in a network namespace with only a loopback interface. Amazon S3 itself is untested. The source of the
-SDK's HTTP client was not available, so its behavior was observed.
-
-| Assumption | Finding | Action |
-|---|---|---|
-| The SDK contacts only the endpoint. | It follows `http_proxy`. | Kept, since a user sets that on purpose; documented. |
-| A variable is either unset or has a value. | An empty `AWS_ENDPOINT_URL_S3` hid `AWS_ENDPOINT_URL`. With a region set, requests for a private store would go to Amazon. | Empty counts as unset. Half a key pair is an error. |
-| Only Stagger writes `_INCOMPLETE`. | Any prefix with that object counted as empty, and an export deleted it without `--overwrite`. | The marker is `_stagger-incomplete`. |
-| A location is a path or an `s3://` URI. | `--output s3a://bucket/x` succeeded, into the local directory `s3a:`. | Other schemes are errors. |
-
-## Table formats
-
-The files of a Delta Lake, Hudi or Iceberg table, or of a Spark streaming sink, include superseded and uncommitted rows. Only a log
-*below* the input was detected, and only for the first two. `table/day=3` and Iceberg's `table/data` were read without complaint.
-
-Checking the ancestors of every file would cost three S3 requests for each directory. The listing checks those of the first Parquet file
-only, which is three requests for each level. It misses a table whose log the worker may not list, an Iceberg table with a custom data
-path, and a glob that spans plain files and a later table.
+Exported results expire, and the others stay. But the leader counted an export once the workers had written the staging directory, or once
+it had served the last block. A client that then failed or was interrupted left no output, and the only copy expired 20 exports later.
+The client now marks both kinds as staged, and confirms after the rename. That costs one log entry. A lost confirmation only keeps the result.
+Making every client confirm was rejected, because the results of existing HTTP clients would never expire.
