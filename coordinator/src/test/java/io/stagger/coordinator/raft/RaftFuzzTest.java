@@ -9,15 +9,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -54,7 +57,9 @@ class RaftFuzzTest {
     }
   }
 
-  private final Set<String> acknowledgedEntries = ConcurrentHashMap.newKeySet();
+  private final Deque<String> acknowledgedEntries = new ConcurrentLinkedDeque<>();
+  private final Set<String> entriesMissedByReads = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger readCount = new AtomicInteger();
   private int proposalCount;
 
   @AutoClose RaftCluster cluster;
@@ -69,14 +74,35 @@ class RaftFuzzTest {
         .allMatch(device -> device.getName().equals("lo"));
     cluster = new RaftCluster(root, MEMBER_COUNT);
     var random = new SplittableRandom(Long.getLong("fuzz.seed"));
-    try (var proposer = Executors.newSingleThreadScheduledExecutor()) {
+    try (var proposer = Executors.newSingleThreadScheduledExecutor();
+        var reader = Executors.newSingleThreadScheduledExecutor()) {
       var _ = proposer.scheduleWithFixedDelay(this::proposeEntries, 0, 12, TimeUnit.MILLISECONDS);
+      var _ = reader.scheduleWithFixedDelay(this::startReads, 0, 50, TimeUnit.MILLISECONDS);
       for (int batch = 0; batch < BATCH_COUNT; batch++) {
         injectBatch(random);
         assertMembersAgree("batch-" + batch);
       }
     }
     assertThat(acknowledgedEntries).isNotEmpty();
+    assertThat(readCount).hasPositiveValue();
+  }
+
+  /** A read must see each entry acknowledged before its start, even on a deposed leader. */
+  private void startReads() {
+    String expectedEntry = acknowledgedEntries.peekLast();
+    for (int index = 0; expectedEntry != null && index < MEMBER_COUNT; index++) {
+      RaftCluster.Member member = cluster.getMember(index);
+      if (member != null && member.leader) {
+        var _ = member.readEntries().thenAccept(entries -> checkRead(entries, expectedEntry));
+      }
+    }
+  }
+
+  private void checkRead(List<String> entries, String expectedEntry) {
+    readCount.incrementAndGet();
+    if (entries.lastIndexOf(expectedEntry) < 0) {
+      entriesMissedByReads.add(expectedEntry);
+    }
   }
 
   /** Proposes on every member, so that a deposed leader collects entries that never commit. */
@@ -180,6 +206,7 @@ class RaftFuzzTest {
     cluster.commitEntry(marker);
     List<String> entries = waitForEntriesBefore(marker, 0);
     assertThat(Set.copyOf(entries).containsAll(expected)).as("no entry is lost").isTrue();
+    assertThat(entriesMissedByReads).as("acknowledged entries that a later read lacked").isEmpty();
     for (int index = 1; index < MEMBER_COUNT; index++) {
       assertThat(waitForEntriesBefore(marker, index)).isEqualTo(entries);
     }

@@ -1,5 +1,9 @@
 package io.stagger.testing.process;
 
+import io.stagger.cli.launcher.Node;
+import io.stagger.formats.file.InputFile;
+import io.stagger.formats.location.FileAccess;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -8,17 +12,25 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
 
 /** A SeaweedFS process that serves one bucket, without credentials, in a {@link VirtualNetwork}. */
 public final class S3Server implements AutoCloseable {
   public static final String BUCKET_URI = "s3://bucket";
 
+  private static final int PORT = 8333;
+
   /** testing/isolated/bin/java gives the clients and the nodes the same URL. */
-  private static final String ENDPOINT_URL = "http://192.0.2.1:8333/";
+  private static final String ENDPOINT_URL = "http://192.0.2.1:%d/".formatted(PORT);
 
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Process process;
+
+  /** Outages, which may overlap, share this lock. A download needs it exclusively. */
+  private final ReadWriteLock outageLock = new ReentrantReadWriteLock(true);
 
   /** Starts {@code weed} from the PATH. */
   public S3Server(Path directory) throws IOException {
@@ -71,9 +83,42 @@ public final class S3Server implements AutoCloseable {
     sendRequest(uri, "PUT", BodyPublishers.ofFile(file));
   }
 
-  public void downloadFile(String uri, Path file) throws IOException {
-    Files.createDirectories(file.getParent());
-    Files.write(file, sendRequest(uri, "GET", BodyPublishers.noBody()));
+  /**
+   * Waits until no outage is active, and copies the objects below the key {@code directory} to that
+   * local path. It copies nothing if {@code job.json}, which publishes an output, is absent.
+   */
+  public void downloadOutput(Path directory) throws IOException {
+    outageLock.writeLock().lock();
+    try {
+      FileAccess files = FileAccess.createUnrestricted();
+      if (files.isVisible(BUCKET_URI + directory.resolve("job.json"))) {
+        for (InputFile object : files.listFiles(BUCKET_URI + directory)) {
+          Path file = Path.of(object.name().substring(BUCKET_URI.length()));
+          Files.createDirectories(file.getParent());
+          Files.write(file, sendRequest(object.name(), "GET", BodyPublishers.noBody()));
+        }
+      }
+    } finally {
+      outageLock.writeLock().unlock();
+    }
+  }
+
+  /** See {@link VirtualNetwork#blockPort}. The calling thread must close the result. */
+  public Closeable startOutage(@Nullable Node sender, int percent, boolean resetsConnections)
+      throws IOException {
+    outageLock.readLock().lock();
+    Closeable release = outageLock.readLock()::unlock;
+    try {
+      Closeable rules = VirtualNetwork.blockPort(PORT, sender, percent, resetsConnections);
+      return () -> {
+        try (release) {
+          rules.close();
+        }
+      };
+    } catch (IOException e) {
+      release.close();
+      throw e;
+    }
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each node a network namespace, and routes between them in this process's namespace, where
@@ -91,6 +92,25 @@ public final class VirtualNetwork {
         List.of(
             "ip saddr %s ip daddr %s drop"
                 .formatted(formatAddresses(List.of(node)), ROUTER_ADDRESS)));
+  }
+
+  /**
+   * Drops {@code percent} of the packets to {@code port} of this process's host, or answers them
+   * with TCP resets.
+   *
+   * @param sender the only affected node, or null for all nodes and this process
+   */
+  static Closeable blockPort(
+      int port, @Nullable Node sender, int percent, boolean resetsConnections) throws IOException {
+    return addRules(
+        List.of(
+            "%s ip daddr %s tcp dport %d numgen random mod 100 le %d %s"
+                .formatted(
+                    sender == null ? "" : "ip saddr " + formatAddresses(List.of(sender)),
+                    ROUTER_ADDRESS,
+                    port,
+                    percent - 1,
+                    resetsConnections ? "reject with tcp reset" : "drop")));
   }
 
   static void addHost(Node node) throws IOException {

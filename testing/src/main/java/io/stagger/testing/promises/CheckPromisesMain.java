@@ -53,7 +53,7 @@ public final class CheckPromisesMain implements Callable<Integer> {
       names = "--clients",
       scope = ScopeType.INHERIT,
       description =
-          "The number of clients of PageRank and k-means. Two more run the other workloads.")
+          "The number of clients of PageRank and k-means. Three or four more run the other workloads.")
   int clientCount = 4;
 
   @Option(names = "--faults", description = "The least number of faults.")
@@ -73,7 +73,9 @@ public final class CheckPromisesMain implements Callable<Integer> {
       description = "Inject only short faults, into coordinators, also while they recover.")
   boolean coordinatorsOnly;
 
-  @Option(names = "--s3", description = "Also use S3. Needs SeaweedFS's weed on the PATH.")
+  @Option(
+      names = "--s3",
+      description = "Also use S3, and inject its outages. Needs SeaweedFS's weed on the PATH.")
   boolean usesS3;
 
   private CheckPromisesMain() {}

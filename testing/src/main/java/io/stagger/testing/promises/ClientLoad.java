@@ -31,7 +31,7 @@ final class ClientLoad implements AutoCloseable {
 
   /**
    * Starts {@code clientCount} clients of the nightly workloads, one of all workloads and
-   * operations, and one of user jars and S3.
+   * operations, one of user jars, one of import variants and, if there is a server, one of S3.
    *
    * @param sharesFileSystem whether the recorder can read what workers write to their own disks
    */
@@ -43,7 +43,11 @@ final class ClientLoad implements AutoCloseable {
         new ArrayList<>(
             Collections.nCopies(clientCount, new Profile(Workload.NIGHTLY, sources, false, false)));
     profiles.add(new Profile(List.of(Workload.values()), sources, true, sharesFileSystem));
-    profiles.add(new Profile(Workload.USER_JARS, recorder.listSources(), false, false));
+    profiles.add(new Profile(Workload.USER_JARS, sources, false, false));
+    profiles.add(new Profile(Workload.IMPORT_VARIANTS, sources, false, false));
+    if (recorder.findS3Server().isPresent()) {
+      profiles.add(new Profile(Workload.ON_S3, List.of(JobPlan.Source.S3), false, false));
+    }
     for (int index = 0; index < profiles.size(); index++) {
       Profile profile = profiles.get(index);
       String name = "seed%d-client%d".formatted(seed, index);

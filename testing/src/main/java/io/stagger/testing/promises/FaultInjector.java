@@ -9,6 +9,7 @@ import io.stagger.testing.process.NodeDisk;
 import io.stagger.testing.process.Polling;
 import io.stagger.testing.process.ProcessCluster;
 import io.stagger.testing.process.VirtualNetwork;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -74,6 +75,7 @@ public record FaultInjector(ProcessCluster cluster, Recorder recorder, RandomGen
       case DRAIN -> drainWorker(node);
       case CLUSTER_RESTART -> cluster.killNodes(cluster.listNodes());
       case DOMAIN_SHORTAGE -> stopOtherWorkers(node);
+      case S3_OUTAGE -> startS3Outage(node);
     };
   }
 
@@ -134,6 +136,16 @@ public record FaultInjector(ProcessCluster cluster, Recorder recorder, RandomGen
     AutoCloseable restart = damageDisk(FaultKind.EMPTY_DISK, node);
     client.removeWorker(node.id());
     return restart;
+  }
+
+  /** A total outage fails the first request of an operation, and a partial one any request. */
+  private AutoCloseable startS3Outage(Node worker) throws IOException {
+    Node sender = random.nextInt(3) == 0 ? worker : null;
+    int percent = random.nextInt(3) == 0 ? 100 : random.nextInt(2, 15);
+    return recorder
+        .findS3Server()
+        .orElseThrow()
+        .startOutage(sender, percent, random.nextInt(4) > 0);
   }
 
   private AutoCloseable stopOtherWorkers(Node survivor) throws Exception {

@@ -22,7 +22,9 @@ public enum FaultKind {
   DRAIN,
   CLUSTER_RESTART,
   /** All workers but one are killed or paused. */
-  DOMAIN_SHORTAGE;
+  DOMAIN_SHORTAGE,
+  /** Packets to the S3 server, from one worker or from everyone, are lost or cause resets. */
+  S3_OUTAGE;
 
   boolean needsIsolation() {
     return switch (this) {
@@ -37,7 +39,7 @@ public enum FaultKind {
   }
 
   boolean needsWorker() {
-    return this == STRAGGLERS || this == DRAIN || this == DOMAIN_SHORTAGE;
+    return this == STRAGGLERS || this == DRAIN || this == DOMAIN_SHORTAGE || this == S3_OUTAGE;
   }
 
   /** Returns whether the fault signals every worker or needs a leader, and so overlaps no other. */

@@ -90,7 +90,12 @@ final class FaultSchedule {
             FaultKind.KILL,
             FaultKind.PAUSE,
             FaultKind.TWO_WAY_CUT,
-            FaultKind.ONE_WAY_CUT);
+            FaultKind.ONE_WAY_CUT,
+            FaultKind.S3_OUTAGE,
+            FaultKind.S3_OUTAGE,
+            FaultKind.S3_OUTAGE);
+        pendingKinds.removeIf(
+            kind -> kind == FaultKind.S3_OUTAGE && recorder.findS3Server().isEmpty());
         pendingKinds.removeIf(kind -> kind.needsIsolation() && !VirtualNetwork.isIsolated());
         pendingKinds.removeIf(kind -> kind.needsWorker() && coordinatorsOnly);
         Collections.shuffle(pendingKinds, random);
@@ -114,7 +119,7 @@ final class FaultSchedule {
     if (coordinatorsOnly) {
       return ClientLoad.chooseElement(List.of(coordinator, coordinator, leader), random);
     }
-    return kind.runsAlone()
+    return kind.runsAlone() || kind.needsWorker()
         ? worker
         : ClientLoad.chooseElement(List.of(worker, worker, worker, coordinator, leader), random);
   }

@@ -6,6 +6,7 @@ import io.stagger.client.model.InputKind;
 import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.InputFile;
 import io.stagger.formats.npy.NpyArray;
 import io.stagger.generator.points.PointGenerator;
 import io.stagger.generator.points.PointShape;
@@ -37,13 +38,15 @@ final class KMeansInput implements WorkloadInput {
   private static final int MAX_ROUNDS = 30;
 
   private final float[][] points;
+  private final Workload workload;
   private final boolean seeded;
   private final int centroidCount;
   private final List<float[][]> expectedCentroidsByRound = new ArrayList<>();
   private final Map<String, KMeansVerifier.Report> reportsByDigest = new HashMap<>();
 
-  KMeansInput(Path directory, boolean seeded, long seed, int centroidCount) throws IOException {
-    this.seeded = seeded;
+  KMeansInput(Path directory, Workload workload, long seed, int centroidCount) throws IOException {
+    this.workload = workload;
+    seeded = workload == Workload.KMEANS_SEEDED;
     this.centroidCount = centroidCount;
     if (!Files.exists(directory)) {
       new PointGenerator(
@@ -52,6 +55,11 @@ final class KMeansInput implements WorkloadInput {
               DIMENSION_COUNT,
               seed)
           .writeShard(directory, PART_COUNT, 0, 1);
+      if (workload == Workload.KMEANS_PARQUET) {
+        for (InputFile file : WorkloadInput.listFiles(directory)) {
+          ParquetFiles.convertPoints(Path.of(file.name()));
+        }
+      }
     }
     points = readRows(directory);
     if (!seeded) {
@@ -67,6 +75,9 @@ final class KMeansInput implements WorkloadInput {
             .putParameter("k", centroidCount)
             .putParameter("max-rounds", MAX_ROUNDS)
             .putTuning("min-slice-rows", 250);
+    if (workload == Workload.KMEANS_SMALL_SPLITS) {
+      request.putTuning("split-bytes", 32);
+    }
     if (seeded) {
       return request.putParameter("seed", 1);
     }

@@ -12,11 +12,13 @@ import io.stagger.reference.pagerank.ExpectedRanks;
 import io.stagger.reference.pagerank.PageRankReference;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** PageRank on a generated graph. */
@@ -40,9 +42,11 @@ final class PageRankInput implements WorkloadInput {
     if (!Files.exists(directory)) {
       GraphShape shape = workload == Workload.PAGERANK_HASHED ? GraphShape.HASHED : GraphShape.WEB;
       new GraphGenerator(shape, EDGE_COUNT, seed).writeShard(directory, PART_COUNT, 0, 1);
-      if (workload == Workload.PAGERANK_USER_JAR) {
-        for (InputFile file : WorkloadInput.listFiles(directory)) {
+      for (InputFile file : WorkloadInput.listFiles(directory)) {
+        if (workload == Workload.PAGERANK_USER_JAR) {
           ParquetFiles.convertEdges(Path.of(file.name()));
+        } else if (workload == Workload.PAGERANK_URLS) {
+          convertToCompressedUrls(Path.of(file.name()));
         }
       }
       if (teleportFile != null) {
@@ -108,5 +112,13 @@ final class PageRankInput implements WorkloadInput {
         report.l1Distance(),
         errorBound,
         Math.abs(sum - 1));
+  }
+
+  private static void convertToCompressedUrls(Path tsvFile) throws IOException {
+    String text = Files.readString(tsvFile).replaceAll("[0-9]+", "https://example.org/$0");
+    try (var output = new GZIPOutputStream(Files.newOutputStream(Path.of(tsvFile + ".gz")))) {
+      output.write(text.getBytes(StandardCharsets.UTF_8));
+    }
+    Files.delete(tsvFile);
   }
 }

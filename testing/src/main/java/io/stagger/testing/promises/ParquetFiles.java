@@ -2,14 +2,17 @@ package io.stagger.testing.promises;
 
 import blue.strategic.parquet.ParquetReader;
 import blue.strategic.parquet.ParquetWriter;
+import io.stagger.formats.npy.NpyArray;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.schema.MessageTypeParser;
 
-/** Converts between Parquet and tab-separated lines, without the readers under test. */
+/** Converts between Parquet and other formats, without the readers under test. */
 final class ParquetFiles {
   private ParquetFiles() {}
 
@@ -29,6 +32,31 @@ final class ParquetFiles {
       }
     }
     Files.delete(tsvFile);
+  }
+
+  /** Replaces {@code npyFile} with a Parquet file that has one column for each dimension. */
+  static void convertPoints(Path npyFile) throws IOException {
+    NpyArray array = NpyArray.read(npyFile);
+    float[] values = array.values().toFloatArray();
+    int dimensionCount = (int) array.shape()[1];
+    String schema =
+        IntStream.range(0, dimensionCount)
+            .mapToObj("required float x%d;"::formatted)
+            .collect(Collectors.joining(" ", "message point { ", " }"));
+    try (ParquetWriter<Integer> writer =
+        ParquetWriter.writeFile(
+            MessageTypeParser.parseMessageType(schema),
+            Path.of(npyFile + ".parquet").toFile(),
+            (row, fields) -> {
+              for (int dimension = 0; dimension < dimensionCount; dimension++) {
+                fields.write("x" + dimension, values[row * dimensionCount + dimension]);
+              }
+            })) {
+      for (int row = 0; row < array.shape()[0]; row++) {
+        writer.write(row);
+      }
+    }
+    Files.delete(npyFile);
   }
 
   /** Returns the rows of an exported table as {@code id<TAB>value} lines. */

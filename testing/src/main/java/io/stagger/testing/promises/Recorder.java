@@ -15,7 +15,6 @@ import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
 import io.stagger.client.model.Sync;
 import io.stagger.formats.file.InputFile;
-import io.stagger.formats.location.FileAccess;
 import io.stagger.testing.process.S3Server;
 import io.stagger.testing.promises.Event.Call;
 import io.stagger.testing.promises.Event.Operation;
@@ -29,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -79,8 +79,8 @@ public final class Recorder {
     s3Server = server;
   }
 
-  List<JobPlan.Source> listSources() {
-    return s3Server == null ? JobPlan.Source.WITHOUT_S3 : List.of(JobPlan.Source.values());
+  Optional<S3Server> findS3Server() {
+    return Optional.ofNullable(s3Server);
   }
 
   /** Stores the input of each workload, for plans whose source is {@code DATASET}. */
@@ -146,7 +146,7 @@ public final class Recorder {
       request.putTuning(
           plan.workload().inputKind == InputKind.GRAPH ? "exchange" : "topology", "grid");
     }
-    Call call = makeCall(Operation.SUBMIT, plan, () -> client.submitJob(request, _ -> {})).call();
+    Call call = makeCall(Operation.SUBMIT, plan, () -> client.submitJob(request, _ -> {}));
     if (call.showsAcceptance()) {
       getInput(plan.workload()).deleteRequestFiles();
     }
@@ -154,7 +154,7 @@ public final class Recorder {
   }
 
   public Call readStatus(JobPlan plan, String jobId) {
-    return appendCall(makeCall(Operation.READ_STATUS, plan, () -> client.getJob(jobId)).call());
+    return appendCall(makeCall(Operation.READ_STATUS, plan, () -> client.getJob(jobId)));
   }
 
   public Call readLatestRound(JobPlan plan, String jobId) throws IOException {
@@ -181,7 +181,7 @@ public final class Recorder {
   }
 
   Call cancelJob(JobPlan plan, String jobId) {
-    return appendCall(makeCall(Operation.CANCEL, plan, () -> client.cancelJob(jobId)).call());
+    return appendCall(makeCall(Operation.CANCEL, plan, () -> client.cancelJob(jobId)));
   }
 
   /** Deletes the output afterward, unless it has wrong rows or cannot be parsed. */
@@ -195,13 +195,12 @@ public final class Recorder {
             (usesS3 ? S3Server.BUCKET_URI : "") + output,
             Map.of("format", plan.workload().getOutputFormat()),
             false);
-    Response response = makeCall(operation, plan, () -> export.apply(target));
+    Call call = makeCall(operation, plan, () -> export.apply(target));
     if (usesS3) {
-      downloadOutput(target.location());
+      findS3Server().orElseThrow().downloadOutput(output);
     }
-    Call call = response.call();
     OutputSummary summary = null;
-    if (response.status() != null) {
+    if (call.job() != null) {
       try {
         JobStatus storedStatus =
             Json.parse(Files.readAllBytes(output.resolve("job.json")), JobStatus.class);
@@ -237,18 +236,6 @@ public final class Recorder {
             call.error()));
   }
 
-  /** An output on S3 exists once its {@code job.json} does. */
-  private void downloadOutput(String uri) throws IOException {
-    FileAccess files = FileAccess.createUnrestricted();
-    if (files.isVisible(uri + "/job.json")) {
-      for (InputFile file : files.listFiles(uri)) {
-        Objects.requireNonNull(s3Server)
-            .downloadFile(
-                file.name(), Path.of(file.name().substring(S3Server.BUCKET_URI.length())));
-      }
-    }
-  }
-
   private byte[] readUserJar() {
     try {
       return UserJar.readJar(directory.resolve("user-jar"));
@@ -257,21 +244,16 @@ public final class Recorder {
     }
   }
 
-  private record Response(Call call, @Nullable JobStatus status) {}
-
-  private static Response makeCall(Operation operation, JobPlan plan, Supplier<JobStatus> request) {
+  private static Call makeCall(Operation operation, JobPlan plan, Supplier<JobStatus> request) {
     long startMillis = System.currentTimeMillis();
-    JobStatus status = null;
+    Event.Job job = null;
     ErrorDetail error = null;
     try {
-      status = request.get();
+      job = Event.Job.of(request.get());
     } catch (StaggerException e) {
       error = ErrorDetail.of(e);
     }
-    Event.Job job = status == null ? null : Event.Job.of(status);
-    return new Response(
-        new Call(operation, startMillis, System.currentTimeMillis(), plan, job, null, error),
-        status);
+    return new Call(operation, startMillis, System.currentTimeMillis(), plan, job, null, error);
   }
 
   private Call appendCall(Call call) {
@@ -287,10 +269,10 @@ public final class Recorder {
     Path path = getInputDirectory(workload);
     try {
       return switch (workload) {
-        case PAGERANK_WEB, PAGERANK_HASHED, PAGERANK_TELEPORT, PAGERANK_USER_JAR ->
+        case PAGERANK_WEB, PAGERANK_HASHED, PAGERANK_TELEPORT, PAGERANK_USER_JAR, PAGERANK_URLS ->
             new PageRankInput(path, workload, seed);
-        case KMEANS_INIT, KMEANS_USER_JAR -> new KMeansInput(path, false, seed, centroidCount);
-        case KMEANS_SEEDED -> new KMeansInput(path, true, seed, centroidCount);
+        case KMEANS_INIT, KMEANS_SEEDED, KMEANS_USER_JAR, KMEANS_PARQUET, KMEANS_SMALL_SPLITS ->
+            new KMeansInput(path, workload, seed, centroidCount);
         case COMPONENTS, SHORTEST_PATHS, BREADTH_FIRST_SEARCH ->
             new TraversalInput(path, workload, seed);
       };

@@ -19,12 +19,24 @@ public enum Workload {
   BREADTH_FIRST_SEARCH(InputKind.GRAPH),
   /** Reads and writes Parquet, and has the default checkpoint interval. */
   PAGERANK_USER_JAR(InputKind.GRAPH),
-  KMEANS_USER_JAR(InputKind.POINTS);
+  KMEANS_USER_JAR(InputKind.POINTS),
+  /** String ids in gzip files. */
+  PAGERANK_URLS(InputKind.GRAPH),
+  /** Row groups, whose readers send most points to other owners. */
+  KMEANS_PARQUET(InputKind.POINTS),
+  /** Has so many splits that a slow reader hands over its unread points. */
+  KMEANS_SMALL_SPLITS(InputKind.POINTS);
 
   public static final List<Workload> NIGHTLY =
       List.of(PAGERANK_WEB, PAGERANK_HASHED, KMEANS_INIT, KMEANS_SEEDED);
 
   static final List<Workload> USER_JARS = List.of(PAGERANK_USER_JAR, KMEANS_USER_JAR);
+
+  static final List<Workload> IMPORT_VARIANTS =
+      List.of(PAGERANK_URLS, KMEANS_PARQUET, KMEANS_SMALL_SPLITS);
+
+  static final List<Workload> ON_S3 =
+      List.of(PAGERANK_WEB, PAGERANK_URLS, PAGERANK_USER_JAR, KMEANS_USER_JAR, KMEANS_PARQUET);
 
   final InputKind inputKind;
 
