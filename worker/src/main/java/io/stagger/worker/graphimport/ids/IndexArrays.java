@@ -17,9 +17,9 @@ public final class IndexArrays {
     }
   }
 
-  /** Stores the first {@code count} values in {@code result}, each at the cursor of its row. */
-  public static void scatterValues(int[] values, int[] rows, int count, int[] cursors, int[] result) {
-    for (int i = 0; i < count; i++) {
+  /** Appends each {@code values[i]} to {@code result} at the cursor of {@code rows[i]}. */
+  public static void scatterValues(int[] values, int[] rows, int[] cursors, int[] result) {
+    for (int i = 0; i < rows.length; i++) {
       result[cursors[rows[i]]++] = values[i];
     }
   }
@@ -41,13 +41,8 @@ public final class IndexArrays {
 
   /** Increments {@code counts[index]} for each of {@code indexes}. */
   public static void countIndexes(int[] indexes, int[] counts) {
-    countIndexes(indexes, indexes.length, counts);
-  }
-
-  /** Counts only the first {@code length} of {@code indexes}. */
-  public static void countIndexes(int[] indexes, int length, int[] counts) {
-    for (int i = 0; i < length; i++) {
-      counts[indexes[i]]++;
+    for (int index : indexes) {
+      counts[index]++;
     }
   }
 

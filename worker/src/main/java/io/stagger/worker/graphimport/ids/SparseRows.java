@@ -25,8 +25,7 @@ public record SparseRows(int[] offsets, int[] values) {
     int[] values = new int[offsets[rowCount]];
     int[] cursors = offsets.clone();
     for (int i = 0; i < readers.size(); i++) {
-      int[] rows = rowColumns.get(i);
-      IndexArrays.scatterValues(readers.get(i).readInts(), rows, rows.length, cursors, values);
+      IndexArrays.scatterValues(readers.get(i).readInts(), rowColumns.get(i), cursors, values);
     }
     return new SparseRows(offsets, values);
   }

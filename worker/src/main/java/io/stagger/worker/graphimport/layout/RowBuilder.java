@@ -15,13 +15,6 @@ final class RowBuilder {
   /** The columns of a {@code GraphPartition}. {@code weights} is empty if the graph has none. */
   record Rows(int[] remoteTargets, int[] offsets, int[] sources, double[] weights) {}
 
-  private static final int BATCH_LENGTH = 2048;
-  private static final int[] BATCH_INDEXES = IndexArrays.fillAscending(new int[BATCH_LENGTH], 0);
-
-  // The JIT compiler vectorizes a loop only if all its arrays have the same index.
-  private final int[] rows = new int[BATCH_LENGTH];
-  private final int[] entries = new int[BATCH_LENGTH];
-
   private final int firstVertex;
   private final int vertexCount;
   private final boolean weighted;
@@ -83,22 +76,14 @@ final class RowBuilder {
     return weights;
   }
 
-  /**
-   * Fills {@link #rows} from index {@code from} of {@code targets}, and returns the batch length.
-   * The row of a remote target is the vertex count.
-   */
-  private int findRows(int[] targets, int from) {
-    int count = Math.min(BATCH_LENGTH, targets.length - from);
-    System.arraycopy(targets, from, rows, 0, count);
-    for (int i = 0; i < count; i++) {
-      rows[i] = Math.min((rows[i] - firstVertex) & Integer.MAX_VALUE, vertexCount);
-    }
-    return count;
+  /** Returns the local index of {@code target}, or the vertex count if it is remote. */
+  private int getRow(int target) {
+    return Math.min((target - firstVertex) & Integer.MAX_VALUE, vertexCount);
   }
 
   private void countEdges(int[] targets, int[] counts) {
-    for (int from = 0; from < targets.length; from += BATCH_LENGTH) {
-      IndexArrays.countIndexes(rows, findRows(targets, from), counts);
+    for (int target : targets) {
+      counts[getRow(target)]++;
     }
   }
 
@@ -106,26 +91,15 @@ final class RowBuilder {
   private int scatterEdges(
       int[] targets, int[] values, int[] cursors, int[] result, long[] keys, int firstKey) {
     int keyCount = firstKey;
-    for (int from = 0; from < targets.length; from += BATCH_LENGTH) {
-      int count = findRows(targets, from);
-      selectEntries(values, from, count);
-      int firstRemote = cursors[vertexCount];
-      IndexArrays.scatterValues(entries, rows, count, cursors, result);
-      for (int i = firstRemote, end = cursors[vertexCount]; i < end; i++) {
-        int edge = from + result[i];
-        keys[keyCount++] = ((long) targets[edge] << Integer.SIZE) | values[edge];
-      }
+    for (int i = 0; i < targets.length; i++) {
+      int target = targets[i];
+      int value = values[i];
+      int row = getRow(target);
+      result[cursors[row]++] = value;
+      keys[keyCount] = ((long) target << Integer.SIZE) | value;
+      keyCount += (vertexCount - 1 - row) >>> 31;
     }
     return keyCount;
-  }
-
-  /** The entry of a local edge is its value, and that of a remote edge its index in the batch. */
-  private void selectEntries(int[] values, int from, int count) {
-    System.arraycopy(values, from, entries, 0, count);
-    for (int i = 0; i < count; i++) {
-      int localMask = (rows[i] - vertexCount) >> 31;
-      entries[i] = (entries[i] & localMask) | (BATCH_INDEXES[i] & ~localMask);
-    }
   }
 
   /**
