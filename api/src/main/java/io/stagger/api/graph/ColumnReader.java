@@ -6,13 +6,17 @@ import java.nio.ByteOrder;
 
 /** Reads what a {@link ColumnWriter} wrote, in the same order. */
 public final class ColumnReader {
+  private static final int[] MASKS_BY_EXTRA_BYTES = {0xFF, 0xFFFF, 0xFF_FFFF, 0xFFFF_FFFF};
+
   private final ByteBuffer buffer;
   private final byte[] frame;
 
   /** Reads the remaining bytes of {@code content} without changing its position. */
   public ColumnReader(ByteBuffer content) {
     buffer = content.slice().order(ByteOrder.LITTLE_ENDIAN);
-    frame = new byte[Math.min(buffer.remaining(), ColumnWriter.MAX_FRAME_BYTES) + Integer.BYTES];
+    // Decoding reads up to three values past the last one, and four bytes for each value.
+    frame =
+        new byte[Math.min(buffer.remaining(), ColumnWriter.MAX_FRAME_BYTES) + 3 + Integer.BYTES];
   }
 
   /** Reads an int and throws unless it equals {@code expectedVersion}. */
@@ -48,20 +52,33 @@ public final class ColumnReader {
     int to = from + readInt();
     for (int start = from; start < to; start += ColumnWriter.FRAME_VALUE_COUNT) {
       buffer.get(frame, 0, buffer.getShort());
-      decodeFrame(frame, values, start, Math.min(ColumnWriter.FRAME_VALUE_COUNT, to - start));
+      int count = Math.min(ColumnWriter.FRAME_VALUE_COUNT, to - start);
+      int groupCount = Math.ceilDiv(count, 4);
+      if (count == 4 * groupCount) {
+        decodeGroups(frame, groupCount, values, start);
+      } else {
+        int[] padded = new int[4 * groupCount];
+        decodeGroups(frame, groupCount, padded, 0);
+        System.arraycopy(padded, 0, values, start, count);
+      }
     }
   }
 
-  private static void decodeFrame(byte[] bytes, int[] values, int from, int count) {
-    int position = (count + 3) / 4;
+  /** Decodes a frame in groups of four values, whose lengths share a byte. */
+  private static void decodeGroups(byte[] bytes, int groupCount, int[] values, int from) {
+    int position = groupCount;
     int value = 0;
-    for (int i = 0; i < count; i++) {
-      int extraBytes = (bytes[i >> 2] >> (2 * (i & 3))) & 3;
-      int word = (int) ColumnWriter.UNALIGNED_INT.get(bytes, position);
-      int zigzag = word & (-1 >>> (24 - 8 * extraBytes));
-      position += extraBytes + 1;
-      value += (zigzag >>> 1) ^ -(zigzag & 1);
-      values[from + i] = value;
+    for (int group = 0; group < groupCount; group++) {
+      int lengths = bytes[group];
+      // The constant count lets the JIT compiler unroll the loop completely.
+      for (int i = 0; i < 4; i++) {
+        int extraBytes = (lengths >> (2 * i)) & 3;
+        int word = (int) ColumnWriter.UNALIGNED_INT.get(bytes, position);
+        int zigzag = word & MASKS_BY_EXTRA_BYTES[extraBytes];
+        position += extraBytes + 1;
+        value += (zigzag >>> 1) ^ -(zigzag & 1);
+        values[from + 4 * group + i] = value;
+      }
     }
   }
 

@@ -19,6 +19,7 @@ public final class ColumnWriter {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
 
+  private final FrameEncoder encoder = new FrameEncoder();
   private ByteBuffer buffer;
 
   public ColumnWriter() {
@@ -62,28 +63,10 @@ public final class ColumnWriter {
         reserveBytes(maxFrameBytes + (long) (1.125 * bytesPerValue * (to - start)));
       }
       int frameStart = buffer.position() + Short.BYTES;
-      int frameEnd = encodeFrame(values, start, start + count, buffer.array(), frameStart);
+      int frameEnd = encoder.encodeFrame(values, start, count, buffer.array(), frameStart);
       buffer.putShort((short) (frameEnd - frameStart)).position(frameEnd);
     }
     return this;
-  }
-
-  private static int encodeFrame(int[] values, int from, int to, byte[] bytes, int start) {
-    int position = start + (to - from + 3) / 4;
-    int previous = 0;
-    int lengths = 0;
-    for (int i = 0; i < to - from; i++) {
-      int delta = values[from + i] - previous;
-      previous = values[from + i];
-      int zigzag = (delta << 1) ^ (delta >> 31);
-      int extraBytes = (31 - Integer.numberOfLeadingZeros(zigzag | 1)) >> 3;
-      UNALIGNED_INT.set(bytes, position, zigzag);
-      position += extraBytes + 1;
-      lengths = (lengths >> 2) | (extraBytes << 6);
-      bytes[start + (i >> 2)] = (byte) lengths;
-    }
-    bytes[start + (to - from - 1) / 4] = (byte) (lengths >> (2 * ((from - to) & 3)));
-    return position;
   }
 
   /** Writes {@code values} as the arrays of their low and, unless all are zero, high halves. */

@@ -37,6 +37,15 @@ class ColumnCodecTest {
   }
 
   @Test
+  void decodesPartialGroupWithoutOverwritingNeighbors() {
+    int[] values = {1, 2, 3, 4, 5};
+
+    new ColumnReader(new ColumnWriter().writeInts(new int[] {9}).toBuffer()).readInts(values, 1);
+
+    assertThat(values).containsExactly(1, 9, 3, 4, 5);
+  }
+
+  @Test
   void storesConsecutiveValuesInTenBitsEach() {
     int[] values = IntStream.range(1 << 30, (1 << 30) + 10_000).toArray();
 

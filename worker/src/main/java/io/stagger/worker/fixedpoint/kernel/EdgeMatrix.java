@@ -25,6 +25,7 @@ final class EdgeMatrix {
   static final int CHUNK_STEPS = 256;
 
   private static final int MAX_SHORT_LENGTH = 95;
+  private static final int INTS_PER_CACHE_LINE = 16;
 
   final int paddingSource;
 
@@ -163,6 +164,9 @@ final class EdgeMatrix {
     int windowRow = firstRow + window * WINDOW_ROWS;
     int[] firstEdges = new int[LANE_COUNT];
     int[] endEdges = new int[LANE_COUNT];
+    endEdges[0] =
+        prefetchEdges(
+            partition.sources(), offsets[windowRow], offsets[windowRow + getRowCount(window)]);
     for (int band = firstBands[window]; band < firstBands[window + 1]; band++) {
       boolean isShort = firstRows[band + 1] - firstRows[band] == LANE_COUNT;
       for (int lane = 0; lane < LANE_COUNT; lane++) {
@@ -177,6 +181,18 @@ final class EdgeMatrix {
             requireNonNull(partition.weights()), weights, band, firstEdges, endEdges, stride);
       }
     }
+  }
+
+  /**
+   * Loads edges in ascending order, since the hardware cannot prefetch them in band order. The
+   * caller must store the result, or the JIT compiler removes the loads.
+   */
+  private static int prefetchEdges(int[] sources, int from, int to) {
+    int sum = 0;
+    for (int edge = from; edge < to; edge += INTS_PER_CACHE_LINE) {
+      sum += sources[edge];
+    }
+    return sum;
   }
 
   /** A lane has every {@code stride}-th edge of its range. Lane 0 has the shortest row. */
