@@ -72,9 +72,10 @@ public final class Main {
   public static void main(String[] arguments) throws InterruptedException {
 
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
-    List<String> words = List.of(arguments);
-    boolean hostsCluster = words.contains("--local");
-    if (hostsCluster && words.stream().noneMatch(word -> word.startsWith("--worker"))) {
+    List<String> argumentList = List.of(arguments);
+    boolean hostsCluster = argumentList.contains("--local");
+    if (hostsCluster
+        && argumentList.stream().noneMatch(argument -> argument.startsWith("--worker"))) {
       EarlyClusterStart.startCluster();
     }
     ClassPreloading.preloadClient(hostsCluster);

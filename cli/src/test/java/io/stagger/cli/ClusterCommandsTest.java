@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stagger.client.ClientConfig;
 import io.stagger.client.StaggerClient;
+import io.stagger.files.FileOperations;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -63,6 +64,43 @@ class ClusterCommandsTest {
     runCommand("verify kmeans --input @points --result @keyed").requireSuccess();
     runOnCluster("kmeans --input @points --k 6 --warm-start @keyed --output @x")
         .requireError(2, "5 rows");
+  }
+
+  @Test
+  void aReusedKeyDoesNotReplaceTheOutputOfAnotherJob() throws IOException {
+    String options = " --idempotency-key night-2 --output @earlier";
+    JsonNode id = runOnCluster("kmeans --input @points --k 2" + options).requireSuccess().get("id");
+    runOnCluster("job delete " + id.asText()).requireSuccess();
+
+    runOnCluster("pagerank --input @graph" + options).requireError(2, "--overwrite");
+  }
+
+  @Test
+  void startsFromAnOutputWhoseNameHasGlobCharacters() throws IOException {
+    runOnCluster("kmeans --input @points --k 2 --output @k[1]").requireSuccess();
+    runOnCluster("kmeans --input @points --k 2 --init @k[1] --output @k2").requireSuccess();
+  }
+
+  @Test
+  void workersDoNotReadTheirOwnFileDescriptors() throws IOException {
+    runOnCluster("pagerank --input /dev/fd/99999 --output @x").requireError(2, "pipe");
+  }
+
+  @Test
+  void aRepeatedRunCompletesAnOutputOnTheWorkers() throws IOException {
+    Path runFile = Files.createDirectories(directory.resolve("settings")).resolve("run.toml");
+    Files.writeString(
+        runFile,
+        "[kmeans]\nk = 2\ninput = '../points'\noutput = '../sharded'\noutput-on-workers = true");
+    Files.createSymbolicLink(
+        Files.createDirectory(directory.resolve("etc")).resolve("link"),
+        directory.resolve("settings"));
+    runOnCluster("run @etc/link/run.toml --run-id 1").requireSuccess();
+    FileOperations.deleteTree(directory.resolve("sharded/assignments"));
+
+    runOnCluster("run @etc/link/run.toml --run-id 1").requireSuccess();
+
+    assertThat(directory.resolve("sharded/assignments")).isNotEmptyDirectory();
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +30,8 @@ class UsageTest {
         "pagerank --local --input @out/in --output @out --overwrite | contains --input",
         "pagerank --local --input @in --output s3a://bucket/out | unsupported URI scheme",
         "pagerank --local --input @in --detach | --detach",
+        "pagerank --local --input= --output @out | must not be empty",
+        "pagerank --local --input @in --teleport= --output @out | must not be empty",
         "pagerank --local --cluster @c --input @in --output @out | exclude",
         "pagerank --local --input @in --output @out --deadline soon | 1h30m",
         "pagerank --local --input @in --output @out --rounds 3 --sync partial | barrier",
@@ -59,6 +63,29 @@ class UsageTest {
   void namesTheMistakeInARunFile(String lines, String expectedText) throws IOException {
     Files.writeString(directory.resolve("run.toml"), lines.replace(';', '\n'));
     runCommand(directory, "run @run.toml").requireError(2, expectedText);
+  }
+
+  @Test
+  void rejectsAnOutputThatContainsTheTeleportFile() throws IOException {
+    Files.createFile(Files.createDirectory(directory.resolve("out")).resolve("seeds"));
+    runCommand(
+            directory,
+            "pagerank --local --input @in --teleport @out/seeds --output @out --overwrite")
+        .requireError(2, "contains the input file");
+  }
+
+  @Test
+  void failsIfStandardOutputIsNotWritable() {
+    PrintStream original = System.out;
+    var closed = new PrintStream(OutputStream.nullOutputStream());
+    closed.close();
+    System.setOut(closed);
+    try {
+      assertThat(Main.runCommand("generate", "graph", "--edges=1k", "--output=" + directory))
+          .isEqualTo(1);
+    } finally {
+      System.setOut(original);
+    }
   }
 
   @Test

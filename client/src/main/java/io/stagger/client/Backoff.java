@@ -35,10 +35,6 @@ final class Backoff {
     }
   }
 
-  void recordSuccess() {
-    failing = false;
-  }
-
   /** Keeps the thread's interrupt status set. */
   static StaggerException convertInterrupt() {
     Thread.currentThread().interrupt();

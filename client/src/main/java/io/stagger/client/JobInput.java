@@ -1,5 +1,6 @@
 package io.stagger.client;
 
+import io.stagger.api.StaggerException;
 import java.util.Map;
 
 /**
@@ -11,6 +12,9 @@ import java.util.Map;
  */
 public record JobInput(String location, Map<String, String> options) {
   public JobInput {
+    if (location.isEmpty()) {
+      throw StaggerException.invalidInput("the location of an input must not be empty");
+    }
     options = Map.copyOf(options);
   }
 

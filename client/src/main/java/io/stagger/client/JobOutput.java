@@ -1,5 +1,6 @@
 package io.stagger.client;
 
+import io.stagger.api.StaggerException;
 import io.stagger.formats.output.ExportOptions;
 import java.util.Map;
 
@@ -12,11 +13,19 @@ import java.util.Map;
  */
 public record JobOutput(String location, Map<String, String> options, boolean overwrite) {
   public JobOutput {
+    if (location.isEmpty()) {
+      throw StaggerException.invalidInput("the location of an output must not be empty");
+    }
     options = Map.copyOf(options);
   }
 
   boolean isOnWorkers() {
     return ExportOptions.parse(options).onWorkers();
+  }
+
+  /** Returns this output with permission to replace an earlier one. */
+  public JobOutput withOverwrite() {
+    return new JobOutput(location, options, true);
   }
 
   public static JobOutput of(String location) {

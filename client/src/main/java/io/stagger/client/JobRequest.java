@@ -2,12 +2,14 @@ package io.stagger.client;
 
 import io.stagger.api.StaggerException;
 import io.stagger.client.model.InputKind;
+import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
 import io.stagger.client.model.Sync;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BiFunction;
@@ -131,6 +133,16 @@ public final class JobRequest {
       inputs.add(vertexList);
     }
     return inputs;
+  }
+
+  /** Returns whether {@code job} has this request's key, algorithm, parameters and main input. */
+  public boolean matchesJob(JobStatus job) {
+    return idempotencyKey.equals(job.idempotencyKey())
+        && Objects.equals(algorithm, job.algorithm())
+        && parameters.equals(job.parameters())
+        && (input == null
+            ? Objects.equals(dataset, job.dataset())
+            : JobSubmitter.resolveLocation(input.location()).equals(job.input()));
   }
 
   JobSubmission toSubmission(

@@ -6,6 +6,7 @@ import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
 import io.stagger.formats.location.FileAccess;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,9 +14,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Takes one request to its acceptance, and uploads the inputs that no worker can read. */
 final class JobSubmitter {
+
+  private static final Pattern PROCESS_PATH = Pattern.compile("/dev/(fd/|stdin$)|/proc/self/");
 
   private final LeaderConnection leader;
   private final JobWatcher watcher;
@@ -95,8 +99,18 @@ final class JobSubmitter {
     return request.listInputs().stream().map(input -> resolveLocation(input.location())).toList();
   }
 
-  /** Workers have another working directory, so they get absolute paths. */
+  /** Workers have other working directories and file descriptors, so they get absolute paths. */
   static String resolveLocation(String location) {
-    return FileAccess.resolveLocation(Path.of(""), location);
+    if (!PROCESS_PATH.matcher(location).lookingAt()) {
+      return FileAccess.resolveLocation(Path.of(""), location);
+    }
+    try {
+      return Path.of(location).toRealPath().toString();
+    } catch (IOException e) {
+      throw new StaggerException(
+          ErrorCode.INVALID_INPUT,
+          location + " is not a regular file; write the content of a pipe to a file first",
+          e);
+    }
   }
 }

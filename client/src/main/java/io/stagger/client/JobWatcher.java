@@ -71,7 +71,8 @@ final class JobWatcher {
     onProgress.accept(current);
     while (!current.state().hasEnded() && !condition.test(current)) {
       if (Thread.interrupted()) {
-        throw Backoff.convertInterrupt();
+        throw describeUnknownOutcome(
+            "job " + reportedJob.id(), reportedJob.idempotencyKey(), Backoff.convertInterrupt());
       }
       current = retryThroughOutage(reportedJob, () -> leader.sendRequest(poll, JobStatus.class));
       onProgress.accept(current);

@@ -128,18 +128,18 @@ final class ResultExporter {
   }
 
   private JobStatus downloadResult(OpenResult result) {
-    try (StagedOutput staged = StagedOutput.create(output.location(), output.overwrite())) {
+    try (StagedOutput staged = StagedOutput.create(output.location(), output.overwrite());
+        var writer =
+            new ResultWriter(
+                FileAccess.createUnrestricted(),
+                staged.getStagingLocation(),
+                OutputFormat.parse(output.options()),
+                result.resultScale())) {
       if (result.blockIndexes().isEmpty() && result.job().state() != JobState.COMPLETE) {
         throw new StaggerException(
             ErrorCode.NOT_FOUND,
             "job %s has not committed a round with a result".formatted(job.id()));
       }
-      var writer =
-          new ResultWriter(
-              FileAccess.createUnrestricted(),
-              staged.getStagingLocation(),
-              OutputFormat.parse(output.options()),
-              result.resultScale());
       ParallelTransfer.transferAll(
           result.blockIndexes(),
           index -> {

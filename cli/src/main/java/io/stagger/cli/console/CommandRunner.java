@@ -34,10 +34,16 @@ public final class CommandRunner {
 
   public static int runCommand(CommandLine parser, String... arguments) {
     boolean json = Arrays.asList(arguments).contains("--json");
-    return configureParser(parser)
-        .setParameterExceptionHandler((exception, _) -> reportError(exception, json))
-        .setExecutionExceptionHandler((exception, _, _) -> reportError(exception, json))
-        .execute(arguments);
+    int exitCode =
+        configureParser(parser)
+            .setParameterExceptionHandler((exception, _) -> reportError(exception, json))
+            .setExecutionExceptionHandler((exception, _, _) -> reportError(exception, json))
+            .execute(arguments);
+    if (exitCode == ExitCodes.SUCCESS && System.out.checkError()) {
+      System.err.println("stagger: cannot write to standard output");
+      return ExitCodes.FAILED;
+    }
+    return exitCode;
   }
 
   private static int reportError(Exception exception, boolean json) {

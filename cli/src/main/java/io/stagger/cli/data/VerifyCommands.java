@@ -95,6 +95,7 @@ public final class VerifyCommands {
       if ((input == null) == (expected == null)) {
         throw StaggerException.invalidInput("pass exactly one of --input and --expected");
       }
+
       List<InputFile> rankFiles = listFiles(result.resolve("ranks"));
       ExpectedRanks ranks =
           expected != null

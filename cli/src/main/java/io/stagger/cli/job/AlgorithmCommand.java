@@ -9,6 +9,8 @@ import io.stagger.client.model.Sync;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.location.FileAccess;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +51,7 @@ abstract class AlgorithmCommand extends JobHostCommand {
     if ((input == null) == (dataset == null)) {
       throw StaggerException.invalidInput("pass exactly one of --input and --dataset");
     }
-    String output = outputOptions.location;
-    if (input != null && output != null && FileAccess.containsLocation(output, input)) {
-      throw StaggerException.invalidInput(
-          "--output %s contains --input %s, which replacing the output would delete"
-              .formatted(output, input));
-    }
+
     Map<String, String> inputOptions = formatOptions.toMap();
     inputOptions.keySet().forEach(this::requireInput);
     ReadOptions.parse(inputOptions);
@@ -62,9 +59,31 @@ abstract class AlgorithmCommand extends JobHostCommand {
     if (sync != null) {
       request.setSync(sync);
     }
-    return input != null
-        ? request.setInput(new JobInput(input, inputOptions))
-        : request.setDataset(Objects.requireNonNull(dataset));
+    if (input != null) {
+      request.setInput(new JobInput(input, inputOptions));
+    } else {
+      request.setDataset(Objects.requireNonNull(dataset));
+    }
+    if (outputOptions.location != null) {
+      checkInputsSurvive(request, outputOptions.getOutput().location());
+    }
+    return request;
+  }
+
+  /**
+   * An input other than {@code --input} may be the table of an earlier output, as in a warm start.
+   */
+  private void checkInputsSurvive(JobRequest request, String output) throws IOException {
+    for (JobInput source : request.listInputs()) {
+      String location = source.location();
+      boolean isMainInput = location.equals(input);
+      if (FileAccess.containsLocation(output, location)
+          && (isMainInput || Files.isRegularFile(Path.of(location)))) {
+        throw StaggerException.invalidInput(
+            "--output %s contains %s %s, which replacing the output would delete"
+                .formatted(output, isMainInput ? "--input" : "the input file", location));
+      }
+    }
   }
 
   /** Rejects an option that only an import can apply. */
@@ -79,7 +98,7 @@ abstract class AlgorithmCommand extends JobHostCommand {
   public final Integer call() throws Exception {
     JobRequest request = createRequest();
     if (!detach) {
-      JobOutput output = JobFile.allowRetry(outputOptions.getOutput(), request.getIdempotencyKey());
+      JobOutput output = JobFile.allowRetry(outputOptions.getOutput(), request);
       StaggerClient.checkOutput(output);
       return runOnCluster(runners -> printJob(runners.get().runJob(request, output)));
     }

@@ -4,6 +4,7 @@ import io.stagger.cli.console.ClusterCommand;
 import io.stagger.cli.console.ExitCodes;
 import io.stagger.cli.console.TextFormat;
 import io.stagger.client.JobOutput;
+import io.stagger.client.StaggerClient;
 import io.stagger.client.model.JobStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -133,10 +134,14 @@ public final class JobCommands {
     @Override
     public Integer call() {
       JobOutput output = outputOptions.getOutput();
+      StaggerClient client = createClient();
       return printJob(
-          round == Round.LATEST
-              ? createClient().exportLatestRound(jobId, output)
-              : createClient().exportResult(jobId, output));
+          JobRunner.runUntilSignal(
+              () ->
+                  round == Round.LATEST
+                      ? client.exportLatestRound(jobId, output)
+                      : client.exportResult(jobId, output),
+              () -> {}));
     }
   }
 

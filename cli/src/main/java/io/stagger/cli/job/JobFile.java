@@ -1,6 +1,7 @@
 package io.stagger.cli.job;
 
 import io.stagger.client.JobOutput;
+import io.stagger.client.JobRequest;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
 import io.stagger.formats.location.FileAccess;
@@ -18,7 +19,7 @@ public final class JobFile {
   /** Returns the job that wrote {@code location}, unless its file is missing or foreign. */
   public static Optional<JobStatus> findJob(String location) {
     FileAccess files = FileAccess.createUnrestricted();
-    String name = location.replaceFirst("/*$", "") + "/job.json";
+    String name = resolveName(location, StagedOutput.JOB_FILE);
     if (FileAccess.isS3Location(name)
         ? !files.isVisible(name)
         : !Files.isRegularFile(Path.of(name))) {
@@ -33,12 +34,18 @@ public final class JobFile {
     }
   }
 
-  /** Allows a repeated command to replace the output that its own job has written. */
-  static JobOutput allowRetry(JobOutput output, String idempotencyKey) {
-    boolean isOwnOutput =
-        findJob(output.location())
-            .filter(job -> idempotencyKey.equals(job.idempotencyKey()))
-            .isPresent();
-    return new JobOutput(output.location(), output.options(), output.overwrite() || isOwnOutput);
+  /**
+   * Allows a repeated command to replace its own output. A key alone may have named another job,
+   * which was deleted or ran on another cluster.
+   */
+  static JobOutput allowRetry(JobOutput output, JobRequest request) {
+    return findJob(output.location()).filter(request::matchesJob).isPresent()
+        ? output.withOverwrite()
+        : output;
+  }
+
+  /** Returns the location of {@code name} in the output directory {@code location}. */
+  static String resolveName(String location, String name) {
+    return location.replaceFirst("/*$", "/") + name;
   }
 }

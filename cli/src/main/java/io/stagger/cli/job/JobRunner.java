@@ -12,10 +12,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one job with a progress bar. On a signal it prints how to attach to the job again. */
 public final class JobRunner {
+  private static final int CLEANUP_TIMEOUT_SECONDS = 3;
+
   private final StaggerClient client;
   private final @Nullable Path clusterPath;
   private volatile @Nullable JobStatus lastStatus;
@@ -62,27 +65,36 @@ public final class JobRunner {
   }
 
   private JobStatus followJob(String key, Function<Consumer<JobStatus>, JobStatus> action) {
+    return runUntilSignal(
+        () -> {
+          try (ProgressBar progress = new ProgressBar()) {
+            return action.apply(job -> {
+              lastStatus = job;
+              progress.showJob(job);
+            });
+          }
+        },
+        () -> printAttachCommands(key));
+  }
+
+  /** A signal interrupts {@code action}, so that an export deletes its staging directory. */
+  static JobStatus runUntilSignal(Supplier<JobStatus> action, Runnable afterSignal) {
     Thread thread = Thread.currentThread();
     CompletableFuture<Boolean> ended = new CompletableFuture<>();
     Runnable onSignal =
         () -> {
-          // An interrupted export deletes its staging directory.
           thread.interrupt();
-          ended.completeOnTimeout(false, 3, TimeUnit.SECONDS).join();
-          printAttachAdvice(key);
+          ended.completeOnTimeout(false, CLEANUP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+          afterSignal.run();
         };
-    try (ProgressBar progress = new ProgressBar();
-        var _ = new ShutdownHook(onSignal)) {
-      return action.apply(job -> {
-        lastStatus = job;
-        progress.showJob(job);
-      });
+    try (var _ = new ShutdownHook(onSignal)) {
+      return action.get();
     } finally {
       ended.complete(true);
     }
   }
 
-  private void printAttachAdvice(String key) {
+  private void printAttachCommands(String key) {
     if (clusterPath == null) {
       return;
     }

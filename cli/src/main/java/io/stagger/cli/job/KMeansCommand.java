@@ -80,10 +80,12 @@ public final class KMeansCommand extends AlgorithmCommand {
 
   /** Lists a file of centroids, or those of an output directory. */
   public static List<InputFile> listCentroidFiles(String location) {
-    String files =
-        JobFile.findJob(location).isPresent()
-            ? location.replaceFirst("/*$", "/centroids*")
-            : location;
-    return FileAccess.createUnrestricted().listFiles(files);
+    FileAccess files = FileAccess.createUnrestricted();
+    if (JobFile.findJob(location).isEmpty()) {
+      return files.listFiles(location);
+    }
+    // An output on the workers' disks has a directory of parts instead of the file.
+    String array = JobFile.resolveName(location, "centroids");
+    return files.listFiles(files.isVisible(array + ".npy") ? array + ".npy" : array);
   }
 }

@@ -63,7 +63,7 @@ public final class PageRankCommand extends GraphCommand {
       boolean isOutput = JobFile.findJob(warmStart).isPresent();
       request.putVertexValues(
           "warm-start",
-          JobInput.of(isOutput ? warmStart.replaceFirst("/*$", "/ranks") : warmStart));
+          JobInput.of(isOutput ? JobFile.resolveName(warmStart, "ranks") : warmStart));
     }
     if (roundCount != null) {
       if (sync == Sync.PARTIAL) {

@@ -16,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -111,11 +113,16 @@ public final class RunCommand extends JobHostCommand {
             .map(step -> new FutureTask<>(() -> step.runJob(runners.get(), history, deadlineTime)))
             .toList();
     if (concurrent) {
-      tasks.forEach(Thread::startVirtualThread);
+      // Closing waits for all jobs, so that one job's exception does not end another's export.
+      try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        tasks.forEach(threads::execute);
+      }
     }
     Map<String, JobStatus> jobs = new LinkedHashMap<>();
     int exitCode = ExitCodes.SUCCESS;
-    for (int index = 0; index < steps.size() && (concurrent || exitCode == 0); index++) {
+    for (int index = 0;
+        index < steps.size() && (concurrent || exitCode == ExitCodes.SUCCESS);
+        index++) {
       if (!concurrent) {
         printEstimate(steps.subList(index, steps.size()), history, deadlineTime);
         tasks.get(index).run();
@@ -126,7 +133,8 @@ public final class RunCommand extends JobHostCommand {
     }
     double seconds = Duration.between(startTime, Instant.now()).toMillis() / 1e3;
     printResult(
-        new Report(exitCode == 0 ? JobState.COMPLETE : JobState.FAILED, seconds, jobs),
+        new Report(
+            exitCode == ExitCodes.SUCCESS ? JobState.COMPLETE : JobState.FAILED, seconds, jobs),
         jobs.values().stream().map(TextFormat::describeJob).collect(Collectors.joining("\n")));
     return exitCode;
   }

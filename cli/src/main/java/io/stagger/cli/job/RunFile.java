@@ -6,6 +6,7 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.location.FileAccess;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -82,6 +83,19 @@ record RunFile(List<String> runArguments, Map<String, List<String>> jobs) {
     return missing;
   }
 
+  private static String resolvePath(Path file, String text) {
+    Path path = Path.of(FileAccess.resolveLocation(file.resolveSibling("."), text));
+    try {
+      // The parent of a symbolic link is that of its target, which normalize() ignores.
+      String realPath = path.toFile().getCanonicalPath();
+      return realPath.equals(path.normalize().toFile().getCanonicalPath())
+          ? path.normalize().toString()
+          : realPath;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static void addArguments(
       List<String> arguments, Path file, String key, String prefix, JsonNode value) {
     if (value.isObject()) {
@@ -92,10 +106,7 @@ record RunFile(List<String> runArguments, Map<String, List<String>> jobs) {
     } else {
       String text = value.asText();
       if (PATH_KEYS.contains(key) && !FileAccess.isS3Location(text)) {
-        text =
-            Path.of(FileAccess.resolveLocation(file.resolveSibling("."), text))
-                .normalize()
-                .toString();
+        text = resolvePath(file, text);
       }
       arguments.add("--" + key + "=" + prefix + text);
     }

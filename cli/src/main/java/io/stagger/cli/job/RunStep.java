@@ -1,5 +1,7 @@
 package io.stagger.cli.job;
 
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
 import io.stagger.client.JobInput;
 import io.stagger.client.JobOutput;
 import io.stagger.client.JobRequest;
@@ -63,6 +65,9 @@ record RunStep(
         JobFile.findJob(output.location())
             .filter(job ->
                 job.state() == JobState.COMPLETE && job.idempotencyKey().startsWith(baseKey));
+    if (exported.isPresent() && command.outputOptions.onWorkers) {
+      return repeatExport(runner, exported.get(), output);
+    }
     if (exported.isPresent()) {
       System.err.printf("%s is already complete in %s%n", name, output.location());
       printReuseNotice(exported.get());
@@ -78,6 +83,22 @@ record RunStep(
           Duration.ofMillis(Math.max(1, Duration.between(Instant.now(), deadline).toMillis())));
     }
     return runner.runJob(request, output);
+  }
+
+  /**
+   * This machine's {@code job.json} does not show that the other machines have published theirs.
+   */
+  private JobStatus repeatExport(JobRunner runner, JobStatus job, JobOutput output) {
+    printReuseNotice(job);
+    try {
+      return runner.getClient().exportResult(job.id(), output.withOverwrite());
+    } catch (StaggerException e) {
+      // A result expires only after a complete export.
+      if (e.getCode() == ErrorCode.NOT_FOUND) {
+        return job;
+      }
+      throw e;
+    }
   }
 
   Optional<Duration> findLastDuration(List<JobStatus> history) {
@@ -113,17 +134,17 @@ record RunStep(
     }
     for (String argument : arguments) {
       Matcher matcher = INPUT_ARGUMENT.matcher(argument);
-      // A warm start from the job's own output changes when the job completes.
-      if (matcher.matches() && !matcher.group(1).equals(command.outputOptions.location)) {
+
+      if (matcher.matches() && !isInOwnOutput(matcher.group(1))) {
         parts.add(describeFiles(matcher.group(1)));
       }
     }
     if (!runner.hasTemporaryCluster()
         && command.submissionOptions.uploadMode != UploadMode.ALWAYS) {
-      String outputPrefix = command.outputOptions.getOutput().location().replaceFirst("/*$", "/");
+
       request.listInputs().stream()
           .map(JobInput::location)
-          .filter(location -> !(location + "/").startsWith(outputPrefix))
+          .filter(location -> !isInOwnOutput(location))
           .forEach(location ->
               parts.add(
                   unfinishedJob.isPresent()
@@ -134,6 +155,12 @@ record RunStep(
         MessageDigest.getInstance("SHA-256")
             .digest(parts.toString().getBytes(StandardCharsets.UTF_8));
     return HexFormat.of().formatHex(digest, 0, 12);
+  }
+
+  /** A warm start from the job's own output changes when the job completes. */
+  private boolean isInOwnOutput(String location) {
+    return (location + "/")
+        .startsWith(JobFile.resolveName(command.outputOptions.getOutput().location(), ""));
   }
 
   private static List<Object> describeFiles(String location) {

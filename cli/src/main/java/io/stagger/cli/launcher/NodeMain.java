@@ -86,7 +86,7 @@ public final class NodeMain {
     }
   }
 
-  public static WorkerServer startWorker(ClusterDirectory cluster, Node node, Settings settings)
+  private static WorkerServer startWorker(ClusterDirectory cluster, Node node, Settings settings)
       throws IOException {
     String host = settings.getHost();
     String bindHost = settings.values().getOrDefault("bind-host", settings.isLocal() ? host : null);

@@ -118,8 +118,8 @@ public record Settings(Map<String, String> values) {
   }
 
   int getWorkerCount() {
-    int threadCount = (int) getNumber("worker-threads", 1, 1, 1024);
-    int defaultCount = Math.max(isLocal() ? 3 : 1, getCpuCount() / threadCount);
+
+    int defaultCount = Math.max(isLocal() ? 3 : 1, getCpuCount() / getWorkerThreadCount());
     return (int) getNumber("workers", defaultCount, isLocal() ? 2 : 0, 4096);
   }
 

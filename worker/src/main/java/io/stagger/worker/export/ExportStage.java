@@ -73,11 +73,14 @@ public final class ExportStage implements Stage {
 
   static ResultWriter createWriter(StageContext context, String stagingLocation) {
     StageAssignment assignment = context.getAssignment();
-    return new ResultWriter(
-        context.getFiles(),
-        stagingLocation,
-        OutputFormat.parse(assignment.getSpec().getExport().getOptionsMap()),
-        assignment.getSource().getResultScale());
+    var writer =
+        new ResultWriter(
+            context.getFiles(),
+            stagingLocation,
+            OutputFormat.parse(assignment.getSpec().getExport().getOptionsMap()),
+            assignment.getSource().getResultScale());
+    context.closeAfterAttempt(writer);
+    return writer;
   }
 
   @Override
