@@ -53,6 +53,7 @@ public final class FixedPointStage implements Stage {
   private final JobRuntime runtime;
 
   private final PartitionLoader loader;
+  private final StandbyStates standby;
   private final OwnedPartitions partitions;
   private final LagMonitor monitor;
 
@@ -88,7 +89,8 @@ public final class FixedPointStage implements Stage {
             createHop(kernel, tuning, tuning.grid()),
             createHop(kernel, tuning, false));
     loader = new PartitionLoader(context, runtime.kernel());
-    partitions = new OwnedPartitions(runtime, loader);
+    standby = new StandbyStates(runtime);
+    partitions = new OwnedPartitions(runtime, loader, standby);
     view = createView(newestPolicy);
     monitor = new LagMonitor(context, new MonitoredStage(), view);
   }
@@ -208,9 +210,9 @@ public final class FixedPointStage implements Stage {
     ByteBuffer payload = runtime.messenger().assemblePayload(sender, fragment);
     switch (envelope.getBodyCase()) {
       case POLICY -> onPolicy(envelope.getPolicy());
-      case HANDOVER_REQUEST -> partitions.onHandoverRequest(sender, envelope.getHandoverRequest());
+      case HANDOVER_HISTORY -> standby.onHistory(sender, payload);
       case HANDOVER -> partitions.onHandover(sender, envelope.getHandover(), payload);
-      case STANDBY_COPY -> partitions.onStandbyCopy(envelope.getStandbyCopy(), payload);
+      case STANDBY_COPY -> standby.onValues(sender, envelope.getStandbyCopy(), payload);
       default -> fenceMessage(new Message(sender, envelope, payload));
     }
   }
@@ -223,6 +225,10 @@ public final class FixedPointStage implements Stage {
     boolean earlierView = epochLead < 0 || policyLead < 0;
     if (!earlierView && (epochLead > 0 || policyLead > 0)) {
       deferredMessages.add(message);
+      return;
+    }
+    if (envelope.hasHandoverRequest()) {
+      partitions.onHandoverRequest(message.sender(), envelope.getHandoverRequest());
       return;
     }
     if (envelope.hasVersion()) {

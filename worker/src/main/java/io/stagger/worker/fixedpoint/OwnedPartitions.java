@@ -1,5 +1,7 @@
 package io.stagger.worker.fixedpoint;
 
+import java.util.function.LongSupplier;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.stagger.transport.proto.ManifestEntry;
@@ -48,14 +50,18 @@ final class OwnedPartitions {
   private final PartitionLoader loader;
   private final Map<Integer, Slot> slots = new TreeMap<>();
 
-  /** The latest known values of partitions that are not running here. */
-  private final Map<Integer, double[]> standbyValues = new HashMap<>();
+  private final StandbyStates standby;
 
-  private final List<Runnable> deferredReplies = new ArrayList<>();
-  private int runningExportCount;
+  /**
+   * The released partitions that the placement assigns to this member. They return without a load,
+   * and take no more memory than they did before their release.
+   */
+  private final Map<Integer, ActivePartition> idlePartitions = new HashMap<>();
+
   private @Nullable Consumer<List<ActivePartition>> onReady;
 
-  OwnedPartitions(JobRuntime runtime, PartitionLoader loader) {
+  OwnedPartitions(JobRuntime runtime, PartitionLoader loader, StandbyStates standby) {
+    this.standby = standby;
     this.runtime = runtime;
     this.loader = loader;
   }
@@ -67,8 +73,8 @@ final class OwnedPartitions {
     for (int index : view.listPartitions(runtime.getMember())) {
       Slot slot = slots.get(index);
       if (slot == null) {
-        slot = acquirePartition(index, previous.getOwner(index));
-        if (!standbyValues.containsKey(index)) {
+        slot = acquirePartition(view, index, previous.getOwner(index));
+        if (standby.getState(index) == null) {
           withoutValues.put(index, slot);
         }
       }
@@ -98,49 +104,34 @@ final class OwnedPartitions {
         if (slot.restored) {
           released.add(requireNonNull(slot.partition));
         }
+        if (slot.partition != null && view.getPlacementOwner(index) == runtime.getMember()) {
+          idlePartitions.put(index, slot.partition);
+        }
       }
     }
     if (!released.isEmpty()) {
-      exportStates(released);
+      standby.exportStates(released);
     }
   }
 
-  private void exportStates(List<ActivePartition> released) {
-    runningExportCount++;
-    Map<Integer, double[]> states = new ConcurrentHashMap<>();
-    Phase phase =
-        Phase.ofWithoutWork(
-            released,
-            partition -> states.put(partition.getIndex(), runtime.sweeps().exportState(partition)));
-    runtime
-        .batches()
-        .submitUncancellable(
-            "handover",
-            List.of(phase),
-            () -> {
-              standbyValues.putAll(states);
-              if (--runningExportCount == 0) {
-                deferredReplies.forEach(Runnable::run);
-                deferredReplies.clear();
-              }
-            });
-  }
-
-  private Slot acquirePartition(int index, int previousOwner) {
+  private Slot acquirePartition(View view, int index, int previousOwner) {
     Slot slot = new Slot();
     slots.put(index, slot);
     if (previousOwner != runtime.getMember()) {
       runtime.context().recordReassignment(index, previousOwner);
       slot.awaitedMember = previousOwner;
-      runtime.messenger().send(previousOwner, Envelope.newBuilder().setHandoverRequest(index));
+      runtime.messenger().send(previousOwner, view.createEnvelope().setHandoverRequest(index));
     }
-    slot.load =
+    slot.partition = idlePartitions.remove(index);
+    if (slot.partition == null) {
+ slot.load =
         loader.loadPartition(
             index,
             partition -> {
               slot.partition = partition;
               finishIfReady();
             });
+    }
     return slot;
   }
 
@@ -156,7 +147,7 @@ final class OwnedPartitions {
             entry,
             values -> {
               values.keySet().retainAll(readers.keySet());
-              values.forEach(standbyValues::putIfAbsent);
+              values.forEach(standby::addCheckpointValues);
               endWait.run();
             });
     runtime
@@ -171,27 +162,19 @@ final class OwnedPartitions {
   }
 
   void onHandoverRequest(int sender, int index) {
-    if (runningExportCount > 0) {
-      deferredReplies.add(() -> onHandoverRequest(sender, index));
-      return;
-    }
-    Slot slot = slots.get(index);
-    double[] values =
-        slot != null && slot.restored
-            ? requireNonNull(slot.partition).getValues()
-            : standbyValues.getOrDefault(index, new double[0]);
-    runtime
-        .messenger()
-        .send(sender, Envelope.newBuilder().setHandover(index), RawValues.encode(values));
-    // Only the first new owner completes a pending sweep.
-    int[] firstVertices = runtime.graph().firstVertices();
-    standbyValues.computeIfPresent(
-        index,
-        (_, state) -> DoubleArrays.trim(state, firstVertices[index + 1] - firstVertices[index]));
+    standby.runAfterExports(() -> {
+      Slot slot = slots.get(index);
+      if (slot != null && slot.restored) {
+        double[] values = requireNonNull(slot.partition).getValues();
+        standby.sendHandover(sender, index, new PartitionState(values));
+      } else {
+        standby.sendStoredState(sender, index);
+      }
+    });
   }
 
   void onHandover(int sender, int index, ByteBuffer payload) {
-    onStandbyCopy(index, payload);
+    standby.onValues(sender, index, payload);
     Slot slot = slots.get(index);
     if (slot != null && slot.awaitedMember == sender) {
       slot.awaitedMember = NO_MEMBER;
@@ -203,28 +186,12 @@ final class OwnedPartitions {
   /** Sends each partition's values to the other holders of its edges, which would take it over. */
   void sendStandbyCopies(View view) {
     slots.forEach((index, slot) -> {
-      double[] values = requireNonNull(slot.partition).getValues();
-      runtime
-          .context()
-          .compute(
-              "standby copy",
-              () -> RawValues.encode(values),
-              payload -> sendStandbyCopy(view, index, payload));
+      int[] receivers =
+          Arrays.stream(loader.listHolders(index))
+              .filter(holder -> holder != runtime.getMember() && view.isResponsive(holder))
+              .toArray();
+      standby.sendCopies(requireNonNull(slot.partition), receivers);
     });
-  }
-
-  private void sendStandbyCopy(View view, int index, ByteBuffer payload) {
-    for (int holder : loader.listHolders(index)) {
-      if (holder != runtime.getMember() && view.isResponsive(holder)) {
-        runtime.messenger().send(holder, Envelope.newBuilder().setStandbyCopy(index), payload);
-      }
-    }
-  }
-
-  void onStandbyCopy(int index, ByteBuffer payload) {
-    if (payload.hasRemaining()) {
-      standbyValues.put(index, RawValues.decode(payload));
-    }
   }
 
   private void finishIfReady() {
@@ -234,23 +201,23 @@ final class OwnedPartitions {
     }
     onReady = null;
     List<ActivePartition> partitions = new ArrayList<>();
-    List<Runnable> restorations = new ArrayList<>();
+    List<LongSupplier> restorations = new ArrayList<>();
     slots.forEach((index, slot) -> {
       ActivePartition partition = requireNonNull(slot.partition);
-      double[] values = standbyValues.get(index);
+      PartitionState state = standby.getState(index);
       partitions.add(partition);
-      if (!slot.restored && values != null) {
-        restorations.add(() -> runtime.sweeps().restoreState(partition, values));
+      if (!slot.restored && state != null) {
+        restorations.add(() -> runtime.sweeps().restoreState(partition, state));
       }
     });
     runtime
         .batches()
         .submit(
             "restore",
-            List.of(Phase.ofWithoutWork(restorations, Runnable::run)),
+            List.of(Phase.of(restorations, LongSupplier::getAsLong)),
             () -> {
               slots.values().forEach(slot -> slot.restored = true);
-              standbyValues.keySet().removeAll(slots.keySet());
+              standby.removeStates(slots.keySet());
               callback.accept(partitions);
             });
   }

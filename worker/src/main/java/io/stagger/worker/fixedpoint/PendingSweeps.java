@@ -39,24 +39,27 @@ final class PendingSweeps {
     return pending.remove(partition) ? partition.runRound(requireNonNull(settings)) : 0;
   }
 
-  /** Returns the values of {@code partition}, followed by its inputs if its sweep is pending. */
-  double[] exportState(ActivePartition partition) {
-    double[] values = partition.getValues();
-    if (!pending.remove(partition)) {
-      return values;
+  /** Returns the state of {@code partition}, which this member no longer sweeps. */
+  PartitionState exportState(ActivePartition partition) {
+    int vertexCount = partition.getValues().length;
+    boolean wasPending = pending.remove(partition);
+    double[] values = Arrays.copyOf(partition.getValues(), (wasPending ? 2 : 1) * vertexCount);
+    if (wasPending) {
+      System.arraycopy(partition.combineInputs(), 0, values, vertexCount, vertexCount);
     }
-    double[] state = Arrays.copyOf(values, 2 * values.length);
-    System.arraycopy(partition.combineInputs(), 0, state, values.length, values.length);
-    return state;
+    // A released partition must not keep the vectors of an earlier view in memory.
+    partition.setInputs(List.of());
+    return new PartitionState(values, partition.encodeHistory());
   }
 
-  /** The inverse of {@link #exportState}. */
-  void restoreState(ActivePartition partition, double[] state) {
+  /** The inverse of {@link #exportState}. Returns the work. */
+  long restoreState(ActivePartition partition, PartitionState state) {
     int vertexCount = partition.getValues().length;
-    partition.restoreValues(state);
-    if (state.length > vertexCount && settings != null) {
-      partition.setCombinedInputs(Arrays.copyOfRange(state, vertexCount, state.length));
+    double[] values = state.values();
+    if (values.length > vertexCount && settings != null) {
+      partition.setCombinedInputs(Arrays.copyOfRange(values, vertexCount, values.length));
       pending.add(partition);
     }
+    return partition.restoreState(values, state.history());
   }
 }

@@ -1,5 +1,8 @@
 package io.stagger.worker.fixedpoint.kernel;
 
+import java.nio.ByteBuffer;
+import io.stagger.api.graph.ColumnReader;
+import io.stagger.api.graph.ColumnWriter;
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.graph.GraphPartition;
 import io.stagger.api.graph.VertexIds;
@@ -103,10 +106,35 @@ public final class ActivePartition {
     return localBands.matrix().getByteCount() + 3L * Double.BYTES * vertices.values.length;
   }
 
-  public void restoreValues(double[] restoredValues) {
-    System.arraycopy(restoredValues, 0, vertices.values, 0, vertices.values.length);
+  private void setValues(double[] values) {
+    System.arraycopy(values, 0, vertices.values, 0, vertices.values.length);
     vertices.mapValues();
     outputs.markStale();
+  }
+
+  /** Returns what extrapolation has recorded of earlier rounds. */
+  public ByteBuffer encodeHistory() {
+    ColumnWriter writer = new ColumnWriter();
+    sweeper.getDrift().writeState(writer);
+    outputs.writeHistory(writer);
+    return writer.toBuffer();
+  }
+
+  /**
+   * Replaces the values, and computes their outputs.
+   *
+   * @param history what {@link #encodeHistory} returned for {@code values}, or an empty buffer
+   */
+  public long restoreState(double[] values, ByteBuffer history) {
+    setValues(values);
+    sweeper.forceFullRound();
+    long work = outputs.resetRows();
+    if (history.hasRemaining()) {
+      ColumnReader reader = new ColumnReader(history.duplicate());
+      sweeper.getDrift().readState(reader);
+      outputs.readHistory(reader);
+    }
+    return work;
   }
 
   /** Reads the inputs, sweeps, and recomputes outputs. */
@@ -138,7 +166,7 @@ public final class ActivePartition {
     vertices.combineRows(localBands, next);
     inputs.combineByVertex(next);
     residual = kernel.updateValues(vertices.program, vertices.values, next);
-    restoreValues(next);
+    setValues(next);
     return localBands.work() + inputs.getFullWork();
   }
 

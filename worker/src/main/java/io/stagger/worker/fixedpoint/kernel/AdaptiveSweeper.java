@@ -74,6 +74,10 @@ final class AdaptiveSweeper {
     return residual;
   }
 
+  DriftExtrapolator getDrift() {
+    return drift;
+  }
+
   boolean wasLastRoundFull() {
     return sparseRoundCount == 0;
   }

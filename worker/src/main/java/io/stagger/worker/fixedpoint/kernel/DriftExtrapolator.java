@@ -1,5 +1,7 @@
 package io.stagger.worker.fixedpoint.kernel;
 
+import io.stagger.api.graph.ColumnReader;
+import io.stagger.api.graph.ColumnWriter;
 import java.util.Arrays;
 
 /**
@@ -58,6 +60,17 @@ final class DriftExtrapolator {
       values[vertex] += scale * (Math.abs(limit) + Math.abs(change) - Math.abs(change - limit));
     }
     return true;
+  }
+
+  void writeState(ColumnWriter writer) {
+    writer.writeDoubles(new double[] {previousDrift, previousFactor}).writeInt(extrapolationCount);
+  }
+
+  void readState(ColumnReader reader) {
+    double[] previous = reader.readDoubles();
+    previousDrift = previous[0];
+    previousFactor = previous[1];
+    extrapolationCount = reader.readInt();
   }
 
   /** Returns 0 for a partition that is too small to show a trend. */

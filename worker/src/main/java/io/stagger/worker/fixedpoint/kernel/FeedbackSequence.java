@@ -1,5 +1,7 @@
 package io.stagger.worker.fixedpoint.kernel;
 
+import io.stagger.api.graph.ColumnReader;
+import io.stagger.api.graph.ColumnWriter;
 import java.util.Arrays;
 
 /**
@@ -40,6 +42,23 @@ final class FeedbackSequence {
 
   FeedbackSequence() {
     Arrays.fill(published, Double.NaN);
+  }
+
+  void writeState(ColumnWriter writer) {
+    writer.writeDoubles(terms).writeDoubles(published);
+    writer.writeLong(Double.doubleToRawLongBits(gain)).writeInt(limitAge);
+  }
+
+  void readState(ColumnReader reader) {
+    System.arraycopy(reader.readDoubles(), 0, terms, 0, terms.length);
+    System.arraycopy(reader.readDoubles(), 0, published, 0, published.length);
+    gain = Double.longBitsToDouble(reader.readLong());
+    limitAge = reader.readInt();
+  }
+
+  /** Returns the last result of {@link #predictLimit}. */
+  double getPublishedValue() {
+    return published[0];
   }
 
   /** Returns the distance between the published value and the newest term. */

@@ -1,5 +1,7 @@
 package io.stagger.worker.fixedpoint.kernel;
 
+import io.stagger.api.graph.ColumnReader;
+import io.stagger.api.graph.ColumnWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -55,8 +57,7 @@ final class OutputExtrapolator {
         row >= 0;
         row = changedRows.nextSetBit(row + 1)) {
       if (!trackedRows.get(row)) {
-        trackedRows.set(row);
-        trackedOutputs.add(new TrackedOutput(row));
+        trackRow(row);
       }
     }
     List<TrackedOutput> retainedOutputs = new ArrayList<>();
@@ -75,6 +76,34 @@ final class OutputExtrapolator {
     return distance;
   }
 
+  void writeState(ColumnWriter writer) {
+    writer.writeLong(roundCount).writeInt(trackedOutputs.size());
+    for (TrackedOutput output : trackedOutputs) {
+      output.sequence.writeState(writer.writeInt(output.row).writeInt(output.idleRounds));
+    }
+  }
+
+  /** Reads the result of {@link #writeState}, and replaces the outputs by its limits. */
+  void readState(ColumnReader reader) {
+    roundCount = reader.readLong();
+    trackedRows.clear();
+    trackedOutputs.clear();
+    for (int remaining = reader.readInt(); remaining > 0; remaining--) {
+      TrackedOutput output = trackRow(reader.readInt());
+      output.idleRounds = reader.readInt();
+      output.sequence.readState(reader);
+      if (output.sequence.getDistance() > 0) {
+        setOutput(output.row, output.sequence.getPublishedValue());
+      }
+    }
+  }
+
+  private TrackedOutput trackRow(int row) {
+    trackedRows.set(row);
+    trackedOutputs.add(new TrackedOutput(row));
+    return trackedOutputs.getLast();
+  }
+
   private static BitSet findChangedRows(BandSet set, double threshold) {
     BitSet rows = new BitSet();
     float[] changes = set.changes();
@@ -87,13 +116,15 @@ final class OutputExtrapolator {
   }
 
   private double publishLimit(TrackedOutput output, double noise) {
-    double[] values = outputs.getValues();
-    double limit = output.sequence.predictLimit(values[output.row], noise);
-    if (limit != values[output.row]) {
-      values[output.row] = limit;
-      outputs.markChanged(output.row);
-    }
+    setOutput(output.row, output.sequence.predictLimit(outputs.getValues()[output.row], noise));
     return output.sequence.getDistance();
+  }
+
+  private void setOutput(int row, double value) {
+    if (value != outputs.getValues()[row]) {
+      outputs.getValues()[row] = value;
+      outputs.markChanged(row);
+    }
   }
 
   private static final class TrackedOutput {

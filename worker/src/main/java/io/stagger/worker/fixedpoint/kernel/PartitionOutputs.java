@@ -1,5 +1,7 @@
 package io.stagger.worker.fixedpoint.kernel;
 
+import io.stagger.api.graph.ColumnReader;
+import io.stagger.api.graph.ColumnWriter;
 /**
  * What a partition publishes: its contributions to other partitions' vertices, and its aggregates.
  * Methods that return a long return their work, in units of the time for one edge.
@@ -59,9 +61,11 @@ final class PartitionOutputs {
 
   /** Computes the outputs, unless a round or an earlier call has. */
   long initializeRows() {
-    if (!Double.isNaN(change)) {
-      return 0;
-    }
+    return Double.isNaN(change) ? resetRows() : 0;
+  }
+
+  /** Computes the outputs of values that no round of this object has produced. */
+  long resetRows() {
     long work = refreshRows();
     change = bands.sumChanges();
     return work;
@@ -103,6 +107,16 @@ final class PartitionOutputs {
     }
     change = typicalChange + OUTLIER_WEIGHT * outliers.sumChanges();
     return outliers.work();
+  }
+
+  void writeHistory(ColumnWriter writer) {
+    extrapolator.writeState(writer);
+  }
+
+  /** Replaces outputs by the limits that {@link #writeHistory} wrote. */
+  void readHistory(ColumnReader reader) {
+    markStale();
+    extrapolator.readState(reader);
   }
 
   /** See {@link OutputExtrapolator#extrapolateOutputs}. */

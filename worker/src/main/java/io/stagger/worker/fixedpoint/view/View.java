@@ -85,7 +85,7 @@ public final class View implements SpanningTree {
     return partitionsByMember[member].toIntArray();
   }
 
-  int getPlacementOwner(int partition) {
+  public int getPlacementOwner(int partition) {
     return placement.getOwner(partition);
   }
 
