@@ -73,7 +73,7 @@ final class FrozenRound {
         "freeze",
         List.of(
             Phase.of(partitions, ActivePartition::refreshOutputs),
-            publisher.prepareFrozen(() -> outputs)),
+            publisher.prepareFrozen(() -> SourceGroups.groupOutputs(view, partitions))),
         () -> publisher.sendMessages(Totals.ofPartitions(runtime.getJob(), partitions)));
     Phase copying =
         new Phase(
@@ -152,12 +152,7 @@ final class FrozenRound {
               residuals[index] = snapshots[index].computeResidual(inputs.listVectors(), aggregates);
               return 0;
             });
-    // A term is combined in its partition, on its member, in a relay and on the receiver.
-    int reductionDepth =
-        partitions.stream().mapToInt(ActivePartition::getReductionDepth).max().orElseThrow()
-            + partitions.size()
-            + MAX_RELAY_SENDERS
-            + inputs.vectors().size();
+    int reductionDepth = computeReductionDepth(inputs.vectors().size());
     runtime
         .batches()
         .submit(
@@ -171,6 +166,18 @@ final class FrozenRound {
                         .setResidual(Arrays.stream(residuals).sum())
                         .setReductionDepth(reductionDepth)
                         .build()));
+  }
+
+  /** A term is combined in its partition, on its member, in a relay and on the receiver. */
+  private int computeReductionDepth(int streamCount) {
+    // The first receiver of a member's stream combines its source groups.
+    int exchangeDepth =
+        runtime.tuning().grid()
+            ? SourceGroups.GROUP_COUNT * MAX_RELAY_SENDERS + streamCount
+            : SourceGroups.GROUP_COUNT * streamCount;
+    return partitions.stream().mapToInt(ActivePartition::getReductionDepth).max().orElseThrow()
+        + partitions.size()
+        + exchangeDepth;
   }
 
   private Report.Builder createReport() {

@@ -45,7 +45,7 @@ final class Relay {
     if (forwardedRound >= 0 && inbound.hasAllFrozen()) {
       FrozenInputs inputs = inbound.takeFrozen();
       forwardInputs(
-          List.of(inputs.decoding(), publisher.prepareFrozen(inputs::listVectors)),
+          List.of(inputs.decoding(), publisher.prepareFrozen(() -> List.of(inputs.listVectors()))),
           inputs.totals());
       return;
     }
@@ -54,7 +54,7 @@ final class Relay {
       Inputs inputs = inbound.takeVersions(readyRound);
       List<Phase> phases = new ArrayList<>(List.of(inputs.createDecoding()));
       if (forwardedRound < 0) {
-        phases.add(publisher.prepareLayout(inputs::listVectors));
+        phases.add(publisher.prepareLayout(() -> List.of(inputs.listVectors())));
       }
       phases.add(publisher.prepareVersion(readyRound, _ -> inputs.getMedianStep()));
       forwardedRound = readyRound;

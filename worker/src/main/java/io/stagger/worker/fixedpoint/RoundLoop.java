@@ -91,7 +91,7 @@ final class RoundLoop {
   }
 
   /** Publishes the layout and version 0 of every stream. */
-  void start() {
+  void start(List<List<Contributions>> sourceGroups) {
     busy = true;
     // The first change is the whole value, and a step to match would undo a warm start.
     boolean coldStart =
@@ -108,7 +108,7 @@ final class RoundLoop {
                     partitions,
                     partition ->
                         partition.initializeOutputs() + runtime.sweeps().runRound(partition)),
-                publisher.prepareLayout(() -> outputs),
+                publisher.prepareLayout(() -> sourceGroups),
                 publisher.prepareVersion(0, step)),
             () -> {
               runtime

@@ -48,7 +48,7 @@ final class ViewSession implements RoundLoop.Listener {
     partitions = ownedPartitions;
     boolean eager = runtime.tuning().eagerSweeps() && view.getCapacity(runtime.getMember()) == 1;
     loop = new RoundLoop(runtime, partitions, eager, this);
-    loop.start();
+    loop.start(SourceGroups.groupOutputs(view, partitions));
   }
 
   /** Returns the number of rounds that this member has started in the view. */

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The part of a stream that goes to one range of vertices. It keeps its targets and values when its
+ * The part of a stream that has one {@link SectionKey}. It keeps its targets and values when its
  * inputs change, so the receiver then gets only the added targets and the changed values.
  */
 final class OutboundSection {
@@ -42,7 +42,6 @@ final class OutboundSection {
 
   /** Switches to {@code inputs}, and writes how the receiver must change its targets. */
   long writeLayout(List<Contributions> inputs, ColumnWriter writer) {
-    writer.writeInt(range.first()).writeInt(range.end());
     RangeCombiner next = createCombiner(inputs);
     if (next.hasSameEntries(combiner)) {
       writer.writeBoolean(getTargetCount() > 0).writeInts(new int[0]);

@@ -1,5 +1,6 @@
 package io.stagger.worker.fixedpoint.exchange;
 
+import java.util.stream.IntStream;
 import io.stagger.api.graph.ColumnWriter;
 import io.stagger.worker.fixedpoint.codec.VersionEncoder;
 import io.stagger.worker.fixedpoint.kernel.Contributions;
@@ -19,7 +20,7 @@ import java.util.function.Consumer;
 final class OutboundStream {
   private final Kernel kernel;
   private final List<StreamMessage> outbox = new ArrayList<>();
-  private Map<VertexRange, OutboundSection> sections = Map.of();
+  private Map<SectionKey, OutboundSection> sections = Map.of();
   private long targetCount;
 
   OutboundStream(Kernel kernel) {
@@ -27,32 +28,40 @@ final class OutboundStream {
   }
 
   /**
-   * Starts a view, in which the stream carries what {@code inputs} contribute to {@code ranges}.
+   * Starts a view, in which the stream carries what {@code sourceGroups} contribute to {@code ranges}.
    */
-  long encodeLayout(List<VertexRange> ranges, List<Contributions> inputs) {
+  long encodeLayout(List<VertexRange> ranges, List<List<Contributions>> sourceGroups) {
     outbox.replaceAll(message ->
         new StreamMessage(
             message.header().toBuilder().setObsolete(true).build(), message.payload()));
-    Map<VertexRange, OutboundSection> nextSections = new LinkedHashMap<>();
-    List<Contributions> sentVectors =
-        sections.values().stream().map(OutboundSection::getSent).toList();
-    ColumnWriter writer = new ColumnWriter().writeInt(ranges.size());
+    Map<SectionKey, OutboundSection> nextSections = new LinkedHashMap<>();
+    List<SectionKey> keys = listKeys(ranges, sourceGroups);
+    ColumnWriter writer = new ColumnWriter().writeInt(keys.size());
     long work = 0;
     targetCount = 0;
-    for (VertexRange range : ranges) {
-      OutboundSection section = sections.get(range);
+    for (SectionKey key : keys) {
+      OutboundSection section = sections.get(key);
       if (section == null) {
-        section =
-            new OutboundSection(
-                kernel, range, Contributions.selectRange(sentVectors, range.first(), range.end()));
+        Contributions sent = key.selectEntries(sections, OutboundSection::getSent);
+        section = new OutboundSection(kernel, key.range(), sent);
       }
-      work += section.writeLayout(inputs, writer);
+      writer.writeInt(key.sourceGroup()).writeInt(key.range().first()).writeInt(key.range().end());
+      work += section.writeLayout(sourceGroups.get(key.sourceGroup()), writer);
       targetCount += section.getTargetCount();
-      nextSections.put(range, section);
+      nextSections.put(key, section);
     }
     sections = nextSections;
     addMessage(StreamVersion.newBuilder().setRound(StreamMessage.LAYOUT_ROUND), writer.toBuffer());
     return work;
+  }
+
+  private static List<SectionKey> listKeys(
+      List<VertexRange> ranges, List<List<Contributions>> sourceGroups) {
+    return IntStream.range(0, sourceGroups.size())
+        .filter(group -> !sourceGroups.get(group).isEmpty())
+        .boxed()
+        .flatMap(group -> ranges.stream().map(range -> new SectionKey(group, range)))
+        .toList();
   }
 
   /** Different threads may encode different parts of a version at once. */
@@ -68,11 +77,11 @@ final class OutboundStream {
     return work;
   }
 
-  long encodeFrozen(List<Contributions> inputs) {
+  long encodeFrozen(List<List<Contributions>> sourceGroups) {
     VersionEncoder encoder = new VersionEncoder(0);
     long work = 0;
-    for (OutboundSection section : sections.values()) {
-      work += section.writeFrozen(inputs, encoder);
+    for (Map.Entry<SectionKey, OutboundSection> entry : sections.entrySet()) {
+      work += entry.getValue().writeFrozen(sourceGroups.get(entry.getKey().sourceGroup()), encoder);
     }
     addMessage(StreamVersion.newBuilder().setFrozen(true), encoder.toBuffer());
     return work;

@@ -53,13 +53,13 @@ public final class Publisher {
     return !streams.isEmpty();
   }
 
-  /** Returns the first phase of a view. It calls {@code inputs} on compute threads. */
-  public Phase prepareLayout(Supplier<List<Contributions>> inputs) {
+  /** Returns the first phase of a view. It calls {@code sourceGroups} on compute threads. */
+  public Phase prepareLayout(Supplier<List<List<Contributions>>> sourceGroups) {
     List<OutboundStream> current = List.copyOf(streams.values());
     List<List<VertexRange>> currentRanges = List.copyOf(ranges.values());
     return new Phase(
         current.size(),
-        index -> current.get(index).encodeLayout(currentRanges.get(index), inputs.get()));
+        index -> current.get(index).encodeLayout(currentRanges.get(index), sourceGroups.get()));
   }
 
   /**
@@ -77,9 +77,9 @@ public final class Publisher {
                     round, step.applyAsDouble(countTargets(current)), item % partCount, partCount));
   }
 
-  /** Encodes the exact {@code inputs} of a snapshot, which have the targets of the layout's. */
-  public Phase prepareFrozen(Supplier<List<Contributions>> inputs) {
-    return Phase.of(List.copyOf(streams.values()), stream -> stream.encodeFrozen(inputs.get()));
+  /** Encodes the exact {@code sourceGroups} of a snapshot, which have the targets of the layout's. */
+  public Phase prepareFrozen(Supplier<List<List<Contributions>>> sourceGroups) {
+    return Phase.of(List.copyOf(streams.values()), stream -> stream.encodeFrozen(sourceGroups.get()));
   }
 
   /** Returns the number of values in all streams. Call while no batch runs. */

@@ -20,7 +20,7 @@ final class StreamDecoder {
 
   private final List<StreamMessage> addedMessages = new ArrayList<>();
   private final Queue<StreamMessage> messages = new ConcurrentLinkedQueue<>();
-  private Map<VertexRange, Contributions> sections = Map.of();
+  private Map<SectionKey, Contributions> sections = Map.of();
   private List<Contributions> frozenVectors = List.of();
   private double step;
 
@@ -58,21 +58,19 @@ final class StreamDecoder {
   }
 
   private void decodeLayout(ColumnReader reader) {
-    Map<VertexRange, Contributions> nextSections = new LinkedHashMap<>();
+    Map<SectionKey, Contributions> nextSections = new LinkedHashMap<>();
     for (int remaining = reader.readInt(); remaining > 0; remaining--) {
-      VertexRange range = new VertexRange(reader.readInt(), reader.readInt());
+      SectionKey key = new SectionKey(reader.readInt(), new VertexRange(reader.readInt(), reader.readInt()));
       Contributions kept =
-          reader.readBoolean() ? selectSection(range) : Contributions.createEmpty();
-      nextSections.put(range, kept.addTargets(reader.readInts()));
+          reader.readBoolean() ? selectSection(key) : Contributions.createEmpty();
+      nextSections.put(key, kept.addTargets(reader.readInts()));
     }
     sections = nextSections;
   }
 
-  private Contributions selectSection(VertexRange range) {
-    Contributions section = sections.get(range);
-    return section != null
-        ? section
-        : Contributions.selectRange(sections.values(), range.first(), range.end());
+  private Contributions selectSection(SectionKey key) {
+    Contributions section = sections.get(key);
+    return section != null ? section : key.selectEntries(sections, vector -> vector);
   }
 
   private void decodeFrozen(VersionDecoder decoder) {
