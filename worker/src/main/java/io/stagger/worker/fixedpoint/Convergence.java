@@ -12,6 +12,11 @@ final class Convergence {
   static final String ERROR_BOUND = "errorBound";
   private static final String ERROR_ESTIMATE = "errorEstimate";
 
+  /** The sparse last rounds and the final global round take as long as this many full rounds. */
+  private static final int FINAL_ROUNDS = 3;
+
+  private static final int TYPICAL_ROUND_COUNT = 15;
+
   private final double tolerance;
   private final int fixedRoundCount;
 
@@ -84,7 +89,7 @@ final class Convergence {
     roundNanos = nanos;
   }
 
-  /** Returns the duration of the last round, waits included, or 0 if there is none. */
+  /** Returns the duration of the last round without the wait for its inputs, or 0 if there is none. */
   long getRoundNanos() {
     return roundNanos;
   }
@@ -173,6 +178,14 @@ final class Convergence {
     return (estimateCount - 1)
         * Math.log(tolerance / estimate)
         / Math.log(estimate / firstEstimate);
+  }
+
+  /** Returns the time until the job ends, in full rounds. It is finite even without a trend. */
+  double estimateRemainingWork() {
+    double remainingRounds = estimateRemainingRounds();
+    return Double.isFinite(remainingRounds)
+        ? remainingRounds + FINAL_ROUNDS
+        : (double) Math.max(TYPICAL_ROUND_COUNT, roundCount);
   }
 
   JobSummary.Builder toSummary() {

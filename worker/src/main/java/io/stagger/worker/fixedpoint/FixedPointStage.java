@@ -252,10 +252,13 @@ public final class FixedPointStage implements Stage {
   private final class MonitoredStage implements LagMonitor.Subject {
     @Override
     public MemberProgress getProgress() {
+      long roundNanos = runtime.convergence().getRoundNanos();
       return MemberProgress.newBuilder()
           .setMember(runtime.getMember())
           .setLoadSpeed(loader.getSpeed())
           .setSweepSpeed(runtime.batches().getSpeed())
+          // The first load takes about as long as a round.
+          .setRoundNanos(roundNanos > 0 ? roundNanos : loader.getBusyNanos())
           .setSweeping(!runtime.sweeps().isEmpty())
           .setBusyNanos(loader.getBusyNanos() + runtime.batches().getBusyNanos())
           .addAllMissingPartitions(loader.listMissingPartitions())
@@ -267,15 +270,18 @@ public final class FixedPointStage implements Stage {
       // Each view must last longer than the one before, so changes cannot starve the job.
       long policyCount = view.getPolicy().getNumber() / context.getAssignment().getMembersCount();
       ViewSession current = requireNonNull(session);
-      boolean settled = current.getRound() >= Math.min(MAX_SETTLING_ROUNDS, policyCount - 1);
-      long roundNanos = runtime.convergence().getRoundNanos();
-      // The first load takes about as long as a round.
+      boolean settled = current.getRound() >= Math.min(MAX_SETTLING_ROUNDS, policyCount);
       return new LagMonitor.Forecast(
           current.getRound(),
-          roundNanos > 0 ? roundNanos : loader.getBusyNanos(),
+current.getChangeNanos(),
           settled && !current.isGlobalRoundOpen() && newestPolicy.equals(view.getPolicy())
-              ? runtime.convergence().estimateRemainingRounds()
+              ? runtime.convergence().estimateRemainingWork()
               : 0);
+    }
+
+    @Override
+    public long getStandbyAgeNanos() {
+      return context.getEventLoop().nanoTime() - runtime.convergence().getFreezeNanos();
     }
 
     @Override

@@ -183,11 +183,7 @@ final class RoundLoop {
     updateSweepAggregates(inputs.getTotals());
     busy = true;
     runtime.convergence().advanceCounts(priorRoundCount + round, 0);
-    long nowNanos = runtime.context().getEventLoop().nanoTime();
-    if (round > 1) {
-      runtime.convergence().recordRoundNanos(nowNanos - roundStartNanos);
-    }
-    roundStartNanos = nowNanos;
+    roundStartNanos = runtime.context().getEventLoop().nanoTime();
     int batchCount = (int) Math.ceilDiv(MAX_BATCHES_PER_ROUND * (roundWork + 1), maxRoundWork + 1);
     int minBatchSize = MIN_BATCH_PARTITIONS_PER_THREAD * runtime.context().getThreadCount();
     int maxBatchCount = runtime.tuning().maxStaleness() == 0 ? 1 : partitions.size() / minBatchSize;
@@ -258,6 +254,7 @@ final class RoundLoop {
   }
 
   private void finishRound() {
+    runtime.convergence().recordRoundNanos(runtime.context().getEventLoop().nanoTime() - roundStartNanos);
     maxRoundWork = Math.max(maxRoundWork, roundWork);
     publisher.sendMessages(Totals.ofPartitions(job, partitions));
     runtime.convergence().setQuantizationStep(chooseStep(publisher.countTargets()));

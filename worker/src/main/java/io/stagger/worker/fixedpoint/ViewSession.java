@@ -24,6 +24,8 @@ final class ViewSession implements RoundLoop.Listener {
   private final ReductionTree tree;
   private final @Nullable GlobalRounds globalRounds;
   private final Runnable onCheckpoint;
+  private final long startNanos;
+  private long changeNanos;
   private List<ActivePartition> partitions = List.of();
   private @Nullable RoundLoop loop;
   private @Nullable FrozenRound unevaluatedRound;
@@ -36,6 +38,7 @@ final class ViewSession implements RoundLoop.Listener {
     this.runtime = runtime;
     this.view = view;
     this.onCheckpoint = onCheckpoint;
+    startNanos = runtime.context().getEventLoop().nanoTime();
     int member = runtime.getMember();
     inbound = runtime.partitionHop().inbound();
     relay = new Relay(runtime, this::endIfReady);
@@ -54,6 +57,11 @@ final class ViewSession implements RoundLoop.Listener {
   /** Returns the number of rounds that this member has started in the view. */
   int getRound() {
     return loop == null ? 0 : loop.getRound();
+  }
+
+  /** Returns the time until the first round if the view interrupted a round for speed, or 0. */
+  long getChangeNanos() {
+    return changeNanos;
   }
 
   /**
@@ -123,6 +131,9 @@ final class ViewSession implements RoundLoop.Listener {
 
   @Override
   public void onRoundStart() {
+    if (getRound() == 1 && view.getPolicy().getLastRound() > 0) {
+      changeNanos = runtime.context().getEventLoop().nanoTime() - startNanos;
+    }
     endIfReady();
   }
 

@@ -16,6 +16,13 @@ import java.util.TreeMap;
  */
 public final class LagMonitor {
   private static final int TIMEOUT_TICKS = 40;
+
+  /**
+   * A suspension loses the rounds since the last standby copy, so the timeout is at least their
+   * duration, up to this limit. A slow member's garbage collection can take half a second.
+   */
+  private static final int MAX_STANDBY_TIMEOUT_MILLIS = 1000;
+
   private static final int MIN_DELAY_MILLIS = 15;
 
   /**
@@ -33,16 +40,19 @@ public final class LagMonitor {
    * What a view change could gain.
    *
    * @param round the last round that this member has started in the view
-   * @param roundNanos the duration of a recent round, waits included
+   * @param changeNanos the duration of the last view change for speed, or 0
    * @param remainingRounds the rounds that a change could shorten, or 0 if the view must continue
    */
-  public record Forecast(int round, long roundNanos, double remainingRounds) {}
+  public record Forecast(int round, long changeNanos, double remainingRounds) {}
 
   /** The stage that the monitor observes and steers. */
   public interface Subject {
     MemberProgress getProgress();
 
     Forecast getForecast();
+
+    /** Returns the age of the values from which a silent member's partitions would restart. */
+    long getStandbyAgeNanos();
 
     void issuePolicy(LoadPolicy.Builder policy);
   }
@@ -147,7 +157,9 @@ public final class LagMonitor {
     long nowNanos = context.getEventLoop().nanoTime();
     int backoff = nowNanos - viewStartNanos > BACKOFF_RESET_NANOS ? 0 : policy.getBackoff();
     Map<Integer, Float> capacities = new TreeMap<>(policy.getCapacitiesMap());
-    suspendSilentMembers(capacities, TIMEOUT_TICKS << backoff);
+    long standbyAgeMillis = Duration.ofNanos(subject.getStandbyAgeNanos()).toMillis();
+    int standbyTicks = Math.clamp(standbyAgeMillis, 0, MAX_STANDBY_TIMEOUT_MILLIS) / tickMillis;
+    suspendSilentMembers(capacities, Math.max(TIMEOUT_TICKS << backoff, standbyTicks));
     if (member == view.getRoot() && capacities.equals(policy.getCapacitiesMap())) {
       if (capacities
           .entrySet()

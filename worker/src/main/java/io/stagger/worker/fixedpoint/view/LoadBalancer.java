@@ -1,5 +1,6 @@
 package io.stagger.worker.fixedpoint.view;
 
+import java.util.function.IntFunction;
 import io.stagger.worker.fixedpoint.proto.LoadPolicy;
 import io.stagger.worker.fixedpoint.proto.MemberProgress;
 import java.time.Duration;
@@ -12,7 +13,8 @@ import java.util.function.ToDoubleFunction;
 /**
  * Decides on the root when a view should end for speed. It adds up the time by which each member
  * delays the rounds, and moves partitions once that delay equals the cost of a view change. A brief
- * lag therefore costs at most twice its delay, and members of equal speed never cause a change.
+ * lag therefore costs at most twice its delay, and members of equal speed never cause a change. The
+ * predicted saving must also repay that cost. See journal/fixed-point-move-cost.md.
  */
 final class LoadBalancer {
   /** A smaller slowdown is within the error of the measurement, and counts as none. */
@@ -24,10 +26,7 @@ final class LoadBalancer {
   /** Each nanosecond cancels this much delay, since a smaller gain is not worth a change. */
   private static final double TOLERATED_DELAY = 0.1;
 
-  /** A view change costs about this many rounds. */
-  private static final double CHANGE_ROUNDS = 0.5;
-
-  /** Just after a change, the next one needs this many times more delay. */
+  /** Just after a change, the minimum delay is this many times higher. */
   private static final double SETTLING_FACTOR = 5;
 
   /** That factor falls to 1 over this many rounds. */
@@ -39,21 +38,30 @@ final class LoadBalancer {
   /** The share of the round time that unloading a slow member must save. */
   private static final double MIN_SAVING = 0.3;
 
-  /** The rounds that a change must save in the rest of the job. */
-  private static final double MIN_SAVED_ROUNDS = 1.5;
+  /** The share of the remaining rounds for which a lag is expected to continue. */
+  private static final double LAG_PERSISTENCE = 0.5;
 
-  /** A return costs more, since one member loads all partitions that move. */
-  private static final double MIN_SAVED_ROUNDS_FOR_RETURN = 2;
+  /** A change slows convergence by about this many rounds. */
+  private static final double ADDED_ROUNDS = 1;
 
   /** Partitions return to a recovered member only after a view has lasted this long. */
   private static final long MIN_NANOS_BEFORE_RETURN = 1_000_000_000;
+
+  /**
+   * What plans are judged by. Times are in the units of {@link LoadPlan}.
+   *
+   * @param slowdowns as measured, also of members that keep their partitions
+   * @param roundCount the rounds in which a plan must repay its cost
+   * @param minSaving the share of a round that a plan must save
+   */
+  private record Evaluation(
+      double[] slowdowns, double changeCost, double roundCount, double minSaving) {}
 
   private final View view;
   private final double minDelayNanos;
   private final long viewStartNanos;
   private final long[] busyNanos;
   private final double[] delayNanos;
-
   private final double targetTime;
   private long updateNanos;
   private long nextPlanNanos;
@@ -64,8 +72,7 @@ final class LoadBalancer {
     viewStartNanos = nowNanos;
     updateNanos = nowNanos;
     nextPlanNanos = nowNanos;
-    double meanPartitionCount = (double) view.getPartitionCount() / view.listActiveMembers().length;
-    targetTime = LoadPlan.predictRoundTime(meanPartitionCount, 1);
+    targetTime = LoadPlan.computeTargetTime(view);
     busyNanos = new long[memberCount];
     delayNanos = new double[memberCount];
   }
@@ -74,9 +81,11 @@ final class LoadBalancer {
   Optional<LoadPolicy.Builder> revisePolicy(
       Map<Integer, MemberProgress> progress, LagMonitor.Forecast forecast, long nowNanos) {
     double[] slowdowns = estimateSlowdowns(progress.values());
+    double roundNanos = findMedian(progress.values(), MemberProgress::getRoundNanos);
+    double requiredDelayNanos = computeRequiredDelayNanos(forecast, roundNanos);
     boolean lagging =
-        addDelays(progress.values(), slowdowns, MIN_SLOWDOWN * targetTime, nowNanos)
-            >= computeRequiredDelayNanos(forecast);
+        addDelays(progress.values(), slowdowns, nowNanos)
+            >= requiredDelayNanos;
     // While a member sweeps, none can start the next round, so all end the view in the same one.
     boolean withinRound =
         forecast.round() == 0 || progress.values().stream().anyMatch(MemberProgress::getSweeping);
@@ -87,81 +96,106 @@ final class LoadBalancer {
     }
     // A plan visits every partition, which is too slow for each tick of a large cluster.
     nextPlanNanos = nowNanos + (long) (minDelayNanos / 4);
-    return planPolicy(progress, forecast, slowdowns, lagging);
+    double[] plannedSlowdowns = choosePlannedSlowdowns(slowdowns, requiredDelayNanos / 4);
+    double changeRounds = estimateChangeNanos(forecast, roundNanos) / Math.max(1, roundNanos);
+    Evaluation evaluation =
+        new Evaluation(
+            slowdowns,
+            changeRounds * targetTime,
+            forecast.remainingRounds() * (lagging ? LAG_PERSISTENCE : 1),
+            lagging ? MIN_SAVING : 0);
+    return choosePlan(plannedSlowdowns, index -> listReceivers(index, progress), evaluation)
+        .map(plan -> createPolicy(plan, plannedSlowdowns).setLastRound(forecast.round()));
   }
 
-  private Optional<LoadPolicy.Builder> planPolicy(
-      Map<Integer, MemberProgress> progress,
-      LagMonitor.Forecast forecast,
-      double[] measuredSlowdowns,
-      boolean lagging) {
-    double minDonorDelayNanos = computeRequiredDelayNanos(forecast) / 4;
+  /** A member that has delayed the rounds by less than {@code minNanos} keeps its partitions. */
+  private double[] choosePlannedSlowdowns(double[] measuredSlowdowns, double minNanos) {
     double[] slowdowns = measuredSlowdowns.clone();
     for (int member = 0; member < slowdowns.length; member++) {
-      if (view.getCapacity(member) == 1 && delayNanos[member] < minDonorDelayNanos) {
-        // With so little evidence, the member keeps its partitions.
+      slowdowns[member] *= slowdowns[member] > 1 ? SLOWDOWN_MARGIN : 1;
+      if (view.getCapacity(member) == 1 && delayNanos[member] < minNanos) {
         double fittingSlowdown =
             targetTime / LoadPlan.predictRoundTime(view.listPartitions(member).length, 1);
         slowdowns[member] =
             fittingSlowdown < MIN_SLOWDOWN ? 1 : Math.min(slowdowns[member], fittingSlowdown);
       }
     }
-    LoadPlan plan = new LoadPlan(view, slowdowns, index -> listReceivers(index, progress));
-    double currentTime = plan.predictRoundTime(measuredSlowdowns);
-    // All members wait while a receiver loads its partitions, so none gets far more than its share.
-    plan.balanceLoad(targetTime, lagging ? plan.computeEvenShare() + 1 : Integer.MAX_VALUE);
-    double saving = 1 - plan.predictRoundTime(measuredSlowdowns) / currentTime;
-    boolean worthwhile =
-        saving > (lagging ? MIN_SAVING : 0)
-            && saving * forecast.remainingRounds()
-                >= (lagging ? MIN_SAVED_ROUNDS : MIN_SAVED_ROUNDS_FOR_RETURN);
-    return worthwhile
-        ? Optional.of(createPolicy(plan, slowdowns).setLastRound(forecast.round()))
-        : Optional.empty();
+    return slowdowns;
   }
 
-  private double computeRequiredDelayNanos(LagMonitor.Forecast forecast) {
+  /** Doubles the limit on a receiver's cost while it binds, and keeps the best plan that pays. */
+  private Optional<LoadPlan> choosePlan(
+      double[] slowdowns, IntFunction<int[]> receivers, Evaluation evaluation) {
+    LoadPlan best = null;
+    double bestGain = 0;
+    for (int maxCost = LoadPlan.LOAD_COST; ; maxCost *= 2) {
+      LoadPlan plan = new LoadPlan(view, slowdowns, receivers);
+      double currentTime = plan.predictRoundTime(evaluation.slowdowns);
+      plan.balanceLoad(maxCost);
+      double saving = currentTime - plan.predictRoundTime(evaluation.slowdowns);
+      // The duration of an ordinary change includes a few loads.
+      double cost =
+          ADDED_ROUNDS * targetTime + Math.max(evaluation.changeCost, plan.getReceiverCost());
+      double gain = saving * evaluation.roundCount - cost;
+      if (saving > evaluation.minSaving * currentTime && gain > bestGain) {
+        best = plan;
+        bestGain = gain;
+      }
+      if (plan.getReceiverCost() + LoadPlan.LOAD_COST <= maxCost) {
+        return Optional.ofNullable(best);
+      }
+    }
+  }
+
+  /** A change takes about one round of the median member, or as long as the last change took. */
+  private double estimateChangeNanos(LagMonitor.Forecast forecast, double roundNanos) {
+    return Math.max(minDelayNanos, Math.max(roundNanos, (double) forecast.changeNanos()));
+  }
+
+  private double computeRequiredDelayNanos(LagMonitor.Forecast forecast, double roundNanos) {
     double unsettledShare =
         view.getPolicy().getNumber() == 0 ? 0 : Math.max(0, 1 - forecast.round() / SETTLING_ROUNDS);
-    return Math.max(minDelayNanos, CHANGE_ROUNDS * (double) forecast.roundNanos())
-        * Math.max(1, SMALL_CLUSTER_MEMBERS / busyNanos.length)
-        * (1 + (SETTLING_FACTOR - 1) * unsettledShare);
+    double settlingNanos = minDelayNanos * (1 + (SETTLING_FACTOR - 1) * unsettledShare);
+    return Math.max(settlingNanos, estimateChangeNanos(forecast, roundNanos))
+        * Math.max(1, SMALL_CLUSTER_MEMBERS / busyNanos.length);
   }
 
   /** Compares sweeps if a member has run some, and else loads. */
   private double[] estimateSlowdowns(Collection<MemberProgress> progress) {
-    double medianLoadSpeed = findMedianSpeed(progress, MemberProgress::getLoadSpeed);
-    double medianSweepSpeed = findMedianSpeed(progress, MemberProgress::getSweepSpeed);
+    double medianLoadSpeed = findMedian(progress, MemberProgress::getLoadSpeed);
+    double medianSweepSpeed = findMedian(progress, MemberProgress::getSweepSpeed);
     double[] slowdowns = new double[busyNanos.length];
-    Arrays.setAll(slowdowns, member -> 1 / view.getCapacity(member));
+    Arrays.setAll(slowdowns, member -> Math.max(1, 1 / (SLOWDOWN_MARGIN * view.getCapacity(member))));
     for (MemberProgress member : progress) {
       double slowdown =
           member.getSweepSpeed() > 0 && medianSweepSpeed > 0
               ? medianSweepSpeed / member.getSweepSpeed()
               : medianLoadSpeed / member.getLoadSpeed();
       if (slowdown > 0 && Double.isFinite(slowdown)) {
-        slowdowns[member.getMember()] = slowdown < MIN_SLOWDOWN ? 1 : SLOWDOWN_MARGIN * slowdown;
+        slowdowns[member.getMember()] = slowdown < MIN_SLOWDOWN ? 1 : slowdown;
       }
     }
     return slowdowns;
   }
 
-  /** Returns the upper median, in which an unknown speed counts as 0. */
-  private static double findMedianSpeed(
-      Collection<MemberProgress> progress, ToDoubleFunction<MemberProgress> speed) {
-    return progress.stream().mapToDouble(speed).sorted().toArray()[progress.size() / 2];
+  /** Returns the upper median, in which an unknown value counts as 0. */
+  private static double findMedian(
+      Collection<MemberProgress> progress, ToDoubleFunction<MemberProgress> field) {
+    return progress.stream().mapToDouble(field).sorted().toArray()[progress.size() / 2];
   }
 
-  /** Adds the busy time that rounds of {@code balancedTime} would save. Returns the largest sum. */
+  /** Adds the busy time that balanced rounds would save. Returns the largest sum. */
   private double addDelays(
-      Collection<MemberProgress> progress, double[] slowdowns, double balancedTime, long nowNanos) {
+      Collection<MemberProgress> progress, double[] slowdowns, long nowNanos) {
     double elapsedNanos = (double) (nowNanos - updateNanos);
     updateNanos = nowNanos;
     for (MemberProgress entry : progress) {
       int member = entry.getMember();
       double time =
           LoadPlan.predictRoundTime(
-              view.listPartitions(member).length, slowdowns[member] / SLOWDOWN_MARGIN);
+              view.listPartitions(member).length, slowdowns[member]);
+      // The lag of a member that is known to be slow is no measurement error.
+      double balancedTime = (view.getCapacity(member) < 1 ? 1 : MIN_SLOWDOWN) * targetTime;
       double delay =
           slowdowns[member] == 1 || busyNanos[member] == 0
               ? 0

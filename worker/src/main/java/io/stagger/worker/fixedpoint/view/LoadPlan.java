@@ -1,5 +1,6 @@
 package io.stagger.worker.fixedpoint.view;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
@@ -21,8 +22,20 @@ final class LoadPlan {
   /** A member's messages cost about this many partitions, however few it owns. */
   private static final double MESSAGE_LOAD = 1;
 
+  /** A receiver's one-time cost of a partition whose edges it must load. */
+  static final int LOAD_COST = 3;
+
+  /** The same for a partition that returns to its owner in the placement, which kept its edges. */
+  private static final int RETURN_COST = 1;
+
+  /** A donor rebuilds all of its streams, so a healthy one may exceed the target by this factor. */
+  private static final double TOLERATED_OVERLOAD = 1.25;
+
+  private record Move(int partition, int receiver, int cost) {}
+
+  private final View view;
   private final double[] slowdowns;
-  private final int[] receivedCounts;
+  private final int[] receiverCosts;
   private final IntFunction<int[]> receivers;
   private final List<IntSortedSet> partitions = new ArrayList<>();
   private final Map<Integer, Integer> moves = new TreeMap<>();
@@ -34,7 +47,8 @@ final class LoadPlan {
   LoadPlan(View view, double[] slowdowns, IntFunction<int[]> receivers) {
     this.slowdowns = slowdowns;
     this.receivers = receivers;
-    receivedCounts = new int[slowdowns.length];
+    this.view = view;
+    receiverCosts = new int[slowdowns.length];
     for (int member = 0; member < slowdowns.length; member++) {
       partitions.add(new IntRBTreeSet(view.listPartitions(member)));
     }
@@ -53,14 +67,14 @@ final class LoadPlan {
         .orElseThrow();
   }
 
-  /** Returns the partitions of slow members in excess of their speed, for each other member. */
-  int computeEvenShare() {
-    double excessCount =
-        IntStream.range(0, slowdowns.length)
-            .mapToDouble(member -> partitions.get(member).size() * (1 - 1 / slowdowns[member]))
-            .sum();
-    long healthyCount = Arrays.stream(slowdowns).filter(slowdown -> slowdown == 1).count();
-    return Math.max(1, (int) Math.round(excessCount / (double) Math.max(1, healthyCount)));
+  /** Returns the time of a round in which all members have equal loads and the median speed. */
+  static double computeTargetTime(View view) {
+    return predictRoundTime((double) view.getPartitionCount() / view.listActiveMembers().length, 1);
+  }
+
+  /** Returns the greatest one-time cost of a receiver, for which all members wait. */
+  int getReceiverCost() {
+    return Arrays.stream(receiverCosts).max().orElseThrow();
   }
 
   /** Returns the new owner of each partition that the plan has moved. */
@@ -69,49 +83,51 @@ final class LoadPlan {
   }
 
   /**
-   * Unloads the members that take longer than {@code targetTime}, the slowest first. A slow member
-   * would load partitions slowly and gets none, and no member gets more than {@code
-   * maxReceivedCount} partitions.
+   * Unloads the members that exceed the target time, the slowest first. A slow member would load
+   * partitions slowly and gets none, and no receiver's cost exceeds {@code maxReceiverCost}.
    */
-  void balanceLoad(double targetTime, int maxReceivedCount) {
+  void balanceLoad(int maxReceiverCost) {
+    double targetTime = computeTargetTime(view);
     Queue<Integer> donors =
         new PriorityQueue<>(Comparator.comparingDouble(member -> -predictMemberTime(member, 0)));
     IntStream.range(0, slowdowns.length).forEach(donors::add);
     while (!donors.isEmpty() && predictMemberTime(donors.element(), 0) > targetTime) {
       int donor = donors.remove();
+      boolean returnsOnly =
+          slowdowns[donor] == 1 && predictMemberTime(donor, 0) <= TOLERATED_OVERLOAD * targetTime;
       // A slow member keeps one partition, which shows when it recovers.
-      if (partitions.get(donor).size() > 1 && moveBestPartition(donor, donors, maxReceivedCount)) {
+      Move move =
+          partitions.get(donor).size() > 1 ? findBestMove(donor, returnsOnly, maxReceiverCost) : null;
+      if (move != null) {
+        donors.remove(move.receiver);
+        partitions.get(donor).remove(move.partition);
+        partitions.get(move.receiver).add(move.partition);
+        moves.put(move.partition, move.receiver);
+        receiverCosts[move.receiver] += move.cost;
+        donors.add(move.receiver);
         donors.add(donor);
       }
     }
   }
 
-  private boolean moveBestPartition(int donor, Queue<Integer> donors, int maxReceivedCount) {
+  private @Nullable Move findBestMove(int donor, boolean returnsOnly, int maxReceiverCost) {
     double bestTime = Math.nextDown(predictMemberTime(donor, 0));
-    int bestPartition = -1;
-    int bestReceiver = -1;
+    Move best = null;
     for (int partition : partitions.get(donor)) {
       for (int receiver : receivers.apply(partition)) {
+        boolean isReturn = receiver == view.getPlacementOwner(partition);
+        int cost = isReturn ? RETURN_COST : LOAD_COST;
         // Ties go to the last partition, because a member loads its partitions in ascending order.
         if (slowdowns[receiver] == 1
-            && receivedCounts[receiver] < maxReceivedCount
+            && (isReturn || !returnsOnly)
+            && receiverCosts[receiver] + cost <= maxReceiverCost
             && predictMemberTime(receiver, 1) <= bestTime) {
           bestTime = predictMemberTime(receiver, 1);
-          bestPartition = partition;
-          bestReceiver = receiver;
+          best = new Move(partition, receiver, cost);
         }
       }
     }
-    if (bestPartition < 0) {
-      return false;
-    }
-    donors.remove(bestReceiver);
-    partitions.get(donor).remove(bestPartition);
-    partitions.get(bestReceiver).add(bestPartition);
-    moves.put(bestPartition, bestReceiver);
-    receivedCounts[bestReceiver]++;
-    donors.add(bestReceiver);
-    return true;
+    return best;
   }
 
   private double predictMemberTime(int member, int addedPartitionCount) {

@@ -27,6 +27,7 @@ class LoadBalancerTest {
       new LoadBalancer(createView(), MEMBER_COUNT, Duration.ZERO, 0);
   private List<Integer> missingPartitions = List.of();
   private double remainingRounds = 10;
+  private long changeNanos;
   private long nowNanos;
 
   private static View createView() {
@@ -59,6 +60,7 @@ class LoadBalancerTest {
                 .setMember(member)
                 .setSweepSpeed(1 / slowdowns.getOrDefault(member, 1f))
                 .setBusyNanos(nowNanos)
+.setRoundNanos(ROUND_TICKS * TICK_NANOS)
                 .setSweeping(true)
                 .addAllMissingPartitions(missingPartitions)
                 .build());
@@ -66,7 +68,7 @@ class LoadBalancerTest {
       policy =
           balancer.revisePolicy(
               progress,
-              new LagMonitor.Forecast(1, ROUND_TICKS * TICK_NANOS, remainingRounds),
+              new LagMonitor.Forecast(1, changeNanos, remainingRounds),
               nowNanos);
     }
     return policy;
@@ -74,7 +76,7 @@ class LoadBalancerTest {
 
   @Test
   void spreadsPartitionsOfSlowMembersOverHealthyHolders() {
-    LoadPolicy.Builder policy = runRounds(2, Map.of(0, 3f, 5, 3f)).orElseThrow();
+    LoadPolicy.Builder policy = runRounds(3, Map.of(0, 3f, 5, 3f)).orElseThrow();
 
     assertThat(policy.getCapacitiesMap()).containsOnlyKeys(0, 5);
     Collection<Integer> receivers = policy.getOwnersMap().values();
