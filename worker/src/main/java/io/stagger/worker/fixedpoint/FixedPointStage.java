@@ -270,7 +270,10 @@ public final class FixedPointStage implements Stage {
       // Each view must last longer than the one before, so changes cannot starve the job.
       long policyCount = view.getPolicy().getNumber() / context.getAssignment().getMembersCount();
       ViewSession current = requireNonNull(session);
-      boolean settled = current.getRound() >= Math.min(MAX_SETTLING_ROUNDS, policyCount);
+      // Before the first round, a change interrupts nothing.
+      boolean settled =
+          view.getPolicy().getRounds() == 0
+              || current.getRound() >= Math.clamp(policyCount - 1, 1, MAX_SETTLING_ROUNDS);
       return new LagMonitor.Forecast(
           current.getRound(),
 current.getChangeNanos(),

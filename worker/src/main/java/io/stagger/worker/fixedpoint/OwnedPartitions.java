@@ -1,5 +1,6 @@
 package io.stagger.worker.fixedpoint;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.function.LongSupplier;
 import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
@@ -70,7 +71,8 @@ final class OwnedPartitions {
   void enterView(View previous, View view, Consumer<List<ActivePartition>> onAcquired) {
     releasePartitions(view);
     Map<Integer, Slot> withoutValues = new TreeMap<>();
-    for (int index : view.listPartitions(runtime.getMember())) {
+    // Import replicates in ascending order, so the last to load are the first that can move.
+    for (int index : IntArrays.reverse(view.listPartitions(runtime.getMember()))) {
       Slot slot = slots.get(index);
       if (slot == null) {
         slot = acquirePartition(view, index, previous.getOwner(index));

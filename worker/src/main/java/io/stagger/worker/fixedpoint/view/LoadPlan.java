@@ -111,17 +111,17 @@ final class LoadPlan {
   }
 
   private @Nullable Move findBestMove(int donor, boolean returnsOnly, int maxReceiverCost) {
-    double bestTime = Math.nextDown(predictMemberTime(donor, 0));
+    double bestTime = predictMemberTime(donor, 0);
     Move best = null;
     for (int partition : partitions.get(donor)) {
       for (int receiver : receivers.apply(partition)) {
         boolean isReturn = receiver == view.getPlacementOwner(partition);
         int cost = isReturn ? RETURN_COST : LOAD_COST;
-        // Ties go to the last partition, because a member loads its partitions in ascending order.
+        // Ties go to the first partition, which its owner loads last.
         if (slowdowns[receiver] == 1
             && (isReturn || !returnsOnly)
             && receiverCosts[receiver] + cost <= maxReceiverCost
-            && predictMemberTime(receiver, 1) <= bestTime) {
+            && predictMemberTime(receiver, 1) < bestTime) {
           bestTime = predictMemberTime(receiver, 1);
           best = new Move(partition, receiver, cost);
         }
