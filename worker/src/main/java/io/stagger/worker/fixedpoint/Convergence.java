@@ -38,7 +38,6 @@ final class Convergence {
   /** The error below which sweeps may leave changes undone. */
   private double targetError;
 
-  private double quantizationStep;
   private double[] constantAggregates = new double[0];
   private double meanResidual = Double.POSITIVE_INFINITY;
 
@@ -76,20 +75,13 @@ final class Convergence {
     constantAggregates = aggregates;
   }
 
-  /** Returns the step of the last version that this member published, or 0 if there is none. */
-  double getQuantizationStep() {
-    return quantizationStep;
-  }
-
-  void setQuantizationStep(double step) {
-    quantizationStep = step;
-  }
-
   void recordRoundNanos(long nanos) {
     roundNanos = nanos;
   }
 
-  /** Returns the duration of the last round without the wait for its inputs, or 0 if there is none. */
+  /**
+   * Returns the duration of the last round without the wait for its inputs, or 0 if there is none.
+   */
   long getRoundNanos() {
     return roundNanos;
   }

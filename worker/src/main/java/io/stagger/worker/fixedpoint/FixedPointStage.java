@@ -19,6 +19,7 @@ import io.stagger.worker.fixedpoint.proto.LoadPolicy;
 import io.stagger.worker.fixedpoint.proto.MemberProgress;
 import io.stagger.worker.fixedpoint.view.LagMonitor;
 import io.stagger.worker.fixedpoint.view.View;
+import io.stagger.worker.stage.PayloadFragments;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
@@ -39,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class FixedPointStage implements Stage {
 
   private static final Logger LOG = LoggerFactory.getLogger(FixedPointStage.class);
+  private static final int MAX_FRAGMENT_BYTES = 8 << 20;
   private static final int MAX_SETTLING_ROUNDS = 8;
 
   /**
@@ -50,8 +52,8 @@ public final class FixedPointStage implements Stage {
   private record Message(int sender, Envelope envelope, ByteBuffer payload) {}
 
   private final StageContext context;
+  private final PayloadFragments fragments;
   private final JobRuntime runtime;
-
   private final PartitionLoader loader;
   private final StandbyStates standby;
   private final OwnedPartitions partitions;
@@ -76,6 +78,9 @@ public final class FixedPointStage implements Stage {
         ((FixedPointAlgorithm) context.getAlgorithm()).createJob(context.getParameters(), graph);
     Tuning tuning = Tuning.of(assignment, job);
     Kernel kernel = Kernel.create(job);
+    fragments =
+        new PayloadFragments(
+            context, Envelope.newBuilder().setFragment(true).build(), MAX_FRAGMENT_BYTES);
     runtime =
         new JobRuntime(
             context,
@@ -84,8 +89,9 @@ public final class FixedPointStage implements Stage {
             tuning,
             new BatchRunner(context),
             new PendingSweeps(),
-            new Messenger(context),
+            new Messenger(context, fragments),
             new Convergence(job, tuning, assignment.getCheckpoint().getSummary(), startNanos),
+            new QuantizationStep(job),
             createHop(kernel, tuning, tuning.grid()),
             createHop(kernel, tuning, false));
     loader = new PartitionLoader(context, runtime.kernel());
@@ -204,10 +210,10 @@ public final class FixedPointStage implements Stage {
     Envelope envelope = Envelope.parseFrom(header);
     monitor.recordContact(sender);
     if (envelope.getFragment()) {
-      runtime.messenger().addFragment(sender, fragment);
+      fragments.addFragment(sender, fragment);
       return;
     }
-    ByteBuffer payload = runtime.messenger().assemblePayload(sender, fragment);
+    ByteBuffer payload = fragments.assemblePayload(sender, fragment);
     switch (envelope.getBodyCase()) {
       case POLICY -> onPolicy(envelope.getPolicy());
       case HANDOVER_HISTORY -> standby.onHistory(sender, payload);
@@ -276,7 +282,7 @@ public final class FixedPointStage implements Stage {
               || current.getRound() >= Math.clamp(policyCount - 1, 1, MAX_SETTLING_ROUNDS);
       return new LagMonitor.Forecast(
           current.getRound(),
-current.getChangeNanos(),
+          current.getChangeNanos(),
           settled && !current.isGlobalRoundOpen() && newestPolicy.equals(view.getPolicy())
               ? runtime.convergence().estimateRemainingWork()
               : 0);

@@ -1,5 +1,6 @@
 package io.stagger.worker.fixedpoint;
 
+import io.stagger.api.graph.VertexIds;
 import io.stagger.api.result.ResultCodec;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.worker.fixedpoint.exchange.InboundStreams.FrozenInputs;
@@ -24,6 +25,10 @@ import java.util.function.Consumer;
  */
 final class FrozenRound {
   private static final int MAX_BLOCK_VERTICES = 2 << 20;
+
+  /** Long string ids would otherwise make a block exceed the size that storage accepts. */
+  private static final long MAX_BLOCK_ID_BYTES = 256 << 20;
+
   private static final int MAX_RELAY_SENDERS = 32;
 
   /** The partitions from index {@code from} inclusive to {@code to} exclusive, as one block. */
@@ -91,13 +96,20 @@ final class FrozenRound {
         Math.min(MAX_BLOCK_VERTICES, vertexCount / runtime.context().getThreadCount());
     List<Block> blocks = new ArrayList<>();
     long blockVertices = 0;
+    long blockIdBytes = 0;
     for (int index = 0; index < partitions.size(); index++) {
-      if (blocks.isEmpty() || blockVertices > Math.max(blockLimit, MAX_BLOCK_VERTICES / 16)) {
+      ActivePartition partition = partitions.get(index);
+      long idBytes = partition.getIds() instanceof VertexIds.Text text ? text.utf8().length : 0;
+      if (blocks.isEmpty()
+          || blockVertices > Math.max(blockLimit, MAX_BLOCK_VERTICES / 16)
+          || blockIdBytes + idBytes > MAX_BLOCK_ID_BYTES) {
         blocks.add(new Block(index));
         blockVertices = 0;
+        blockIdBytes = 0;
       }
       blocks.getLast().to = index + 1;
-      blockVertices += partitions.get(index).getValues().length;
+      blockVertices += partition.getValues().length;
+      blockIdBytes += idBytes;
     }
     return blocks;
   }

@@ -19,6 +19,7 @@ record JobRuntime(
     PendingSweeps sweeps,
     Messenger messenger,
     Convergence convergence,
+    QuantizationStep quantization,
     Hop partitionHop,
     Hop relayHop) {
 

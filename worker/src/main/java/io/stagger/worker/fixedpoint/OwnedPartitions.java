@@ -1,27 +1,23 @@
 package io.stagger.worker.fixedpoint;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.function.LongSupplier;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.runtime.Cancellable;
 import io.stagger.worker.fixedpoint.exchange.Phase;
-import io.stagger.worker.fixedpoint.exchange.RawValues;
 import io.stagger.worker.fixedpoint.kernel.ActivePartition;
-import io.stagger.worker.fixedpoint.proto.Envelope;
 import io.stagger.worker.fixedpoint.view.View;
-import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,13 +122,13 @@ final class OwnedPartitions {
     }
     slot.partition = idlePartitions.remove(index);
     if (slot.partition == null) {
- slot.load =
-        loader.loadPartition(
-            index,
-            partition -> {
-              slot.partition = partition;
-              finishIfReady();
-            });
+      slot.load =
+          loader.loadPartition(
+              index,
+              partition -> {
+                slot.partition = partition;
+                finishIfReady();
+              });
     }
     return slot;
   }

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One member's rounds in one view. A round reads the newest versions of the inbound streams, sweeps
- * every partition and publishes the next version. It starts when its own inputs are ready, and
- * until then the member sweeps eagerly on the inputs that it has.
+ * every partition and publishes the next version. It starts when its own inputs are ready. With
+ * eager sweeps, the member meanwhile sweeps on the inputs that it has.
  */
 final class RoundLoop {
   /** Learns of the events that can start a global round or end the view. */
@@ -40,18 +40,6 @@ final class RoundLoop {
 
   /** Fewer partitions would leave threads idle at the end of each batch. */
   private static final int MIN_BATCH_PARTITIONS_PER_THREAD = 3;
-
-  /** The quantization step over the mean change of an output. The mean error is a quarter of it. */
-  private static final double RELATIVE_STEP = 0.3;
-
-  /** A view starts with a step this many times smaller, since its changes are not yet known. */
-  private static final double STEP_RATIO_PER_ROUND = 3;
-
-  /** Quantization errors can sustain an oscillation, so the step shrinks after this many rounds. */
-  private static final int COARSE_STEP_ROUNDS = 24;
-
-  /** The errors of fewer values do not average out, and a finer step for them costs few bytes. */
-  private static final int MIN_STEP_VALUE_COUNT = 1024;
 
   private final JobRuntime runtime;
   private final FixedPointJob job;
@@ -97,7 +85,7 @@ final class RoundLoop {
     boolean coldStart =
         priorRoundCount == 0
             && runtime.context().getAssignment().getVertexValues().getEntriesCount() == 0;
-    double nextStep = runtime.convergence().getQuantizationStep() / STEP_RATIO_PER_ROUND;
+    double nextStep = runtime.quantization().predictNextStep();
     LongToDoubleFunction step = coldStart ? this::chooseStep : _ -> nextStep;
     runtime
         .batches()
@@ -112,8 +100,8 @@ final class RoundLoop {
                 publisher.prepareVersion(0, step)),
             () -> {
               runtime
-                  .convergence()
-                  .setQuantizationStep(step.applyAsDouble(publisher.countTargets()));
+                  .quantization()
+                  .recordPublishedStep(step.applyAsDouble(publisher.countTargets()));
               double[] aggregates = Totals.ofPartitions(job, partitions).aggregates();
               publisher.sendMessages(
                   new Totals(
@@ -167,7 +155,6 @@ final class RoundLoop {
       listener.onRoundLimit();
     } else {
       // A member that has fallen behind skips to the round of the others.
-
       round = readyRound + 1;
       Inputs inputs = inbound.takeVersions(readyRound);
       boolean estimated = estimateError(inputs.getTotals());
@@ -212,7 +199,6 @@ final class RoundLoop {
           Phase.of(batch, partition -> partition.runSynchronousRound(settings.aggregates())));
       phases.add(Phase.of(batch, ActivePartition::refreshOutputs));
     } else {
-
       phases.add(
           Phase.of(batch, runtime.sweeps()::runRound)
               .withMeasured(runtime.tuning().reassignment()));
@@ -254,10 +240,12 @@ final class RoundLoop {
   }
 
   private void finishRound() {
-    runtime.convergence().recordRoundNanos(runtime.context().getEventLoop().nanoTime() - roundStartNanos);
+    runtime
+        .convergence()
+        .recordRoundNanos(runtime.context().getEventLoop().nanoTime() - roundStartNanos);
     maxRoundWork = Math.max(maxRoundWork, roundWork);
     publisher.sendMessages(Totals.ofPartitions(job, partitions));
-    runtime.convergence().setQuantizationStep(chooseStep(publisher.countTargets()));
+    runtime.quantization().recordPublishedStep(chooseStep(publisher.countTargets()));
     if (eager) {
       eagerPartitions = partitions.stream().filter(ActivePartition::needsEagerSweep).toList();
     }
@@ -265,19 +253,8 @@ final class RoundLoop {
     runtime.context().reportProgress(runtime.convergence().toProgress());
   }
 
-  /** Returns the step at which {@code valueCount} values lose a fixed share of the last change. */
   private double chooseStep(long valueCount) {
-    if (!job.isContraction() || job.getFixedRoundCount() > 0) {
-      return 0;
-    }
-    double change = 0;
-    for (ActivePartition partition : partitions) {
-      change += partition.getOutputChange();
-    }
-    double refinement = Math.max(1, (double) (priorRoundCount + round) / COARSE_STEP_ROUNDS);
-    return RELATIVE_STEP
-        * change
-        / (refinement * refinement * (double) Math.max(valueCount, MIN_STEP_VALUE_COUNT));
+    return runtime.quantization().chooseStep(partitions, priorRoundCount + round, valueCount);
   }
 
   private void updateSweepAggregates(Totals totals) {

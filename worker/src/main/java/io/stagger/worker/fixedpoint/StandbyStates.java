@@ -54,7 +54,8 @@ final class StandbyStates {
     Phase phase =
         Phase.ofWithoutWork(
             released,
-            partition -> exported.put(partition.getIndex(), runtime.sweeps().exportState(partition)));
+            partition ->
+                exported.put(partition.getIndex(), runtime.sweeps().exportState(partition)));
     runtime
         .batches()
         .submitUncancellable(
@@ -104,7 +105,8 @@ final class StandbyStates {
 
   /** Handles a handover or a standby copy. */
   void onValues(int sender, int index, ByteBuffer payload) {
-    ByteBuffer history = requireNonNullElseGet(histories.remove(sender), () -> ByteBuffer.allocate(0));
+    ByteBuffer history =
+        requireNonNullElseGet(histories.remove(sender), () -> ByteBuffer.allocate(0));
     if (payload.hasRemaining()) {
       states.put(index, new PartitionState(RawValues.decode(payload), history));
     }

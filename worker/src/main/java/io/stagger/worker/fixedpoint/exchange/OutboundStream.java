@@ -1,6 +1,5 @@
 package io.stagger.worker.fixedpoint.exchange;
 
-import java.util.stream.IntStream;
 import io.stagger.api.graph.ColumnWriter;
 import io.stagger.worker.fixedpoint.codec.VersionEncoder;
 import io.stagger.worker.fixedpoint.kernel.Contributions;
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The sender's end of a stream. It outlasts views. Every encoded message changes the state that
@@ -28,7 +28,8 @@ final class OutboundStream {
   }
 
   /**
-   * Starts a view, in which the stream carries what {@code sourceGroups} contribute to {@code ranges}.
+   * Starts a view, in which the stream carries what {@code sourceGroups} contribute to {@code
+   * ranges}.
    */
   long encodeLayout(List<VertexRange> ranges, List<List<Contributions>> sourceGroups) {
     outbox.replaceAll(message ->

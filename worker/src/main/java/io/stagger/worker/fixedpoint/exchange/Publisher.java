@@ -77,9 +77,12 @@ public final class Publisher {
                     round, step.applyAsDouble(countTargets(current)), item % partCount, partCount));
   }
 
-  /** Encodes the exact {@code sourceGroups} of a snapshot, which have the targets of the layout's. */
+  /**
+   * Encodes the exact {@code sourceGroups} of a snapshot, which have the targets of the layout's.
+   */
   public Phase prepareFrozen(Supplier<List<List<Contributions>>> sourceGroups) {
-    return Phase.of(List.copyOf(streams.values()), stream -> stream.encodeFrozen(sourceGroups.get()));
+    return Phase.of(
+        List.copyOf(streams.values()), stream -> stream.encodeFrozen(sourceGroups.get()));
   }
 
   /** Returns the number of values in all streams. Call while no batch runs. */

@@ -11,7 +11,8 @@ import java.util.function.Function;
  */
 record SectionKey(int sourceGroup, VertexRange range) {
   /** Returns the entries for this key in {@code sections}, whose ranges may differ from its own. */
-  <T> Contributions selectEntries(Map<SectionKey, T> sections, Function<T, Contributions> toVector) {
+  <T> Contributions selectEntries(
+      Map<SectionKey, T> sections, Function<T, Contributions> toVector) {
     List<Contributions> vectors =
         sections.entrySet().stream()
             .filter(entry -> entry.getKey().sourceGroup == sourceGroup)

@@ -60,9 +60,9 @@ final class StreamDecoder {
   private void decodeLayout(ColumnReader reader) {
     Map<SectionKey, Contributions> nextSections = new LinkedHashMap<>();
     for (int remaining = reader.readInt(); remaining > 0; remaining--) {
-      SectionKey key = new SectionKey(reader.readInt(), new VertexRange(reader.readInt(), reader.readInt()));
-      Contributions kept =
-          reader.readBoolean() ? selectSection(key) : Contributions.createEmpty();
+      SectionKey key =
+          new SectionKey(reader.readInt(), new VertexRange(reader.readInt(), reader.readInt()));
+      Contributions kept = reader.readBoolean() ? selectSection(key) : Contributions.createEmpty();
       nextSections.put(key, kept.addTargets(reader.readInts()));
     }
     sections = nextSections;

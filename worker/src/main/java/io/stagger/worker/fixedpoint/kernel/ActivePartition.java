@@ -1,12 +1,12 @@
 package io.stagger.worker.fixedpoint.kernel;
 
-import java.nio.ByteBuffer;
+import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
-import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.graph.GraphPartition;
 import io.stagger.api.graph.VertexIds;
 import io.stagger.api.result.ResultPart;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -49,6 +49,10 @@ public final class ActivePartition {
 
   public int getIndex() {
     return index;
+  }
+
+  public VertexIds getIds() {
+    return ids;
   }
 
   public double[] getValues() {

@@ -2,6 +2,7 @@ package io.stagger.worker.fixedpoint.kernel;
 
 import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
+
 /**
  * What a partition publishes: its contributions to other partitions' vertices, and its aggregates.
  * Methods that return a long return their work, in units of the time for one edge.

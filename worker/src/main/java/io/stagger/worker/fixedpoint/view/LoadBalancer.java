@@ -1,6 +1,5 @@
 package io.stagger.worker.fixedpoint.view;
 
-import java.util.function.IntFunction;
 import io.stagger.worker.fixedpoint.proto.LoadPolicy;
 import io.stagger.worker.fixedpoint.proto.MemberProgress;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -83,9 +83,7 @@ final class LoadBalancer {
     double[] slowdowns = estimateSlowdowns(progress.values());
     double roundNanos = findMedian(progress.values(), MemberProgress::getRoundNanos);
     double requiredDelayNanos = computeRequiredDelayNanos(forecast, roundNanos);
-    boolean lagging =
-        addDelays(progress.values(), slowdowns, nowNanos)
-            >= requiredDelayNanos;
+    boolean lagging = addDelays(progress.values(), slowdowns, nowNanos) >= requiredDelayNanos;
     // While a member sweeps, none can start the next round, so all end the view in the same one.
     boolean withinRound =
         forecast.round() == 0 || progress.values().stream().anyMatch(MemberProgress::getSweeping);
@@ -165,7 +163,8 @@ final class LoadBalancer {
     double medianLoadSpeed = findMedian(progress, MemberProgress::getLoadSpeed);
     double medianSweepSpeed = findMedian(progress, MemberProgress::getSweepSpeed);
     double[] slowdowns = new double[busyNanos.length];
-    Arrays.setAll(slowdowns, member -> Math.max(1, 1 / (SLOWDOWN_MARGIN * view.getCapacity(member))));
+    Arrays.setAll(
+        slowdowns, member -> Math.max(1, 1 / (SLOWDOWN_MARGIN * view.getCapacity(member))));
     for (MemberProgress member : progress) {
       double slowdown =
           member.getSweepSpeed() > 0 && medianSweepSpeed > 0
@@ -185,15 +184,13 @@ final class LoadBalancer {
   }
 
   /** Adds the busy time that balanced rounds would save. Returns the largest sum. */
-  private double addDelays(
-      Collection<MemberProgress> progress, double[] slowdowns, long nowNanos) {
+  private double addDelays(Collection<MemberProgress> progress, double[] slowdowns, long nowNanos) {
     double elapsedNanos = (double) (nowNanos - updateNanos);
     updateNanos = nowNanos;
     for (MemberProgress entry : progress) {
       int member = entry.getMember();
       double time =
-          LoadPlan.predictRoundTime(
-              view.listPartitions(member).length, slowdowns[member]);
+          LoadPlan.predictRoundTime(view.listPartitions(member).length, slowdowns[member]);
       // The lag of a member that is known to be slow is no measurement error.
       double balancedTime = (view.getCapacity(member) < 1 ? 1 : MIN_SLOWDOWN) * targetTime;
       double delay =

@@ -1,6 +1,5 @@
 package io.stagger.worker.fixedpoint.view;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves partitions among the holders of their edges until no move shortens a round. Import gives
@@ -97,7 +97,9 @@ final class LoadPlan {
           slowdowns[donor] == 1 && predictMemberTime(donor, 0) <= TOLERATED_OVERLOAD * targetTime;
       // A slow member keeps one partition, which shows when it recovers.
       Move move =
-          partitions.get(donor).size() > 1 ? findBestMove(donor, returnsOnly, maxReceiverCost) : null;
+          partitions.get(donor).size() > 1
+              ? findBestMove(donor, returnsOnly, maxReceiverCost)
+              : null;
       if (move != null) {
         donors.remove(move.receiver);
         partitions.get(donor).remove(move.partition);

@@ -60,16 +60,14 @@ class LoadBalancerTest {
                 .setMember(member)
                 .setSweepSpeed(1 / slowdowns.getOrDefault(member, 1f))
                 .setBusyNanos(nowNanos)
-.setRoundNanos(ROUND_TICKS * TICK_NANOS)
+                .setRoundNanos(ROUND_TICKS * TICK_NANOS)
                 .setSweeping(true)
                 .addAllMissingPartitions(missingPartitions)
                 .build());
       }
       policy =
           balancer.revisePolicy(
-              progress,
-              new LagMonitor.Forecast(1, changeNanos, remainingRounds),
-              nowNanos);
+              progress, new LagMonitor.Forecast(1, changeNanos, remainingRounds), nowNanos);
     }
     return policy;
   }
