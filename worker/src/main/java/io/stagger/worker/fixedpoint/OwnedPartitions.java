@@ -89,8 +89,21 @@ final class OwnedPartitions {
         readCheckpoint(entry, readers);
       }
     }
+    resumeSweeps();
     onReady = slots.isEmpty() ? null : onAcquired;
     finishIfReady();
+  }
+
+  /** Completes the interrupted round of the retained partitions while the others arrive. */
+  private void resumeSweeps() {
+    List<ActivePartition> retained =
+        slots.values().stream()
+            .filter(slot -> slot.restored)
+            .map(slot -> requireNonNull(slot.partition))
+            .toList();
+    if (!retained.isEmpty()) {
+      runtime.batches().submit("round", List.of(Phase.of(retained, runtime.sweeps()::runRound)), () -> {});
+    }
   }
 
   private void releasePartitions(View view) {

@@ -1,5 +1,8 @@
 package io.stagger.worker.fixedpoint;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import io.stagger.worker.fixedpoint.proto.Envelope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.transport.proto.Manifest;
@@ -128,6 +131,36 @@ class HandoverTest {
               .containsExactly(Arrays.stream(distances).mapToLong(depth -> (long) depth).toArray());
       default -> assertThat(fixture.readLongs(result)).containsExactly(graph.computeComponents());
     }
+  }
+
+  @Test
+  void everyHandoverForSpeedHasHistory() {
+    FixedPointFixture fixture = createFixture(3, generateGraph(3), "direct");
+    List<Envelope.BodyCase> bodies = new ArrayList<>();
+    fixture.payloadObserver = (envelope, _) -> bodies.add(envelope.getBodyCase());
+    fixture.startAttempt();
+    fixture.harness.getSimulator().runFor(Duration.ofSeconds(1));
+    fixture.setSlowdown(SLOW_MEMBER, 4);
+    fixture.awaitCertifiedRanks();
+
+    assertThat(Collections.frequency(bodies, Envelope.BodyCase.HANDOVER_HISTORY))
+        .isPositive()
+        .isEqualTo(Collections.frequency(bodies, Envelope.BodyCase.HANDOVER));
+  }
+
+  @Test
+  void keepsBrieflyPausedMemberWhoseValuesHaveNoCopy() {
+    FixedPointFixture fixture = createFixture(5, generateGraph(5), "direct");
+    fixture.startAttempt();
+    fixture.harness.getSimulator().runFor(Duration.ofSeconds(2));
+    fixture.harness.getProcess(SLOW_MEMBER).pause();
+    fixture.harness.getSimulator().runFor(Duration.ofMillis(700));
+    fixture.harness.getProcess(SLOW_MEMBER).resume();
+    assertThat(fixture.harness.listCommits()).isEmpty();
+    fixture.awaitCertifiedRanks();
+
+    assertThat(fixture.policies.values())
+        .noneMatch(policy -> policy.getCapacitiesMap().containsValue(0f));
   }
 
   @Test

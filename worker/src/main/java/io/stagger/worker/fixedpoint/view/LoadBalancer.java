@@ -145,9 +145,9 @@ final class LoadBalancer {
     }
   }
 
-  /** A change takes about one round of the median member, or as long as the last change took. */
+  /** A change costs at least a round. The last one also completed a round, which is no cost. */
   private double estimateChangeNanos(LagMonitor.Forecast forecast, double roundNanos) {
-    return Math.max(minDelayNanos, Math.max(roundNanos, (double) forecast.changeNanos()));
+    return Math.max(minDelayNanos, Math.max(roundNanos, (double) forecast.changeNanos() - roundNanos));
   }
 
   private double computeRequiredDelayNanos(LagMonitor.Forecast forecast, double roundNanos) {

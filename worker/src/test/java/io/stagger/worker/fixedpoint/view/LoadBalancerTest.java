@@ -103,6 +103,15 @@ class LoadBalancerTest {
   }
 
   @Test
+  void movesOnlyIfSavingRepaysDurationOfLastChange() {
+    changeNanos = 12 * ROUND_TICKS * TICK_NANOS;
+    assertThat(runRounds(50, Map.of(0, 3f))).isEmpty();
+
+    remainingRounds = 30;
+    assertThat(runRounds(1, Map.of(0, 3f))).isPresent();
+  }
+
+  @Test
   void movesNothingShortlyBeforeJobEnds() {
     remainingRounds = 2;
     assertThat(runRounds(5, Map.of(0, 3f))).isEmpty();
