@@ -102,7 +102,9 @@ final class OwnedPartitions {
             .map(slot -> requireNonNull(slot.partition))
             .toList();
     if (!retained.isEmpty()) {
-      runtime.batches().submit("round", List.of(Phase.of(retained, runtime.sweeps()::runRound)), () -> {});
+      runtime
+          .batches()
+          .submit("round", List.of(Phase.of(retained, runtime.sweeps()::runRound)), () -> {});
     }
   }
 
@@ -211,6 +213,10 @@ final class OwnedPartitions {
       return;
     }
     onReady = null;
+    if (slots.values().stream().noneMatch(slot -> slot.restored)) {
+      // The first loads have made the edge arrays of import garbage.
+      runtime.context().compactHeapIfFull();
+    }
     List<ActivePartition> partitions = new ArrayList<>();
     List<LongSupplier> restorations = new ArrayList<>();
     slots.forEach((index, slot) -> {

@@ -1,7 +1,6 @@
 package io.stagger.worker.fixedpoint;
 
 import io.stagger.api.JobParameters;
-import io.stagger.api.StaggerException;
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.stage.TuningSwitches;
@@ -59,29 +58,22 @@ record Tuning(
         TuningSwitches.usesBarrier(assignment.getSpec()) || job.getFixedRoundCount() > 0;
     boolean grid = TuningSwitches.usesGrid(assignment, MAX_DIRECT_MEMBERS);
     int maxStaleness =
-        parseCount(switches, "max-staleness", grid ? GRID_MAX_STALENESS : DIRECT_MAX_STALENESS, 64);
+        TuningSwitches.parseCount(
+            switches, "max-staleness", grid ? GRID_MAX_STALENESS : DIRECT_MAX_STALENESS, 0, 64);
     boolean reassignment = TuningSwitches.allowsReassignment(assignment.getSpec());
-
     boolean eagerSweeps = switches.getBoolean("eager-sweeps", DEFAULT_EAGER_SWEEPS);
 
     // With few members, one late stream is a large share of a round's input.
     int directGracePercent = assignment.getMembersCount() <= 4 ? 100 : DIRECT_GRACE_PERCENT;
     return new Tuning(
         barrier ? 0 : maxStaleness,
-        parseCount(switches, "grace-percent", grid ? GRID_GRACE_PERCENT : directGracePercent, 1000),
+        TuningSwitches.parseCount(
+            switches, "grace-percent", grid ? GRID_GRACE_PERCENT : directGracePercent, 0, 1000),
         !barrier && eagerSweeps,
         !barrier && reassignment,
         grid,
         Duration.ofMillis(
-            parseCount(switches, "checkpoint-interval-millis", 3000, Integer.MAX_VALUE)));
-  }
-
-  private static int parseCount(JobParameters switches, String name, int defaultValue, int max) {
-    int value = switches.getInt(name, defaultValue);
-    if (value < 0 || value > max) {
-      throw StaggerException.invalidInput(
-          "tuning %s must be from 0 to %d, but is %d".formatted(name, max, value));
-    }
-    return value;
+            TuningSwitches.parseCount(
+                switches, "checkpoint-interval-millis", 3000, 0, Integer.MAX_VALUE)));
   }
 }

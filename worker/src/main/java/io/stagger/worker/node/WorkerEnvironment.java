@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
  * A worker's clock, threads, network, disk and randomness, real or simulated.
  *
  * @param releaseMemory returns the native memory and mappings of ended jobs to the system
+ * @param compactHeapIfFull implements {@code StageContext.compactHeapIfFull}
  */
 public record WorkerEnvironment(
     EventLoop loop,
@@ -20,4 +21,5 @@ public record WorkerEnvironment(
     BlockStore store,
     FileAccess files,
     RandomGenerator random,
-    Runnable releaseMemory) {}
+    Runnable releaseMemory,
+    Runnable compactHeapIfFull) {}

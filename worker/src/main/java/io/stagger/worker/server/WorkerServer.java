@@ -19,6 +19,9 @@ import java.util.SplittableRandom;
 
 /** A running worker. Its threads are daemons, and a fatal error halts the process. */
 public final class WorkerServer implements AutoCloseable {
+  /** A smaller heap grows too little for a full collection to pay. */
+  private static final long MIN_COMPACTED_HEAP_BYTES = 256 << 20;
+
   /** Enough that a small block finds a thread while large ones wait for fsync. */
   private static final int DISK_THREAD_COUNT = 12;
 
@@ -78,6 +81,18 @@ public final class WorkerServer implements AutoCloseable {
     }
   }
 
+  /**
+   * The collector grows the heap instead of collecting the old generation, and promotion into new
+   * pages pauses for longer than one full collection. See journal/fixed-point-move-cost.md.
+   */
+  private static void compactHeapIfFull() {
+    long totalBytes = Runtime.getRuntime().totalMemory();
+    long usedBytes = totalBytes - Runtime.getRuntime().freeMemory();
+    if (usedBytes > Math.max(MIN_COMPACTED_HEAP_BYTES, totalBytes / 3 * 2)) {
+      System.gc();
+    }
+  }
+
   private void startNode(WorkerConfig config, NettyNetwork network) {
     var random = new SplittableRandom(network.getLocalPeer().incarnation());
     var store = new ReplicatedBlockStore(eventLoop, diskPool, network, disk, random.split());
@@ -92,7 +107,8 @@ public final class WorkerServer implements AutoCloseable {
                 config.allowedRoots(),
                 List.of(config.credentialsDirectory(), config.dataDirectory())),
             random,
-            System::gc);
+            System::gc,
+            WorkerServer::compactHeapIfFull);
     List<Peer> coordinators =
         config.coordinators().stream()
             .map(address ->

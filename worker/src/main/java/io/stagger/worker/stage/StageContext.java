@@ -117,6 +117,12 @@ public interface StageContext {
   /** Reports memory beyond the dataset's estimate. The leader ends an attempt that does not fit. */
   void reportModelMemory(long byteCount);
 
+  /**
+   * Pauses the worker for a full garbage collection if its heap is about to grow. Call it once a
+   * large amount of long-lived data has become garbage.
+   */
+  void compactHeapIfFull();
+
   /** Ends the attempt on all members. A new attempt starts from the last checkpoint. */
   void restartStage(String reason);
 }

@@ -1,15 +1,15 @@
 package io.stagger.worker.fixedpoint;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import io.stagger.worker.fixedpoint.proto.Envelope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageStatistics;
 import io.stagger.transport.proto.SyncMode;
+import io.stagger.worker.fixedpoint.proto.Envelope;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;

@@ -107,6 +107,7 @@ public final class StageHarness {
             storage.createStore(worker, process),
             FileAccess.createUnrestricted(),
             simulator.createRandom(),
+            () -> {},
             () -> {});
     AttemptTable table = new AttemptTable(environment, new FakeLeader(worker, process));
     endpoint.setReceiver(Service.STAGE, table::onFrame);

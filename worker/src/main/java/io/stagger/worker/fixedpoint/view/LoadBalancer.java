@@ -147,7 +147,8 @@ final class LoadBalancer {
 
   /** A change costs at least a round. The last one also completed a round, which is no cost. */
   private double estimateChangeNanos(LagMonitor.Forecast forecast, double roundNanos) {
-    return Math.max(minDelayNanos, Math.max(roundNanos, (double) forecast.changeNanos() - roundNanos));
+    return Math.max(
+        minDelayNanos, Math.max(roundNanos, (double) forecast.changeNanos() - roundNanos));
   }
 
   private double computeRequiredDelayNanos(LagMonitor.Forecast forecast, double roundNanos) {
