@@ -189,6 +189,30 @@ At 8440ba1, `--output-on-workers --overwrite` waited for a machine that was down
 | Fifth, likewise, with k = 32 instead of 256, and without C2 in coordinators and the test JVM | 50 of 50 passed, in 7 min 52 s. The target is 7 min. The two changes were not timed separately. |
 | Sixth, commit e0c2657 | 50 of 50 passed. |
 
+## `PartialPublishTest` under overload
+
+At 8f9121b, with a load average above 100 on 32 vCPUs, both cases timed out before their kill. The unchanged test passed four of four runs on
+the idle machine, which explained nothing. The first guess was that reassignment had emptied member 0, which the debugger slows.
+
+At 2a77784, on two shared cores at a load average of 60 to 80, four of eight PageRank jobs missed the kill within a minute:
+
+| The harness's counters | The job |
+|---|---|
+| The import restarted without five silent workers, which left three members. | Completed |
+| Member 0 sent no payload. | Completed |
+| It sent two payloads in 60 s. The inferred cause is the breakpoint at each delivery: inner members of the tree then handle heartbeats more slowly than their children send them. | Completed once member 0 was killed |
+| It sent 6, 5, 3, 6 and 6 payloads to members 1 to 5, while the harness discarded those to 6 and 7. So there was neither a kill nor progress. | Likewise |
+
+The last two kept every promise, so the harness hung and the product did not. In the original failure, the stale trigger then killed one
+worker and left another suspended during the k-means case.
+
+Commit d0fabae replaces the harness. It reads receipts from the link's counter instead of a breakpoint, kills member 0 after 10 s of discarded
+sends, and always cancels the trigger. A job that does not reach a partial publish is fully checked but does not count, and the case fails
+after four such jobs. On the same cores at a load average of 41 to 78, 16 of 16 cases passed, with one uncounted job.
+
+A model that had not written the change found it as strict. Each send is one ordered message of the link, so the kill condition is the same.
+The time limits are unchanged, and a job is repeated only after a missed precondition, never after a failed check.
+
 ## Review of the simulator's corruption rule
 
 Commit 98a510c made `CommittedBlocksAreSyncedInTwoDomains` exempt the one file that a fault corrupted, instead of every file synced at that
@@ -203,10 +227,3 @@ as a copy. The file is now exempt only once it has been seen synced.
 - Outside the simulator: pushes within a host, and the handover of unread points.
 - User algorithms with logic of their own: the jar delegates to PageRank and k-means.
 - Loss of unsynced writes, which only the simulator and real machines inject.
-
-## Open: `PartialPublishTest` under overload
-
-At 8f9121b, with a load average above 100 on 32 vCPUs, both cases timed out before their kill was triggered. The logs show that PageRank moved all
-partitions away from member 0, which the debugger slows, by round 3. Probably that member then never fed five others, while the harness kept discarding
-its messages to the remaining two, so the job did not end either. The k-means case ran with that trigger still active. A hang in the product is not excluded.
-The unchanged test passed four of four runs on the idle machine. Neither the test nor the product has been changed for this.

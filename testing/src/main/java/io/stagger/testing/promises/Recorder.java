@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.ratis.util.FileUtils;
@@ -42,10 +41,9 @@ public final class Recorder {
 
   private final Path directory;
   private final long seed;
-  private final int centroidCount;
   private final StaggerClient client;
   private final History history;
-  private final Map<Workload, WorkloadInput> inputs = new ConcurrentHashMap<>();
+  private final InputCatalog inputs;
   private volatile @Nullable S3Server s3Server;
 
   /** Continues the history in {@code directory}, and generates missing inputs on first use. */
@@ -53,11 +51,11 @@ public final class Recorder {
       throws IOException {
     this.directory = Files.createDirectories(directory).toRealPath();
     this.seed = seed;
-    this.centroidCount = centroidCount;
+    inputs = new InputCatalog(this.directory.resolve("inputs"), seed, centroidCount);
     client =
         new StaggerClient(ClientConfig.read(clusterDirectory), CONTACT_TIMEOUT, CONTACT_TIMEOUT);
     history = History.inDirectory(directory);
-    Workload.NIGHTLY.forEach(this::getInput);
+    Workload.NIGHTLY.forEach(inputs::getInput);
   }
 
   public History getHistory() {
@@ -71,8 +69,8 @@ public final class Recorder {
   /** Copies every input to {@code server}, for plans whose source is {@code S3}. */
   void uploadInputs(S3Server server) throws IOException {
     for (Workload workload : Workload.values()) {
-      getInput(workload);
-      for (InputFile file : WorkloadInput.listFiles(getInputDirectory(workload))) {
+      inputs.getInput(workload);
+      for (InputFile file : WorkloadInput.listFiles(inputs.getDirectory(workload))) {
         server.uploadFile(Path.of(file.name()), S3Server.BUCKET_URI + file.name());
       }
     }
@@ -86,11 +84,12 @@ public final class Recorder {
   /** Stores the input of each workload, for plans whose source is {@code DATASET}. */
   public void importDatasets(List<Workload> workloads) {
     for (Workload workload : workloads) {
-      getInput(workload);
-      String name = getDatasetName(workload);
+      inputs.getInput(workload);
+      String name = inputs.getDatasetName(workload);
       JobStatus job =
           client.runJob(
-              JobRequest.forImport(name, workload.inputKind, getJobInput(workload)), _ -> {});
+              JobRequest.forImport(name, workload.inputKind, inputs.getJobInput(workload)),
+              _ -> {});
       if (job.state() != JobState.COMPLETE) {
         throw new IllegalStateException(
             "the import of dataset %s failed: %s".formatted(name, job.error()));
@@ -115,19 +114,20 @@ public final class Recorder {
   /** Returns once the job is accepted, has ended, or the call has failed. */
   public Call submitJob(JobPlan plan) {
     JobRequest request =
-        getInput(plan.workload())
+        inputs
+            .getInput(plan.workload())
             .createRequest()
             .setSync(plan.sync())
             .setIdempotencyKey(plan.key());
     switch (plan.source()) {
-      case FILES -> request.setInput(getJobInput(plan.workload()));
+      case FILES -> request.setInput(inputs.getJobInput(plan.workload()));
       case UPLOAD ->
-          request.setInput(getJobInput(plan.workload())).setUploadMode(UploadMode.ALWAYS);
-      case DATASET -> request.setDataset(getDatasetName(plan.workload()));
+          request.setInput(inputs.getJobInput(plan.workload())).setUploadMode(UploadMode.ALWAYS);
+      case DATASET -> request.setDataset(inputs.getDatasetName(plan.workload()));
       case S3 ->
           request.setInput(
               new JobInput(
-                  S3Server.BUCKET_URI + getInputDirectory(plan.workload()),
+                  S3Server.BUCKET_URI + inputs.getDirectory(plan.workload()),
                   plan.workload().getInputOptions()));
     }
     if (Workload.USER_JARS.contains(plan.workload())) {
@@ -148,7 +148,7 @@ public final class Recorder {
     }
     Call call = makeCall(Operation.SUBMIT, plan, () -> client.submitJob(request, _ -> {}));
     if (call.showsAcceptance()) {
-      getInput(plan.workload()).deleteRequestFiles();
+      inputs.getInput(plan.workload()).deleteRequestFiles();
     }
     return appendCall(call);
   }
@@ -209,7 +209,8 @@ public final class Recorder {
               "job.json is %s, but the response is %s".formatted(storedStatus, call));
         }
         summary =
-            getInput(plan.workload())
+            inputs
+                .getInput(plan.workload())
                 .summarizeOutput(output, storedStatus, MessageDigest.getInstance("SHA-256"));
       } catch (IOException | NoSuchAlgorithmException | RuntimeException e) {
         history.appendFailure("cannot parse %s: %s".formatted(output, e));
@@ -259,37 +260,5 @@ public final class Recorder {
   private Call appendCall(Call call) {
     history.appendEvent(call);
     return call;
-  }
-
-  private WorkloadInput getInput(Workload workload) {
-    return inputs.computeIfAbsent(workload, this::createInput);
-  }
-
-  private WorkloadInput createInput(Workload workload) {
-    Path path = getInputDirectory(workload);
-    try {
-      return switch (workload) {
-        case PAGERANK_WEB, PAGERANK_HASHED, PAGERANK_TELEPORT, PAGERANK_USER_JAR, PAGERANK_URLS ->
-            new PageRankInput(path, workload, seed);
-        case KMEANS_INIT, KMEANS_SEEDED, KMEANS_USER_JAR, KMEANS_PARQUET, KMEANS_SMALL_SPLITS ->
-            new KMeansInput(path, workload, seed, centroidCount);
-        case COMPONENTS, SHORTEST_PATHS, BREADTH_FIRST_SEARCH ->
-            new TraversalInput(path, workload, seed);
-      };
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private JobInput getJobInput(Workload workload) {
-    return new JobInput(getInputDirectory(workload).toString(), workload.getInputOptions());
-  }
-
-  private Path getInputDirectory(Workload workload) {
-    return directory.resolve("inputs").resolve(workload.name());
-  }
-
-  private String getDatasetName(Workload workload) {
-    return "promises-%d-%s".formatted(seed, workload);
   }
 }

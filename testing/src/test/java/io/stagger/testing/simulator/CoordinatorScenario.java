@@ -1,0 +1,69 @@
+package io.stagger.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.coordinator.core.CoordinatorSettings;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.JobView;
+import io.stagger.simulation.Simulator;
+import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
+import io.stagger.transport.proto.JobSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A simulated cluster with a PageRank input, for tests that inject one chosen fault. */
+abstract class CoordinatorScenario {
+  final Simulator simulator = new Simulator(7);
+  SimulatedCluster cluster;
+  SimulatedClient client;
+  PageRankWorkload workload;
+
+  @BeforeEach
+  void createWorkload(@TempDir Path directory) throws IOException {
+    workload = new PageRankWorkload(directory, simulator.createRandom());
+  }
+
+  void startCluster(int workerCount, long memoryBytes) {
+    startCluster(workerCount, workerCount, memoryBytes);
+  }
+
+  void startCluster(int workerCount, int hostCount, long memoryBytes) {
+    cluster =
+        new SimulatedCluster(
+            simulator,
+            _ ->
+                new SimulatedCluster.Shape(
+                    CoordinatorSettings.DEFAULT, hostCount, workerCount, memoryBytes),
+            _ -> {});
+    client = new SimulatedClient(simulator, cluster);
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(1));
+  }
+
+  String submitJob(JobSpec.Builder spec) {
+    if (spec.getIdempotencyKey().isEmpty()) {
+      spec.setIdempotencyKey("key-" + simulator.getEventCount());
+    }
+    return client
+        .call(service -> service.submitJob(spec.putTuning("partitions-per-worker", "2").build()))
+        .getId();
+  }
+
+  JobView awaitEnd(String jobId) {
+    while (true) {
+      JobView job = client.call(service -> service.awaitJob(jobId, Duration.ofSeconds(1)));
+      if (job.getEndMillis() > 0) {
+        return job;
+      }
+      client.sleep(Duration.ofMillis(10), job::toString);
+    }
+  }
+
+  void assertCompletesCorrectly(String jobId) {
+    assertThat(awaitEnd(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    workload.checkFinalResult(client.readRound(jobId, false));
+  }
+}
