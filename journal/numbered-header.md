@@ -3,8 +3,8 @@
 ## Problem
 
 `DataFrame(edges).to_csv(index=False)` writes the header `0,1`, which was read as an edge. That adds an edge and up to two vertices, with no message.
-But `0,1` is also the first edge of many real lists, and the header above a list L has the same bytes as the list `(0, 1) + L`. No rule is
-right for both, so a rule can only use what makes one of them improbable.
+But `0,1` is also the first edge of many real lists, and the header above a list L has the same bytes as the list `(0, 1) + L`. No rule that
+looks at the content is right for both.
 
 ## Options
 
@@ -12,23 +12,29 @@ They were compared on constructed files. No corpus was measured.
 
 | Rule | Why not |
 |---|---|
-| Always data (the earlier rule) | It is silently wrong for every such pandas file. |
-| Always ask | It refuses most sorted CSV edge lists whose ids start at 0. |
+| Always data (the first rule) | It is silently wrong for every such pandas file. |
+| Always an error | It refuses the most common input, a sorted `source target` list. The crawl cnr-2000 starts with `0<TAB>1`. |
 | A header if 0 or 1 occurs nowhere else | It drops the first edge of the path `0,1 / 1,2`. Each split would also have to read the whole file. |
-| A header if every part file starts with it | Splits decide alone. Later parts of a sorted list are doubtful under the chosen rule anyway. |
-| **Data if the next rows continue it, otherwise ask** | Chosen |
+| A header if every part file starts with it | Splits decide alone, and a single file stays ambiguous. |
+| Data if the next rows continue it, otherwise an error (the second rule, in commit 2bccb5e) | It failed both ways; see below. |
+| **Data in the default format, otherwise an error** | Chosen |
+
+The second rule assumed that a true list starts with `0,1` only because it is sorted or numbered by first appearance, so that its second row has a small id.
+But a sorted data frame has such a second row too, so `0,1` above `0,5` was misread. And a valid list with tabs was refused if unrelated ids followed its first edge.
+Users could not predict the outcome either: it depended on three thresholds and on that night's data.
 
 ## Decision
 
-A true list starts with `0,1` because it is sorted by a column, or because its ids were assigned in order of first appearance. Then the second row has
-an id of at most 2, or of at most 10 in a sorted column. A shuffled list of n vertices starts with `0,1` with a probability near 1/n².
-The reader also asks if a column is otherwise all fractions, or if the second row is the only duplicate in the sample. It drops the row without asking
-only above string ids, or after an empty index name.
+The format decides, and the values of the ids do not. Integer pairs with spaces or tabs are the default format, in which a row of numbers is data.
+So is a list of single integer ids. A comma, a third column or a point file has no such definition, so a numbered first row is an error there, which names both remedies.
+A leading comment means data, because pandas writes none. A type mismatch with the rows below overrides all of this.
+docs/formats.md has the table.
 
-Blank-separated pairs are the default format, and pandas writes commas and no comments unless told otherwise. So spaces and a leading comment mean data,
-and tabs need 16 further rows and ignore the duplicate.
-
-Still read as an edge: the header above a list whose first row has such a small id and is not `0,1`. The same holds for the header `0` above integer vertex ids.
+| Cost | Why it is accepted |
+|---|---|
+| A headerless CSV file that starts with `0,1` now needs `--header false`. | It equals the default output of pandas, and the error is immediate. |
+| `to_csv(sep='\t', index=False)` of unnamed integer columns is read with the edge `0 1`. The second rule refused that if unrelated ids followed. | Refusing any such file refuses a valid file of the default format. |
+| The header `0` above integer vertex ids adds the vertex 0. | The same |
 
 The error first advised only `--header`, which does not reach `--vertices`, `--teleport` or `--init`. An option for each, also in `verify`, would be six
-more options, so the comment `# no header` settles any one file.
+more options, so the comment `# no header` resolves any one file.

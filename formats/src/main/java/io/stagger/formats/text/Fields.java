@@ -155,7 +155,8 @@ final class Fields {
   }
 
   boolean hasContent(int field, byte[] expected) {
-    return Arrays.equals(bytes, starts[field], ends[field], expected, 0, expected.length);
+    return getLength(field) == expected.length
+        && Arrays.equals(bytes, starts[field], ends[field], expected, 0, expected.length);
   }
 
   /** Returns the field for an error message: in quotes, short, and free of control characters. */

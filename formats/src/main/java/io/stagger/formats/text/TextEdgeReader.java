@@ -87,11 +87,15 @@ final class TextEdgeReader implements EdgeReader {
     return batch.count > 0;
   }
 
-  private void appendRow(Fields fields, EdgeBatch batch) {
-    // One name alone can be a real id, but both mean that files were concatenated.
-    if (idColumnNames.length == 2
+  /** One name alone can be a real id, but both mean that files were concatenated. */
+  private boolean repeatsHeader(Fields fields) {
+    return idColumnNames.length == 2
         && fields.hasContent(columns[0], idColumnNames[0])
-        && fields.hasContent(columns[1], idColumnNames[1])) {
+        && fields.hasContent(columns[1], idColumnNames[1]);
+  }
+
+  private void appendRow(Fields fields, EdgeBatch batch) {
+    if (repeatsHeader(fields)) {
       throw rows.createError(
           "the row repeats the header; remove it, or put '# ' before the header if the row is an edge");
     }
