@@ -14,7 +14,7 @@ It ran three writes at a time, each with one chunk in the network, and the next 
 |---|---|
 | A lagging home pushes to faster holders, through the page cache | Chosen; 9a1b096 |
 | Replication waits for the end of seeding | Chosen; 4f03041 |
-| A slow reader gets a smaller share | Chosen; see [point import](point-import.md#handing-over-unread-slices) |
+| A slow reader gets a smaller share | Chosen; see [point import](point-import.md#handing-over-unread-input) |
 | Pushes during seeding too | Seeding took 1.8 s instead of 1.0 s, because all members wait for the pushing straggler. |
 | Every home pushes everything | On 12 workers: 20.8 against 22.4 s under `persistent`, 20.4 and 18.6 against 22.0 and 20.6 s under `rotating`, and 16.8 against 17.5 s with no straggler. Rejected, without a run between hosts, because there it leaves the straggler no priority. The maps were also faster in these runs, which explains about half of the gain. |
 | Every replica goes through the page cache and is readable on receipt | 16.9 against 20.6 s under `rotating`, where the maps explain 2.3 s, and 18.1 against 17.5 s with no straggler. One pair each, so not settled. |

@@ -84,6 +84,21 @@ On `box` at `9b9bc09`, from input files and with pre-touched heaps, the wait fra
 `371c626` makes a straggler keep the slices of the partitions that it is pushing. The first full round then idled for 1.35 and 0.16 s, against 1.55 and 0.28 s.
 That gain is within the noise.
 
+## Moves without injected stragglers
+
+A job without injected stragglers makes thousands of reassignments, which were suspected of costing time. On one machine they gain time.
+Commit e725bdc, 12 pinned workers, 3.75 million points, alternating runs with identical labels. Seconds from the first read to the last model update:
+
+| | Default | `reassignment=false` |
+|---|---|---|
+| Time | 22.5, 20.3, 20.6 | 23.9, 23.5, 21.8 |
+| A worker's maps | 19.4, 18.3, 18.4 | 17.6, 17.8, 17.0 |
+| The rest | 3.1, 2.0, 2.2 | 6.3, 5.7, 4.8 |
+| Reassignments | 2,926, 2,204, 1,947 | 0 |
+
+The moves add about 1.2 s to the maps and remove about 3.1 s of waiting. Builds at idle priority made the virtual CPUs unequal, which favors
+reassignment. Neither equal cores nor several hosts were measured, and the policy is unchanged.
+
 ## What remains
 
 - On `box`, seeding and the first full round account for a quarter to a half of the wait, because few replicas exist yet.

@@ -19,7 +19,7 @@ contiguous run, which keeps the locality of a sorted edge list, and steals from 
 In the simulator a member that is ten times slower reads less than a third of its share.
 
 At first points were not stolen. A stolen partition either stays with the thief and unbalances the rounds, or goes to the slow owner, which spends about as long
-receiving it as reading it. That was reasoning; the [handover](#handing-over-unread-slices) came later. The cost of not stealing is in the table below:
+receiving it as reading it. That was reasoning; the [handover](#handing-over-unread-input) came later. The cost of not stealing is in the table below:
 a member that is three times slower delays the first round by about 0.4 s. A paused member delays the import until it resumes or is declared lost.
 
 A member that reads more than its share, as the reader of one compressed file does, sends the surplus to the members with a deficit.
@@ -54,11 +54,11 @@ the mean, as a straggler should be. But the warm mean was 1.7 s before, and no c
 
 [Early replicas](early-replicas.md) extends the delay to the end of seeding.
 
-## Handing over unread slices
+## Handing over unread input
 
 All members wait for the slowest reader, and again for it in each seeding round, where no slice can move. Since 4f03041 a slow reader hands its unread
-slices to its neighbors, which keep them. A 3x straggler then starts with about 6 of its 16 partitions. The reader decides, from one message of each neighbor,
-so no request or denial is needed. Waiting for seven eighths of the neighbors makes it late, but bounds how many readers can hand slices to one member.
+input to its neighbors, which keep it. A 3x straggler then starts with about 6 of its 16 partitions. The reader decides, from one message of each neighbor,
+so no request or denial is needed. Waiting for seven eighths of the neighbors makes it late, but bounds how many readers can hand input to one member.
 
 Alternating runs with 625,000 points a worker, on a busy machine. Seconds:
 
@@ -78,3 +78,27 @@ It was kept for that reason, **which no run at full size has confirmed**. With 4
 
 Barrier mode has no handover, because it is a reassignment of work, and that mode could not undo it when the reader recovers. Under `persistent`
 alone, a barrier with these uneven shares would probably get much of partial mode's gain. That was not measured.
+
+### Paired schedules
+
+The runs above could not separate the handover from the noise of the schedule. In these, both runs of a pair had the same stragglers, and their first
+change came at the same time after the import's start. Commit e725bdc, 12 pinned workers, 312,500 points each, and a machine that was busy with builds.
+`split-bytes=1000000` turned the handover off. In the three pairs where partitions were counted, five of the six slow readers kept 8 to 10 of their 16.
+All runs of equal length gave identical labels. The times are seconds from the first read to the last model update.
+
+| Schedule | Rounds | First change | With | Without | With, minus maps | Without, minus maps |
+|---|--:|--:|--:|--:|--:|--:|
+| `rotating` | 12 | 0.7 | 13.8 | 13.4 | 1.79 | 1.96 |
+| | 12 | 1 | 15.5 | 14.5 | 2.74 | 2.27 |
+| | 12 | 1.5 | 14.4 | 15.1 | 2.44 | 2.42 |
+| | 12 | 2 | 13.9 | 14.9 | 2.09 | 2.35 |
+| | 12 | 2.5 | 13.5 | 14.5 | 1.92 | 2.59 |
+| | 12 | 3 | 12.9 | 13.5 | 1.81 | 1.96 |
+| | 12 | 4 | 13.1 | 12.2 | 1.50 | 1.86 |
+| | 30 | 1 | 24.9 | 24.7 | 3.54 | 3.75 |
+| | 30 | 2 | 26.9 | 28.6 | 4.45 | 5.28 |
+| | 30 | 3 | 26.3 | 24.6 | 4.49 | 3.52 |
+| `persistent` | 4 | | 10.2, 9.2, 9.0 | 10.1, 9.5, 9.5 | 2.16, 1.27, 1.20 | 1.95, 1.62, 1.63 |
+
+Under `rotating`, the handover changed the time by -0.10 s with a standard error of 0.35 s, and the time outside the maps by -0.12 s with one of 0.17 s.
+**The suspected loss of 1 to 2 s did not appear**, so the rule is unchanged. A worker had half as many points as in the runs above.
