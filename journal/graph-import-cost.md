@@ -61,6 +61,37 @@ shards on local disks, it used to collect up to 2 sqrt(N) denials, one round tri
 Parsing still does not overlap the shuffle. With sorted input, 9 MB of edges a worker take about 0.3 s on a 34 MB/s link, and parsing,
 which is all that an overlap could hide, takes 0.1 s. Hashed ids have no destination until clustering has seen every edge.
 
+## Encoding and packing (dc7b6eb)
+
+The profile of a warm import is flat. With 25 million web edges on each of four one-thread workers, the spans of one trace took these nanoseconds an edge:
+parse 14, index 4, renumber 4, build 14, encode 11 and load 8. The last two share their core with replication.
+
+Thread CPU nanoseconds an edge for partitions of 1.6 million edges, on a loaded host. Both versions ran alternately in one JVM, 15 times each.
+
+| Change | Step | Before | After | Kept |
+|---|---|---|---|---|
+| Deltas and their lengths come from a vectorized loop, over copies that share one index | Encode | 5.1 (3.6-5.3) | 3.7 (2.2-4.3) | Yes |
+| Groups of four values, with a table of masks | Decode | 3.9 (2.9-4.9) | 3.1 (2.5-3.7) | Yes |
+| The same, with a test for the last value inside the group instead of a padded buffer | Decode | 3.8 (2.7-4.4) | 5.0 (3.2-5.8) | No |
+| A window's edges are loaded in ascending order before they are packed | Load | 5.0 (4.2-5.7) | 3.2 (2.4-3.9) | Yes |
+| Rows come from a vectorized loop, and only remote edges get a key (1289613) | Build | 9.4 (7.2-12.8) | 9.4 (5.9-12.2) | No |
+| The same, with three radix passes of 8 bits instead of two of 11 | Build | 9.4 (7.2-12.8) | 9.5 (6.4-14.1) | No |
+
+Wrong guess: that instructions limit the build. Its scattered stores alone take 3.2 ns an edge. The other two rejected rows were a few lines, and were not committed.
+
+Import seconds with `--local` on 13 cores and cold JVMs, in five alternating runs. Both differences are within the scatter.
+
+| Graph | Before | After |
+|---|---|---|
+| web, 100M edges | 3.10 (2.47-3.53) | 2.74 (2.25-3.28) |
+| hashed, 20M edges | 3.21 (2.95-3.67) | 3.01 (2.75-3.71) |
+
+## Unevenly spaced ids
+
+Sparse ids go to buckets of equal width. One id of 2^62 among dense ids therefore puts all the others of its lanes in one bucket, which one thread indexes
+outside the CPU cache. With 100 million edges on two workers of four threads, indexing took 2.4 s instead of 0.3 s, in one run each. Buckets from sampled
+quantiles would avoid that, at the price of a search for each id; they were not built.
+
 ## Real machines
 
 On 104 workers (13 machines) at 114671b under `rotating`, with 390 million edges, five warm imports over the grid took 1.6 to 1.9 s, and the JVMs' first, without an

@@ -42,6 +42,9 @@ All changes together, from the first parse to the last build, in five alternatin
 With two workers 3x slow the median got worse, within overlapping ranges. In two runs of each version, a slow worker spent 370 to 720 ms building,
 against about 150 ms for the others. It may have been measured as healthy, or have collected garbage; the cause was not isolated.
 
+That slowdown did not reproduce. Seven alternating runs under `persistent`, at a similar load, took 795 ms (749-1,006) at the parent of e4835ae and
+733 ms (667-964) at 2a77784. The later version was faster in five of the pairs.
+
 ## Detecting slow workers
 
 Parse rates relative to the median, from 20 warm imports on the same loaded machine:

@@ -102,6 +102,13 @@ window. Loading each window in ascending order first, and masking indexes instea
 thread from 1.2-1.3 to 0.9-1.1 ns an edge. A sweep that follows at once went from 0.94 to 0.80 ns. The pass over
 outputs did not improve. The inner loop has about 35 instructions for 6 edges, so instructions limit it.
 
+The published share later fell from 44% at 3669d20 to 37% at 12f8ae8, in separate runs. The code was not the cause. Three alternating runs on 12
+Zen 5 vCPUs of a loaded host, limited to AVX2, gave 38.0 GB/s (34.6-40.0) at 3669d20 and 38.3 GB/s (36.4-39.7) at 2a77784. The sequential
+read varied from 145 to 169 GB/s between them.
+
+Unrolling the update of a band's six rows, a few lines that were not committed, gained nothing: 0.68-0.97 ns an edge against 0.73-0.89 in three
+configurations. The code calls a slice of the matrix a *band*, since "slice" also names a unit of the exact-round runtime.
+
 ## Third design: a feedback model
 
 On `web`, the estimate falls by 0.25 a round, which would end the job at round 11. Later rounds waited for cut cycles. The cluster order of
@@ -162,6 +169,10 @@ alternating runs:
 | Feedback | 2.62 (2.32-2.84) |
 | Feedback, with blocking compilation of the kernel | 2.52 (2.28-2.78) |
 | **Feedback, with PageRank on the original kernel class** | 2.26 (2.08-2.47) |
+
+Since dea7579, the first job class of a process gets the original, whatever its algorithm. With five alternating runs of `--local` on 100 million edges,
+PageRank iterated for 2.58 s (2.24-2.92) before and 2.79 s (2.42-2.92) after, on the same kernel class. `bfs`, which now starts from PageRank's profile, took
+3.14 s (2.79-3.32) and 2.74 s (2.61-2.93). The later version also has the faster edge packing.
 
 All changes together against 5758221, both with lockstep rounds, in three alternating runs of `--local`:
 

@@ -7,6 +7,7 @@ import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.exchange.LaneGroup;
 import io.stagger.worker.graphimport.ids.IdDictionary;
 import io.stagger.worker.graphimport.proto.GraphImportMessage;
+import io.stagger.worker.graphimport.rows.CancellableReader;
 import io.stagger.worker.graphimport.rows.LaneRows;
 import io.stagger.worker.graphimport.rows.RowLoader;
 import io.stagger.worker.input.InputListing;
@@ -14,7 +15,6 @@ import io.stagger.worker.input.StageInput;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,7 +23,6 @@ abstract class LaneStage implements Stage {
   final StageContext context;
   private final LaneGroup lanes;
   private final StageInput input;
-  private final List<RowLoader> activeLoaders = new ArrayList<>();
 
   LaneStage(StageContext context, List<InputSpec> inputs) {
     this.context = context;
@@ -61,16 +60,11 @@ abstract class LaneStage implements Stage {
     }
   }
 
-  @Override
-  public final void close() {
-    activeLoaders.forEach(RowLoader::close);
-  }
-
   /** Parses the inputs, adding their ids to {@code dictionary}. This is a collective operation. */
   final CompletableFuture<LaneRows> loadRows(
       Lane lane, InputListing listing, List<RowLoader.RowFormat> formats, IdDictionary dictionary) {
-    RowLoader loader = new RowLoader(lane, input, listing, formats, dictionary);
-    activeLoaders.add(loader);
-    return loader.loadRows().whenComplete((rows, error) -> activeLoaders.remove(loader));
+    CancellableReader reader = new CancellableReader();
+    context.closeAfterAttempt(reader::cancel);
+    return new RowLoader(lane, input, listing, formats, dictionary, reader).loadRows();
   }
 }

@@ -55,7 +55,7 @@ final class ClusterMerger {
         });
   }
 
-  /** Deals the origins round-robin to the lanes, since high indexes win more ties. */
+  /** Assigns the origins round-robin to the lanes, since high indexes win more ties. */
   private int[] numberClusters(int[] origins) {
     for (int i = 0; i < origins.length; i++) {
       int row = Math.min(origins[i] / laneCount, clustersPerLane - 1);

@@ -87,7 +87,7 @@ final class ClusterOrdering {
 
   /**
    * A key is the hash of each cluster from coarse to fine, then the degree class, which puts the
-   * busiest vertices of a cluster first. Two clusters with equal hashes only interleave.
+   * highest-degree vertices of a cluster first. Two clusters with equal hashes only interleave.
    */
   private static long[] createPathKeys(List<int[]> levels, int[] degrees) {
     long[] keys = new long[levels.getFirst().length];

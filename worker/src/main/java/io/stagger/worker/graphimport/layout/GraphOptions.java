@@ -1,7 +1,6 @@
 package io.stagger.worker.graphimport.layout;
 
 import io.stagger.api.JobParameters;
-import io.stagger.api.StaggerException;
 import io.stagger.api.graph.GraphMetadata;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
@@ -30,25 +29,15 @@ public record GraphOptions(
   public static GraphOptions parse(JobSpec spec, IdType idType, int memberCount) {
     JobParameters tuning = TuningSwitches.parse(spec);
     int partitionsPerMember =
-        parseSwitch(
-            tuning, InputListing.PARTITIONS_PER_WORKER, 0, MAX_PARTITION_COUNT / memberCount);
+        TuningSwitches.parseCount(
+            tuning, InputListing.PARTITIONS_PER_WORKER, 0, 0, MAX_PARTITION_COUNT / memberCount);
     return new GraphOptions(
         idType == IdType.STRING,
         ReadOptions.parse(spec.getInput().getOptionsMap()).weighted(),
         Boolean.parseBoolean(spec.getInput().getOptionsOrDefault("undirected", "false")),
         partitionsPerMember * memberCount,
-        parseSwitch(
-            tuning, "remote-target-work", DEFAULT_REMOTE_TARGET_WORK, MAX_REMOTE_TARGET_WORK));
-  }
-
-  private static int parseSwitch(
-      JobParameters tuning, String name, int defaultValue, int maxValue) {
-    int value = tuning.getInt(name, defaultValue);
-    if (value < 0 || value > maxValue) {
-      throw StaggerException.invalidInput(
-          "tuning switch %s must be from 0 to %d, but is %d".formatted(name, maxValue, value));
-    }
-    return value;
+        TuningSwitches.parseCount(
+            tuning, "remote-target-work", DEFAULT_REMOTE_TARGET_WORK, 0, MAX_REMOTE_TARGET_WORK));
   }
 
   GraphMetadata createMetadata(int[] firstVertices, long edgeCount) {

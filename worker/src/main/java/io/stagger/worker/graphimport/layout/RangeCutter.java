@@ -76,8 +76,8 @@ public final class RangeCutter {
   }
 
   /**
-   * Ends a partition after each vertex that completes an equal share of the work. A vertex heavier
-   * than a share completes several, and its partition then counts as that many.
+   * Ends a partition after each vertex that completes an equal share of the work. A vertex with
+   * more work than a share completes several, and its partition then counts as that many.
    */
   private ByteBuffer encodeCuts(VertexWork vertexWork) {
     long[] workSums = vertexWork.prefixSums();

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Groups the edges of one partition into rows by target. A counting sort places the local edges,
+ * Groups the edges of one partition into rows by target. A counting sort orders the local edges,
  * and treats all remote ones as one more row, which is then sorted. Local and remote targets
  * alternate at random, so no loop branches on that.
  */

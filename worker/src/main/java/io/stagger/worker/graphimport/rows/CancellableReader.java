@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the reader of a split open between compute tasks. A read can block for as long as its
- * storage does, so the event loop cancels it without waiting.
+ * storage does, so cancellation does not wait for it.
  */
-final class CancellableReader {
+public final class CancellableReader {
   /** The open reader, unless a read is using it. The thread that removes it owns it. */
   private final AtomicReference<@Nullable EdgeReader> idleReader = new AtomicReference<>();
 
@@ -41,7 +41,7 @@ final class CancellableReader {
   }
 
   /** Closes the open reader now, or when its running read returns. */
-  void cancel() {
+  public void cancel() {
     cancelled = true;
     closeIdleReader();
   }

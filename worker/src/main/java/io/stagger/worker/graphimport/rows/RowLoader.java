@@ -41,7 +41,7 @@ public final class RowLoader {
   private final EdgeBatch batch = new EdgeBatch();
   private final int[] runBuffer = new int[EdgeBatch.CAPACITY];
   private final CompletableFuture<Void> exhausted = new CompletableFuture<>();
-  private final CancellableReader reader = new CancellableReader();
+  private final CancellableReader reader;
   private long claimedBytes;
   private long rowCount;
   private long parseNanos;
@@ -52,11 +52,13 @@ public final class RowLoader {
       StageInput input,
       InputListing listing,
       List<RowFormat> formats,
-      IdDictionary dictionary) {
+      IdDictionary dictionary,
+      CancellableReader reader) {
     this.lane = lane;
     this.input = input;
     this.formats = formats;
     this.dictionary = dictionary;
+    this.reader = reader;
     shareBytes = Math.max(1, listing.getTotalBytes() / lane.getGroup().getLaneCount());
     distributesRows = listing.computeMaxThreadBytes() > MAX_SHARE_FACTOR * shareBytes;
     formats.forEach(_ -> chunksByInput.add(new ArrayList<>()));
@@ -76,11 +78,6 @@ public final class RowLoader {
           .thenCompose(ids -> ids.sortSharedIds(lane))
           .thenApply(ids -> new LaneRows(ids, chunksByInput));
     });
-  }
-
-  /** Ends parsing and releases the open file, without waiting for a running task. */
-  public void close() {
-    reader.cancel();
   }
 
   private void requestSplit() {
