@@ -1,8 +1,11 @@
 package io.stagger.algorithms.kmeans;
 
+import java.util.Arrays;
+
 /**
  * Computes the scores of many rows against a block of columns, from its own encoding of both. A
- * <em>score</em> is a strict lower bound on the true and on the reference squared distance.
+ * <em>score</em> is a strict lower bound on the true and on the reference squared distance. Either
+ * the rows or the columns are centroids.
  *
  * <p>Let x and c be a point and a centroid of d dimensions, relative to the origin of a {@link
  * CentroidIndex} and scaled by a power of two. Let N = |x|^2 + |c|^2 and u = 2^-24. In units of uN,
@@ -39,8 +42,15 @@ interface BlockScorer {
   /** Returns a block whose columns all have infinite scores. */
   long[] createBlock();
 
-  /** Encodes {@code centroid} in one column of {@code block}, and overwrites {@code scratchRow}. */
-  void encodeColumn(CenteredPoint centroid, long[] scratchRow, long[] block, int column);
+  /** Returns new blocks for {@code columnCount} columns and their padding. */
+  default long[][] createBlocks(int columnCount) {
+    long[][] blocks = new long[DistanceKernel.padLength(columnCount) / getBlockWidth()][];
+    Arrays.setAll(blocks, _ -> createBlock());
+    return blocks;
+  }
+
+  /** Encodes {@code point} in one column of {@code block}, and overwrites {@code scratchRow}. */
+  void encodeColumn(CenteredPoint point, long[] scratchRow, long[] block, int column);
 
   /**
    * Scores {@link #BLOCK_ROW_COUNT} rows of {@code batch} from {@code position} on, even beyond its

@@ -17,9 +17,10 @@ final class CenteredPoint {
     coordinates = new float[DistanceKernel.padLength(dimensionCount) + DistanceKernel.PADDING];
   }
 
-  /** Sets all fields from the point at {@code offset} in {@code values}. */
-  void centerValues(float[] values, int offset, CentroidIndex index) {
-    squaredNorm = index.kernel.centerPoint(values, offset, index.scale, index.origin, coordinates);
+  /** Sets all fields by {@link DistanceKernel#centerPoint}. */
+  void centerValues(
+      DistanceKernel kernel, float[] values, int offset, float scale, float[] origin) {
+    squaredNorm = kernel.centerPoint(values, offset, scale, origin, coordinates);
     reducedNorm = BlockScorer.reduceNorm(squaredNorm, dimensionCount);
   }
 }

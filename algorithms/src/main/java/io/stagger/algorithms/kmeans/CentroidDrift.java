@@ -16,12 +16,12 @@ record CentroidDrift(float[] byCentroid, float[] byGroup) {
     for (int centroid = 0; centroid < byCentroid.length; centroid++) {
       double distance = Math.sqrt(squaredDrifts[centroid]) * scale;
       byCentroid[centroid] = distance == 0 ? 0 : Math.nextUp((float) distance);
-      int group = groups.getGroup(groups.getColumn(centroid));
-      byGroup[group] = Math.max(byGroup[group], byCentroid[centroid]);
       if (source.isDuplicate(centroid) && !target.isDuplicate(centroid)) {
         // No bound has covered this centroid so far.
-        byGroup[group] = Float.POSITIVE_INFINITY;
+        byCentroid[centroid] = Float.POSITIVE_INFINITY;
       }
+      int group = groups.getGroup(groups.getColumn(centroid));
+      byGroup[group] = Math.max(byGroup[group], byCentroid[centroid]);
     }
     return new CentroidDrift(byCentroid, byGroup);
   }

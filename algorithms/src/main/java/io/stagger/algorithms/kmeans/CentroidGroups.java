@@ -56,6 +56,11 @@ final class CentroidGroups {
     return centroidByColumn;
   }
 
+  boolean isInIndexOrder() {
+    return IntStream.range(0, centroidByColumn.length)
+        .allMatch(column -> centroidByColumn[column] == column);
+  }
+
   boolean hasSameOrder(CentroidGroups other) {
     return Arrays.equals(centroidByColumn, other.centroidByColumn);
   }

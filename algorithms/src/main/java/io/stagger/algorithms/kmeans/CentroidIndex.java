@@ -22,6 +22,7 @@ final class CentroidIndex {
   final float[] origin;
 
   private final Map<Class<?>, long[][]> blocksByScorer = new ConcurrentHashMap<>();
+  private final Map<Class<?>, long[][]> rowsByScorer = new ConcurrentHashMap<>();
   private final Map<Centroids, CentroidDrift> driftBySource = new ConcurrentHashMap<>();
 
   CentroidIndex(Centroids centroids, CentroidGroups groups, float scale, DistanceKernel kernel) {
@@ -35,6 +36,16 @@ final class CentroidIndex {
   /** Returns the columns in the encoding of {@code scorer}. Duplicates have infinite scores. */
   long[][] getBlocks(BlockScorer scorer) {
     return blocksByScorer.computeIfAbsent(scorer.getClass(), _ -> encodeBlocks(scorer));
+  }
+
+  /** Like {@link #getBlocks}, but encodes the centroids as rows, in index order. */
+  long[][] getRows(BlockScorer scorer) {
+    return rowsByScorer.computeIfAbsent(scorer.getClass(), _ -> encodeRows(scorer));
+  }
+
+  /** Sets {@code target} from the point at {@code offset} in {@code values}. */
+  void centerPoint(float[] values, int offset, CenteredPoint target) {
+    target.centerValues(kernel, values, offset, scale, origin);
   }
 
   /** Returns the scaled squared distance in float32 to the point at {@code offset}. */
@@ -67,18 +78,30 @@ final class CentroidIndex {
 
   private long[][] encodeBlocks(BlockScorer scorer) {
     int width = scorer.getBlockWidth();
-    long[][] blocks = new long[DistanceKernel.padLength(centroids.getCount()) / width][];
-    Arrays.setAll(blocks, _ -> scorer.createBlock());
+    long[][] blocks = scorer.createBlocks(centroids.getCount());
     int dimensionCount = centroids.getDimensionCount();
     CenteredPoint point = new CenteredPoint(dimensionCount);
     long[] scratchRow = new long[scorer.getRowLength()];
     for (int column = 0; column < centroids.getCount(); column++) {
       int centroid = groups.getCentroid(column);
       if (!centroids.isDuplicate(centroid)) {
-        point.centerValues(centroids.getValues(), centroid * dimensionCount, this);
+        centerPoint(centroids.getValues(), centroid * dimensionCount, point);
         scorer.encodeColumn(point, scratchRow, blocks[column / width], column % width);
       }
     }
     return blocks;
+  }
+
+  private long[][] encodeRows(BlockScorer scorer) {
+    long[][] rows = new long[centroids.getCount()][scorer.getRowLength()];
+    CenteredPoint point = new CenteredPoint(origin.length);
+    for (int centroid = 0; centroid < rows.length; centroid++) {
+      centerPoint(centroids.getValues(), centroid * origin.length, point);
+      if (centroids.isDuplicate(centroid)) {
+        point.reducedNorm = Float.POSITIVE_INFINITY;
+      }
+      scorer.encodeRow(point, rows[centroid]);
+    }
+    return rows;
   }
 }

@@ -8,6 +8,15 @@ interface DistanceKernel {
   /** Marks a row without a score. Above the bits of any score. */
   int NO_SCORE_BITS = Integer.MAX_VALUE;
 
+  /** Bounds are stored in one byte each, as a <em>level</em> that counts steps of a distance. */
+  int MAX_LEVEL = 255;
+
+  /**
+   * Subtracted before a level is rounded down. Every operand of a useful bound is below 2,048
+   * steps, so the float32 errors of storing and of testing it are below 2^-10 steps together.
+   */
+  float LEVEL_SLACK = 0x1p-7f;
+
   static DistanceKernel createPreferred() {
     return ClassLoader.getSystemResource("jdk/incubator/vector/Vector.class") != null
             && VectorDistanceKernel.isSupported()
@@ -17,6 +26,13 @@ interface DistanceKernel {
 
   static int padLength(int length) {
     return Math.ceilDiv(length, PADDING) * PADDING;
+  }
+
+  /** Returns the highest level that is valid for a squared distance of at least {@code score}. */
+  static int computeLevel(float score, float drift, float base, float step) {
+    // A negative score gives NaN, which converts to 0.
+    int level = (int) (((float) Math.sqrt(score) + drift - base) / step - LEVEL_SLACK);
+    return Math.clamp(level, 0, MAX_LEVEL);
   }
 
   BlockScorer createFloatScorer(int dimensionCount);
@@ -63,10 +79,33 @@ interface DistanceKernel {
       int[] levels, int shift, float[] bases, float[] steps, float drift, int[] scoreBits);
 
   /**
-   * Stores {@link TileBounds#computeLevel}, or the level below, in the byte at bit {@code shift} of
-   * each row of {@code levels} that has a score. Resets {@code scoreBits} to {@link
-   * #NO_SCORE_BITS}.
+   * Stores {@link #computeLevel}, or the level below, in the byte at bit {@code shift} of each row
+   * of {@code levels} that has a score. Resets {@code scoreBits} to {@link #NO_SCORE_BITS}.
    */
   void storeLevels(
       int[] levels, int shift, float[] bases, float[] steps, float drift, int[] scoreBits);
+
+  /**
+   * Subtracts {@code drifts[index] + growth} from each gap {@code (level - 1) * step}, and converts
+   * it to {@code newStep}. Byte b of element i is the level with the index {@code b * levels.length
+   * + i}. Lists the ascending {@code indexes} of the levels that are now 0, and returns their
+   * count.
+   */
+  int lowerGaps(
+      int[] levels, float step, float[] drifts, float growth, float newStep, int[] indexes);
+
+  /**
+   * Sets each level that is 0 from the next element of {@code gapBits}, in index order. {@code
+   * gapBits} has {@link #PADDING} further elements.
+   */
+  void storeGaps(int[] levels, float step, int[] gapBits);
+
+  /**
+   * Replaces each score in panel 0 of {@code batch} by the gap {@code sqrt(score) -
+   * upperBounds[column]}. A negative score counts as 0.
+   */
+  void convertToGaps(ScoreBatch batch, float[] upperBounds);
+
+  /** Returns a bit for each row of {@code batch} whose minimum is negative. */
+  long findNegativeMinima(ScoreBatch batch);
 }

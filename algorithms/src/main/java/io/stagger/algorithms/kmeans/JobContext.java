@@ -29,7 +29,7 @@ final class JobContext {
   /** The format of the sum of squared distances. */
   final ExactSumFormat inertiaFormat;
 
-  private final Deque<TileSearch> idleSearches = new ConcurrentLinkedDeque<>();
+  private final Deque<SearchScratch> idleScratch = new ConcurrentLinkedDeque<>();
 
   JobContext(KMeansSettings settings, PointDataset dataset, DistanceKernel kernel) {
     this.settings = settings;
@@ -64,14 +64,12 @@ final class JobContext {
   }
 
   /** Runs {@code action} with scratch space that no other thread uses meanwhile. */
-  void runSearch(Consumer<TileSearch> action) {
-    TileSearch search = idleSearches.pollFirst();
-    if (search == null) {
-      search =
-          new TileSearch(
-              new ScorerSelector(kernel, dataset.dimensionCount()), dataset.dimensionCount());
+  void runSearch(Consumer<SearchScratch> action) {
+    SearchScratch scratch = idleScratch.pollFirst();
+    if (scratch == null) {
+      scratch = SearchScratch.create(kernel, dataset.dimensionCount());
     }
-    action.accept(search);
-    idleSearches.addFirst(search);
+    action.accept(scratch);
+    idleScratch.addFirst(scratch);
   }
 }

@@ -37,18 +37,18 @@ final class KernelWarmUp {
     CentroidIndex index =
         new CentroidIndex(centroids, CentroidGroups.groupInIndexOrder(centroids), 1, kernel);
     PartitionBounds bounds =
-        new PartitionBounds(
+        new PanelBounds(
             new PointPartition(
                 0,
                 POINT_COUNT,
                 DIMENSION_COUNT,
                 Arena.ofAuto().allocateFrom(ValueLayout.JAVA_FLOAT, values)),
-            index.groups.getCount());
-    TileSearch search =
-        new TileSearch(new ScorerSelector(kernel, DIMENSION_COUNT), DIMENSION_COUNT);
+            POINT_COUNT,
+            kernel);
+    SearchScratch scratch = SearchScratch.create(kernel, DIMENSION_COUNT);
     int[] labels = new int[POINT_COUNT];
     for (int count = 0; count < SEARCH_COUNT; count++) {
-      bounds.updateLabels(index, labels, search);
+      bounds.updateLabels(index, labels, scratch);
       bounds.clearBounds();
     }
   }

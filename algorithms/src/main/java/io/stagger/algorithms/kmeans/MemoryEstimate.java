@@ -5,7 +5,7 @@ import static io.stagger.api.exact.ExactRoundJob.MAX_TABLE_COUNT;
 
 /** Upper bounds on the heap that a job needs on one worker. See journal/model-memory.md. */
 final class MemoryEstimate {
-  /** A model has each value in float32, in the float scorer's blocks and in the packed ones. */
+  /** A model has each value in float32, and encoded for each of the two scorers. */
   private static final int MODEL_BYTES_PER_VALUE = 4 + 4 + 3;
 
   /**
@@ -30,9 +30,11 @@ final class MemoryEstimate {
         * (bytesPerValue * context.dataset.dimensionCount() + sumBytes + BYTES_PER_CLUSTER);
   }
 
-  /** Counts the values of a tile, and their encoding. */
+  /** Counts the values of a tile, their encoding, and that of a panel. */
   static long computeBytesPerThread(int dimensionCount) {
     return FIXED_BYTES_PER_THREAD
-        + 2L * PointTile.getRowCapacity(dimensionCount) * dimensionCount * Float.BYTES;
+        + (2L * PointTile.getRowCapacity(dimensionCount) + ScoreBatch.COLUMN_COUNT)
+            * dimensionCount
+            * Float.BYTES;
   }
 }

@@ -10,11 +10,11 @@ final class ModelFactory {
   private static final int GROUPING_UPDATE_COUNT = 2;
 
   /**
-   * Given centroids are regrouped if that drift exceeds this share of the distance between
-   * neighbouring columns. The bounds that regrouping discards are then nearly useless anyway. A
-   * warm start stays below it.
+   * That drift is large above this share of the distance between neighbouring columns. Existing
+   * bounds are then nearly useless, and later ones will confirm few rows without reading them. A
+   * warm start stays below it, and so do well-separated clusters.
    */
-  private static final double REGROUPING_DRIFT_SHARE = 0.1;
+  private static final double LARGE_DRIFT_SHARE = 0.1;
 
   private final JobContext context;
 
@@ -44,17 +44,24 @@ final class ModelFactory {
             Arrays.stream(centroids.getSquaredDrifts(previous.index().centroids))
                 .average()
                 .orElseThrow());
-    boolean regroups =
-        updateCount == GROUPING_UPDATE_COUNT
-            && usesPruning(updateCount)
-            && (!previous.prunes()
-                || shift > REGROUPING_DRIFT_SHARE * computeSpacing(previous.index()));
     CentroidGroups groups =
-        regroups
-            ? CentroidBisection.groupCentroids(centroids, previous.index().centroids, context.scale)
+        updateCount == GROUPING_UPDATE_COUNT && usesPruning(updateCount)
+            ? chooseGroups(previous, centroids, shift)
             : previous.index().groups;
     return createRound(
         centroids, groups, previous.initialCentroids(), updateCount, isLastRound, shift);
+  }
+
+  /** The index order selects {@link PanelBounds}. */
+  private CentroidGroups chooseGroups(Lloyd previous, Centroids centroids, double shift) {
+    boolean hasLargeDrift = shift > LARGE_DRIFT_SHARE * computeSpacing(previous.index());
+    if (hasLargeDrift
+        && PanelBounds.supportsShape(centroids.getCount(), centroids.getDimensionCount())) {
+      return CentroidGroups.groupInIndexOrder(centroids);
+    }
+    return hasLargeDrift || !previous.prunes()
+        ? CentroidBisection.groupCentroids(centroids, previous.index().centroids, context.scale)
+        : previous.index().groups;
   }
 
   Lloyd createRound(

@@ -40,6 +40,15 @@ final class NearestCentroids {
     return Math.nextUp((float) Math.sqrt(Float.intBitsToFloat(limitBits[row])));
   }
 
+  /** Returns the root mean square of the upper bounds of the first {@code rowCount} rows. */
+  float computeRootMeanSquareBound(int rowCount) {
+    double sum = 0;
+    for (int row = 0; row < rowCount; row++) {
+      sum += Float.intBitsToFloat(limitBits[row]);
+    }
+    return (float) Math.sqrt(sum / rowCount);
+  }
+
   void setCentroid(int row, int centroid, float squaredDistance) {
     centroids[row] = centroid;
     distances[row] = squaredDistance;

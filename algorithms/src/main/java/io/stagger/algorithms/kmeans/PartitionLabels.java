@@ -64,13 +64,7 @@ final class PartitionLabels {
       Arrays.fill(labels, 0);
       return;
     }
-    int tileCapacity = PointTile.getRowCapacity(partition.dimensionCount());
-    context.runSearch(search -> {
-      for (int firstRow = 0; firstRow < labels.length; firstRow += tileCapacity) {
-        search.beginTile(partition, firstRow, index);
-        search.labelRows(labels, Math.min(tileCapacity, labels.length - firstRow));
-      }
-    });
+    context.runSearch(scratch -> scratch.rowSearch().labelRows(partition, index, labels));
   }
 
   void updateWithPruning(KMeansModel.Lloyd model) {
@@ -79,8 +73,10 @@ final class PartitionLabels {
     if (validBounds == null) {
       updateWithoutPruning(index);
     } else {
-      context.runSearch(search -> {
-        boolean isProfitable = validBounds.updateLabels(index, labels, search) < BREAK_EVEN_SHARE;
+      context.runSearch(scratch -> {
+        double share = validBounds.updateLabels(index, labels, scratch);
+        // Panel bounds stay, so that no index encodes its centroids both as rows and as columns.
+        boolean isProfitable = share < BREAK_EVEN_SHARE || validBounds instanceof PanelBounds;
         unprofitableSearchCount = isProfitable ? 0 : unprofitableSearchCount + 1;
       });
     }
@@ -107,11 +103,23 @@ final class PartitionLabels {
       }
     }
     unprofitableSearchCount = 0;
-    if (bounds != null) {
-      bounds.clearBounds();
-      return bounds;
+    PartitionBounds cleared = reuseOrCreateBounds(index.groups);
+    cleared.clearBounds();
+    return cleared;
+  }
+
+  /** Returns bounds of the kind that {@code groups} select on every worker. */
+  private PartitionBounds reuseOrCreateBounds(CentroidGroups groups) {
+    int centroidCount = groups.getOrder().length;
+    if (groups.isInIndexOrder()
+        && PanelBounds.supportsShape(centroidCount, partition.dimensionCount())) {
+      return bounds instanceof PanelBounds existing
+          ? existing
+          : new PanelBounds(partition, centroidCount, context.kernel);
     }
-    return new PartitionBounds(partition, index.groups.getCount());
+    return bounds instanceof RowBounds existing
+        ? existing
+        : new RowBounds(partition, groups.getCount());
   }
 
   int getEncodedLength() {
@@ -153,9 +161,7 @@ final class PartitionLabels {
       fingerprint = null;
       return;
     }
-    if (bounds == null) {
-      bounds = new PartitionBounds(partition, version.groups().getCount());
-    }
+    bounds = reuseOrCreateBounds(version.groups());
     bounds.readFrom(buffer);
     fingerprint = version.fingerprint();
   }

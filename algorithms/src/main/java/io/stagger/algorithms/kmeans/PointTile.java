@@ -4,26 +4,48 @@ import io.stagger.api.points.PointPartition;
 import java.util.Arrays;
 
 /**
- * Consecutive points, in float32 and in the encoding of one scorer. Small enough to stay in the L2
- * cache.
+ * A copy of consecutive points, and the nearest centroid so far of each. Small enough to stay in
+ * the L2 cache.
  */
 final class PointTile {
   private static final int TARGET_BYTES = 256 << 10;
 
-  /** Row-major. Only the rows that {@link #copyRows} has copied are valid. */
-  final float[] values;
+  /** Each step of loading covers this many rows, so that their latencies overlap. */
+  private static final int MAX_CHUNK_ROW_COUNT = 16;
+
+  /** Limits the scratch space of a chunk at high dimension counts. */
+  private static final int MAX_CHUNK_VALUE_COUNT = 8192;
+
+  final int rowCapacity;
+  final NearestCentroids nearest;
+
+  /** The output of {@link #centerChunk}. */
+  final CenteredPoint[] chunk;
+
+  /** Row-major. Only the rows that {@link #loadRows} has copied are valid. */
+  private final float[] values;
 
   private final int dimensionCount;
-  private BlockScorer scorer;
+  private final int[] chunkLabels = new int[MAX_CHUNK_ROW_COUNT];
+  private final Prefetcher prefetcher = new Prefetcher();
 
-  /** One array per row, which saves the scorer an address computation for each load. */
-  private final long[][] encodedRows;
+  @SuppressWarnings("NullAway.Init") // Set by beginTile.
+  private PointPartition partition;
 
-  PointTile(BlockScorer scorer, int dimensionCount) {
-    this.scorer = scorer;
+  @SuppressWarnings("NullAway.Init") // Set by beginTile.
+  private CentroidIndex index;
+
+  private int firstRow;
+
+  PointTile(int dimensionCount) {
     this.dimensionCount = dimensionCount;
-    encodedRows = new long[getRowCapacity(dimensionCount)][scorer.getRowLength()];
-    values = new float[encodedRows.length * dimensionCount];
+    rowCapacity = getRowCapacity(dimensionCount);
+    nearest = new NearestCentroids(rowCapacity, dimensionCount);
+    values = new float[rowCapacity * dimensionCount];
+    chunk =
+        new CenteredPoint
+            [Math.clamp(MAX_CHUNK_VALUE_COUNT / dimensionCount, 1, MAX_CHUNK_ROW_COUNT)];
+    Arrays.setAll(chunk, _ -> new CenteredPoint(dimensionCount));
   }
 
   /** Returns a multiple of 64. It depends on no CPU property, since bounds move between workers. */
@@ -31,49 +53,58 @@ final class PointTile {
     return Math.clamp(TARGET_BYTES / (dimensionCount * Float.BYTES * 64), 4, 16) * 64;
   }
 
-  /** Discards the encoded rows, unless {@code newScorer} is the current scorer. */
-  void setScorer(BlockScorer newScorer) {
-    if (!scorer.equals(newScorer)) {
-      scorer = newScorer;
-      Arrays.setAll(encodedRows, _ -> new long[newScorer.getRowLength()]);
-    }
-  }
-
-  /** Returns the index in {@link #values} at which {@code row} starts. */
-  int getOffset(int row) {
-    return row * dimensionCount;
+  /** Starts the tile whose row 0 is row {@code firstRow} of {@code partition}. */
+  void beginTile(PointPartition partition, int firstRow, CentroidIndex index) {
+    this.partition = partition;
+    this.firstRow = firstRow;
+    this.index = index;
   }
 
   /**
-   * Copies the first {@code count} of the ascending {@code rows}. Row 0 is row {@code firstRow} of
-   * {@code partition}.
+   * Reads the first {@code count} of the ascending {@code rows}, and makes each one's label its
+   * nearest centroid so far. {@code labels} covers the whole partition.
    */
-  void copyRows(PointPartition partition, int firstRow, int[] rows, int count) {
+  void loadRows(int[] rows, int count, int[] labels) {
     int runStart = 0;
     for (int end = 1; end <= count; end++) {
       if (end == count || rows[end] != rows[end - 1] + 1) {
         partition.copyRows(
-            firstRow + rows[runStart], end - runStart, values, getOffset(rows[runStart]));
+            firstRow + rows[runStart], end - runStart, values, rows[runStart] * dimensionCount);
         runStart = end;
       }
     }
-  }
-
-  void encodeRow(int row, CenteredPoint point) {
-    scorer.encodeRow(point, encodedRows[row]);
-  }
-
-  /** Scores the rows of {@code batch} against the columns from {@code firstColumn} on. */
-  void computeScores(long[][] blocks, int firstColumn, ScoreBatch batch) {
-    int blockWidth = scorer.getBlockWidth();
-    int block = firstColumn / blockWidth;
-    for (int panel = 0; panel < batch.panelCount; panel++) {
-      int panelOffset = (batch.getFirstPanel() + panel) * ScoreBatch.PANEL_LENGTH;
-      for (int column = 0; column < ScoreBatch.COLUMN_COUNT; column += blockWidth, block++) {
-        for (int position = 0; position < batch.rowCount; position += BlockScorer.BLOCK_ROW_COUNT) {
-          scorer.computeScores(encodedRows, blocks[block], batch, position, panelOffset + column);
-        }
-      }
+    for (int first = 0; first < count; first += chunk.length) {
+      measureChunk(rows, first, Math.min(chunk.length, count - first), labels);
     }
+  }
+
+  private void measureChunk(int[] rows, int first, int length, int[] labels) {
+    for (int slot = 0; slot < length; slot++) {
+      int label = Math.min(labels[firstRow + rows[first + slot]], index.centroids.getCount() - 1);
+      chunkLabels[slot] = index.centroids.getCanonical(label);
+    }
+    prefetcher.prefetchCentroids(index.centroids, chunkLabels, length);
+    for (int slot = 0; slot < length; slot++) {
+      int row = rows[first + slot];
+      nearest.setCentroid(row, chunkLabels[slot], computeSquaredDistance(row, chunkLabels[slot]));
+    }
+  }
+
+  /** Centers as many of {@code rows[fromIndex, toIndex)} as fit in a chunk; returns their count. */
+  int centerChunk(int[] rows, int fromIndex, int toIndex) {
+    int length = Math.min(chunk.length, toIndex - fromIndex);
+    for (int slot = 0; slot < length; slot++) {
+      index.centerPoint(values, rows[fromIndex + slot] * dimensionCount, chunk[slot]);
+    }
+    return length;
+  }
+
+  float computeSquaredDistance(int row, int centroid) {
+    return index.computeSquaredDistance(centroid, values, row * dimensionCount);
+  }
+
+  /** Returns whether {@code centroid} is nearer to {@code row} than its nearest so far. */
+  boolean isNearer(int row, int centroid, float squaredDistance) {
+    return nearest.isNearer(row, centroid, squaredDistance, values, index.centroids);
   }
 }

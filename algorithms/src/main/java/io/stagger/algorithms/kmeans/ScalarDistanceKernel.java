@@ -1,7 +1,6 @@
 package io.stagger.algorithms.kmeans;
 
 import static io.stagger.algorithms.kmeans.ScoreBatch.COLUMN_COUNT;
-import static io.stagger.algorithms.kmeans.TileBounds.MAX_LEVEL;
 
 /** The kernel for a JVM without the Vector API, or a CPU without SIMD or FMA. */
 final class ScalarDistanceKernel implements DistanceKernel {
@@ -95,12 +94,68 @@ final class ScalarDistanceKernel implements DistanceKernel {
     for (int row = 0; row < levels.length; row++) {
       if (scoreBits[row] != NO_SCORE_BITS) {
         int level =
-            TileBounds.computeLevel(
+            DistanceKernel.computeLevel(
                 Float.intBitsToFloat(scoreBits[row]), drift, bases[row], steps[row]);
         levels[row] = (levels[row] & ~(MAX_LEVEL << shift)) | (level << shift);
         scoreBits[row] = NO_SCORE_BITS;
       }
     }
+  }
+
+  @Override
+  public int lowerGaps(
+      int[] levels, float step, float[] drifts, float growth, float newStep, int[] indexes) {
+    int count = 0;
+    for (int index = 0; index < Integer.BYTES * levels.length; index++) {
+      int element = index % levels.length;
+      float gap = ((levels[element] & MAX_LEVEL) - 1) * step - drifts[index] - growth;
+      int level = computeGapLevel(gap, newStep);
+      levels[element] = shiftLevelIn(levels[element], level);
+      if (level == 0) {
+        indexes[count++] = index;
+      }
+    }
+    return count;
+  }
+
+  @Override
+  public void storeGaps(int[] levels, float step, int[] gapBits) {
+    int count = 0;
+    for (int index = 0; index < Integer.BYTES * levels.length; index++) {
+      int element = index % levels.length;
+      int level = levels[element] & MAX_LEVEL;
+      if (level == 0) {
+        level = computeGapLevel(Float.intBitsToFloat(gapBits[count++]), step);
+      }
+      levels[element] = shiftLevelIn(levels[element], level);
+    }
+  }
+
+  @Override
+  public void convertToGaps(ScoreBatch batch, float[] upperBounds) {
+    for (int index = 0; index < batch.rowCount * COLUMN_COUNT; index++) {
+      float distance = (float) Math.sqrt(Float.intBitsToFloat(Math.max(0, batch.scoreBits[index])));
+      batch.scoreBits[index] =
+          Float.floatToRawIntBits(distance - upperBounds[index % COLUMN_COUNT]);
+    }
+  }
+
+  @Override
+  public long findNegativeMinima(ScoreBatch batch) {
+    long positions = 0;
+    for (int position = 0; position < batch.rowCount; position++) {
+      positions |= (batch.minimumBits[position] < 0 ? 1L : 0) << position;
+    }
+    return positions;
+  }
+
+  private static int computeGapLevel(float gap, float step) {
+    return Math.clamp((int) (gap / step + 1 - LEVEL_SLACK), 0, MAX_LEVEL);
+  }
+
+  /** Replaces the low byte and rotates it to the top. Four calls restore the order. */
+  private static int shiftLevelIn(int packed, int level) {
+    return Integer.rotateRight((packed & ~MAX_LEVEL) | level, Byte.SIZE);
   }
 
   private static int findMinimumIndex(ScoreBatch batch, int position) {

@@ -28,8 +28,8 @@ record ScalarScorer(int dimensionCount) implements BlockScorer {
   }
 
   @Override
-  public void encodeColumn(CenteredPoint centroid, long[] scratchRow, long[] block, int column) {
-    encodeRow(centroid, block);
+  public void encodeColumn(CenteredPoint point, long[] scratchRow, long[] block, int column) {
+    encodeRow(point, block);
   }
 
   @Override

@@ -16,8 +16,8 @@ final class ScoreBatch {
   static final int COLUMN_CAPACITY = PANEL_CAPACITY * COLUMN_COUNT;
   static final int INFINITY_BITS = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
 
-  /** The batch has {@link #rowCount} of these rows of a tile, from {@link #fromIndex} on. */
-  final int[] selectedRows;
+  /** The batch has {@link #rowCount} of these rows, from {@link #fromIndex} on. */
+  int[] selectedRows = new int[0];
 
   /**
    * Each row's minimum score. Compared as integers, which avoids the NaN handling of a
@@ -32,12 +32,32 @@ final class ScoreBatch {
   int rowCount;
   int panelCount;
 
-  ScoreBatch(int tileCapacity) {
-    selectedRows = new int[tileCapacity + DistanceKernel.PADDING];
+  /** Makes room for {@code count} selected rows, which may discard the current ones. */
+  void reserveRows(int count) {
+    if (selectedRows.length < count + DistanceKernel.PADDING) {
+      selectedRows = new int[count + DistanceKernel.PADDING];
+    }
   }
 
-  int getFirstPanel() {
-    return panelCount == 1 ? 0 : 1;
+  /** Takes as many of {@code selectedRows[fromIndex, toIndex)} as fit. */
+  void setRows(int fromIndex, int toIndex) {
+    this.fromIndex = fromIndex;
+    rowCount = Math.min(ROW_CAPACITY, toIndex - fromIndex);
+  }
+
+  /** Scores the rows against {@link #panelCount} panels of columns, from {@code firstColumn} on. */
+  void computeScores(BlockScorer scorer, long[][] encodedRows, long[][] blocks, int firstColumn) {
+    int blockWidth = scorer.getBlockWidth();
+    int block = firstColumn / blockWidth;
+    int firstPanel = panelCount == 1 ? 0 : 1;
+    for (int panel = 0; panel < panelCount; panel++) {
+      int panelOffset = (firstPanel + panel) * PANEL_LENGTH;
+      for (int column = 0; column < COLUMN_COUNT; column += blockWidth, block++) {
+        for (int position = 0; position < rowCount; position += BlockScorer.BLOCK_ROW_COUNT) {
+          scorer.computeScores(encodedRows, blocks[block], this, position, panelOffset + column);
+        }
+      }
+    }
   }
 
   /** Returns which of several panels has the smallest score at {@code index}. */

@@ -1,5 +1,7 @@
 package io.stagger.algorithms.kmeans;
 
+import static io.stagger.algorithms.kmeans.DistanceKernel.MAX_LEVEL;
+
 import java.util.Arrays;
 
 /**
@@ -11,14 +13,6 @@ import java.util.Arrays;
  * stay unchanged while centroids move, so quantization errors do not accumulate in every round.
  */
 final class TileBounds {
-  static final int MAX_LEVEL = 255;
-
-  /**
-   * Subtracted before a level is rounded down. Every operand of a useful bound is below 512 steps,
-   * so the float32 errors of storing and of testing it are below 2^-11 steps together.
-   */
-  static final float LEVEL_SLACK = 0x1p-7f;
-
   /** Indexed by {@code group / 4} and row. Each element holds the levels of four groups. */
   private final int[][] levels;
 
@@ -68,15 +62,9 @@ final class TileBounds {
   /** Extends a bound to one more centroid of {@code group}. */
   void lowerLevel(int group, float drift, int row, float score) {
     int level = (levels[group >> 2][row] >>> getShift(group)) & MAX_LEVEL;
-    int newLevel = Math.min(level, computeLevel(score, drift, bases[row], steps[row]));
+    int newLevel =
+        Math.min(level, DistanceKernel.computeLevel(score, drift, bases[row], steps[row]));
     levels[group >> 2][row] ^= (level ^ newLevel) << getShift(group);
-  }
-
-  /** Returns the highest level that is valid for a squared distance of at least {@code score}. */
-  static int computeLevel(float score, float drift, float base, float step) {
-    // A negative score gives NaN, which converts to 0.
-    int level = (int) (((float) Math.sqrt(score) + drift - base) / step - LEVEL_SLACK);
-    return Math.clamp(level, 0, MAX_LEVEL);
   }
 
   /** Converts all levels to {@code newBases}, {@code newSteps} and a drift of 0. */

@@ -1,7 +1,6 @@
 package io.stagger.algorithms.kmeans;
 
 import static io.stagger.algorithms.kmeans.ScoreBatch.COLUMN_COUNT;
-import static io.stagger.algorithms.kmeans.TileBounds.MAX_LEVEL;
 import static io.stagger.algorithms.kmeans.VectorShapes.FLOATS;
 import static io.stagger.algorithms.kmeans.VectorShapes.HAS_AVX2;
 import static io.stagger.algorithms.kmeans.VectorShapes.INTS;
@@ -32,6 +31,11 @@ final class VectorDistanceKernel implements DistanceKernel {
   private static final float ROUNDING_OFFSET = 0x1.8p23f;
 
   private static final int ROUNDING_OFFSET_BITS = Float.floatToRawIntBits(ROUNDING_OFFSET);
+
+  /** Subtracting this from a level turns rounding to the nearest into rounding down. */
+  private static final float FLOOR_OFFSET = 0.5f + LEVEL_SLACK;
+
+  private static final DistanceKernel SCALAR = new ScalarDistanceKernel();
 
   static boolean isSupported() {
     return LANES >= 4
@@ -191,10 +195,7 @@ final class VectorDistanceKernel implements DistanceKernel {
         LANE_INDEXES.add(row).compress(selected.cast(INTS)).intoArray(rows, count);
         count += selected.trueCount();
       } else {
-        // NEON has no intrinsic for compress.
-        for (long bits = selected.toLong(); bits != 0; bits &= bits - 1) {
-          rows[count++] = row + Long.numberOfTrailingZeros(bits);
-        }
+        count = appendLanes(selected.toLong(), row, rows, count);
       }
     }
     return count;
@@ -232,7 +233,7 @@ final class VectorDistanceKernel implements DistanceKernel {
               .add(drift)
               .sub(FloatVector.fromArray(FLOATS, bases, row))
               .div(FloatVector.fromArray(FLOATS, steps, row))
-              .sub(0.5f + TileBounds.LEVEL_SLACK)
+              .sub(FLOOR_OFFSET)
               .add(ROUNDING_OFFSET)
               .reinterpretAsInts()
               .max(ROUNDING_OFFSET_BITS)
@@ -249,5 +250,110 @@ final class VectorDistanceKernel implements DistanceKernel {
       packed.lanewise(VectorOperators.XOR, changedBits).intoArray(levels, row);
       IntVector.broadcast(INTS, NO_SCORE_BITS).intoArray(scoreBits, row);
     }
+  }
+
+  @Override
+  public int lowerGaps(
+      int[] levels, float step, float[] drifts, float growth, float newStep, int[] indexes) {
+    FloatVector steps = FloatVector.broadcast(FLOATS, step);
+    FloatVector offset = FloatVector.broadcast(FLOATS, -step - growth);
+    FloatVector factor = FloatVector.broadcast(FLOATS, 1 / newStep);
+    FloatVector addend = FloatVector.broadcast(FLOATS, 1 - FLOOR_OFFSET);
+    int count = 0;
+    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+      int firstIndex = shift / Byte.SIZE * levels.length;
+      for (int element = 0; element < levels.length; element += LANES) {
+        IntVector packed = IntVector.fromArray(INTS, levels, element);
+        // Each of the four passes takes the low byte, and shifts its result in at the top.
+        IntVector rounded =
+            ((FloatVector) packed.and(MAX_LEVEL).convert(I2F, 0))
+                .fma(steps, offset)
+                .sub(FloatVector.fromArray(FLOATS, drifts, firstIndex + element))
+                .fma(factor, addend)
+                .add(ROUNDING_OFFSET)
+                .reinterpretAsInts();
+        rounded
+            .max(ROUNDING_OFFSET_BITS)
+            .min(ROUNDING_OFFSET_BITS + MAX_LEVEL)
+            .lanewise(VectorOperators.LSHL, Integer.SIZE - Byte.SIZE)
+            .or(packed.lanewise(VectorOperators.LSHR, Byte.SIZE))
+            .intoArray(levels, element);
+        VectorMask<Integer> selected = rounded.lt(ROUNDING_OFFSET_BITS + 1);
+        if (HAS_AVX2) {
+          LANE_INDEXES.add(firstIndex + element).compress(selected).intoArray(indexes, count);
+          count += selected.trueCount();
+        } else {
+          count = appendLanes(selected.toLong(), firstIndex + element, indexes, count);
+        }
+      }
+    }
+    return count;
+  }
+
+  @Override
+  public void storeGaps(int[] levels, float step, int[] gapBits) {
+    if (!HAS_AVX2) {
+      // NEON has no intrinsic for expand.
+      SCALAR.storeGaps(levels, step, gapBits);
+      return;
+    }
+    FloatVector factor = FloatVector.broadcast(FLOATS, 1 / step);
+    FloatVector addend = FloatVector.broadcast(FLOATS, 1 - FLOOR_OFFSET);
+    int count = 0;
+    for (int pass = 0; pass < Integer.BYTES; pass++) {
+      for (int element = 0; element < levels.length; element += LANES) {
+        IntVector packed = IntVector.fromArray(INTS, levels, element);
+        VectorMask<Integer> selected = packed.and(MAX_LEVEL).eq(0);
+        IntVector.fromArray(INTS, gapBits, count)
+            .reinterpretAsFloats()
+            .fma(factor, addend)
+            .add(ROUNDING_OFFSET)
+            .reinterpretAsInts()
+            .max(ROUNDING_OFFSET_BITS)
+            .min(ROUNDING_OFFSET_BITS + MAX_LEVEL)
+            .and(MAX_LEVEL)
+            .expand(selected)
+            .or(packed)
+            .lanewise(VectorOperators.ROR, Byte.SIZE)
+            .intoArray(levels, element);
+        count += selected.trueCount();
+      }
+    }
+  }
+
+  @Override
+  public void convertToGaps(ScoreBatch batch, float[] upperBounds) {
+    int[] scoreBits = batch.scoreBits;
+    int endIndex = batch.rowCount * COLUMN_COUNT;
+    for (int column = 0; column < COLUMN_COUNT; column += LANES) {
+      FloatVector bounds = FloatVector.fromArray(FLOATS, upperBounds, column);
+      for (int index = column; index < endIndex; index += COLUMN_COUNT) {
+        IntVector.fromArray(INTS, scoreBits, index)
+            .max(0)
+            .reinterpretAsFloats()
+            .sqrt()
+            .sub(bounds)
+            .reinterpretAsInts()
+            .intoArray(scoreBits, index);
+      }
+    }
+  }
+
+  @Override
+  public long findNegativeMinima(ScoreBatch batch) {
+    long positions = 0;
+    for (int position = 0; position < ScoreBatch.ROW_CAPACITY; position += LANES) {
+      positions |=
+          IntVector.fromArray(INTS, batch.minimumBits, position).lt(0).toLong() << position;
+    }
+    return positions & ((1L << batch.rowCount) - 1);
+  }
+
+  /** Replaces compress, for which NEON has no intrinsic. Returns the new {@code count}. */
+  private static int appendLanes(long laneBits, int firstIndex, int[] indexes, int count) {
+    for (long bits = laneBits; bits != 0; bits &= bits - 1) {
+      indexes[count++] = firstIndex + Long.numberOfTrailingZeros(bits);
+    }
+    return count;
   }
 }

@@ -20,7 +20,7 @@ import jdk.incubator.vector.VectorShuffle;
  * one vector wide, which keeps the groups that bounds can skip small.
  *
  * <p>Rows and blocks are {@link FloatPairs}, and end with the reduced norms. A block of w columns
- * has the centroids times -2: for each pair of dimensions, w <em>direct</em> and then w
+ * has their coordinates times -2: for each pair of dimensions, w <em>direct</em> and then w
  * <em>swapped</em> values. Value j of either holds the dimension whose parity is that of j; the
  * direct one belongs to column j, and the swapped one to column j ^ 1.
  */
@@ -58,14 +58,14 @@ record VectorFloatScorer(int pairCount) implements BlockScorer {
   }
 
   @Override
-  public void encodeColumn(CenteredPoint centroid, long[] scratchRow, long[] block, int column) {
-    FloatPairs.setValue(block, 2 * pairCount * LANES + column, centroid.reducedNorm);
+  public void encodeColumn(CenteredPoint point, long[] scratchRow, long[] block, int column) {
+    FloatPairs.setValue(block, 2 * pairCount * LANES + column, point.reducedNorm);
     int evenOffset = (column & 1) == 0 ? column : LANES + column - 1;
     int oddOffset = (column & 1) == 0 ? LANES + column + 1 : column;
     for (int dimension = 0; dimension < 2 * pairCount; dimension += 2) {
       int offset = dimension * LANES;
-      FloatPairs.setValue(block, offset + evenOffset, -2 * centroid.coordinates[dimension]);
-      FloatPairs.setValue(block, offset + oddOffset, -2 * centroid.coordinates[dimension + 1]);
+      FloatPairs.setValue(block, offset + evenOffset, -2 * point.coordinates[dimension]);
+      FloatPairs.setValue(block, offset + oddOffset, -2 * point.coordinates[dimension + 1]);
     }
   }
 

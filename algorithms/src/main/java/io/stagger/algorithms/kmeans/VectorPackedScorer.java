@@ -117,11 +117,11 @@ final class VectorPackedScorer implements BlockScorer {
 
   /** For each element, a block has a vector of its even columns, and one of its odd columns. */
   @Override
-  public void encodeColumn(CenteredPoint centroid, long[] scratchRow, long[] block, int column) {
-    double bias = packDigits(centroid, 2 * elementCount, 0, scratchRow);
+  public void encodeColumn(CenteredPoint point, long[] scratchRow, long[] block, int column) {
+    double bias = packDigits(point, 2 * elementCount, 0, scratchRow);
     float unit = -2 * FloatPairs.getValue(scratchRow, 2 * (elementCount + UNIT_OFFSET));
     FloatPairs.setValue(
-        block, 2 * (elementCount + NORM_OFFSET) * LANES + column, centroid.reducedNorm);
+        block, 2 * (elementCount + NORM_OFFSET) * LANES + column, point.reducedNorm);
     FloatPairs.setValue(
         block, 2 * (elementCount + UNIT_OFFSET) * LANES + column, unit * PRODUCT_UNIT);
     FloatPairs.setValue(

@@ -2,7 +2,6 @@ package io.stagger.algorithms.kmeans;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stagger.api.points.PointPartition;
 import io.stagger.generator.points.PointShape;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
@@ -73,42 +72,24 @@ class DistanceKernelTest {
     assertThat(scorers.getLast()).isInstanceOf(VectorPackedScorer.class);
   }
 
-  @Test
-  void transferredBoundsPruneNearlyAllGroupsWhenNoCentroidMoved() {
-    KMeansFixture fixture = KMeansFixture.generate(PointShape.TOPICS, 3000, 64);
-    PointPartition partition = fixture.splitPoints(3000).getFirst();
-    CentroidIndex index = createIndex(Arrays.copyOf(fixture.points(), 512), KERNEL);
-    PartitionBounds bounds = new PartitionBounds(partition, index.groups.getCount());
-    TileSearch search =
-        new TileSearch(
-            new ScorerSelector(KERNEL, partition.dimensionCount()), partition.dimensionCount());
-    int[] labels = new int[partition.rowCount()];
-    assertThat(bounds.updateLabels(index, labels, search)).isEqualTo(1);
-
-    WordBuffer buffer = WordBuffer.allocate(bounds.getEncodedLength());
-    bounds.writeTo(buffer);
-    PartitionBounds received = new PartitionBounds(partition, index.groups.getCount());
-    received.readFrom(new WordBuffer(buffer.toBytes()));
-    assertThat(received.updateLabels(index, labels, search)).isLessThan(0.03);
-  }
-
   /** Scores each of {@code points} against all of them. */
   private static void assertScoreErrors(
       float[][] points, DistanceKernel kernel, BlockScorer scorer, double maxError) {
-    CentroidIndex index = createIndex(points, kernel);
-    PointTile tile = new PointTile(scorer, points[0].length);
-    ScoreBatch batch = new ScoreBatch(1);
+    CentroidIndex index = KMeansFixture.createIndex(points, kernel);
+    long[][] rows = new long[1][scorer.getRowLength()];
+    ScoreBatch batch = new ScoreBatch();
+    batch.reserveRows(1);
     batch.rowCount = 1;
     batch.panelCount = 1;
     DoubleSummaryStatistics errors = new DoubleSummaryStatistics();
     for (float[] point : points) {
       CenteredPoint centered = new CenteredPoint(point.length);
-      centered.centerValues(point, 0, index);
-      tile.encodeRow(0, centered);
+      index.centerPoint(point, 0, centered);
+      scorer.encodeRow(centered, rows[0]);
       for (int column = 0; column < points.length; column++) {
         int offset = column % ScoreBatch.COLUMN_COUNT;
         if (offset == 0) {
-          tile.computeScores(index.getBlocks(scorer), column, batch);
+          batch.computeScores(scorer, rows, index.getBlocks(scorer), column);
         }
         int centroid = index.groups.getCentroid(column);
         if (!index.centroids.isDuplicate(centroid)) {
@@ -120,13 +101,5 @@ class DistanceKernelTest {
     }
     assertThat(errors.getMin()).isPositive();
     assertThat(errors.getMax()).isLessThan(maxError);
-  }
-
-  private static CentroidIndex createIndex(float[][] rows, DistanceKernel kernel) {
-    float[] values = new float[rows.length * rows[0].length];
-    KMeansFixture.toBytes(rows).asFloatBuffer().get(values);
-    Centroids centroids = new Centroids(values, rows[0].length);
-    return new CentroidIndex(
-        centroids, CentroidBisection.groupCentroids(centroids, centroids, 1), 1, kernel);
   }
 }

@@ -23,20 +23,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Results equal the reference bit for bit, under speculation, handover and loss of caches. */
 class KMeansExactnessTest {
-  enum Distribution {
-    GAUSSIAN,
-    LATTICE_WITH_TIES,
-    FAR_APART_CLUMPS,
-    HEAVY_TAILED_NORMS,
-    ALL_EXPONENTS,
-    SUBNORMAL,
-    NEAR_OVERFLOW,
-    ADJACENT_FLOATS
-  }
-
   @ParameterizedTest
   @CsvSource({
     "TOPICS, 4000, 128, 200",
+    "TOPICS, 4000, 65, 257",
     "TOPICS, 1200, 768, 50",
     "TOPICS, 6000, 3, 600",
     "UNSTRUCTURED, 8000, 37, 64",
@@ -64,7 +54,7 @@ class KMeansExactnessTest {
     Distribution distribution = distributions.get(seed % distributions.size());
     int dimensionCount = 1 + random.nextInt(random.nextBoolean() ? 4 : 40);
     float[][] points = new float[1 + random.nextInt(random.nextInt(4) == 0 ? 20 : 2500)][];
-    Arrays.setAll(points, _ -> samplePoint(distribution, dimensionCount, random));
+    Arrays.setAll(points, _ -> distribution.samplePoint(dimensionCount, random));
     float[][] initial = new float[1 + random.nextInt(Math.min(points.length, 120))][];
     Arrays.setAll(initial, _ -> points[random.nextInt(Math.min(points.length, 200))]);
     int maxRounds = random.nextInt(25);
@@ -82,7 +72,7 @@ class KMeansExactnessTest {
     Random random = new Random(distribution.name().hashCode());
     int dimensionCount = random.nextInt(32, 50);
     float[][] points = new float[1500][];
-    Arrays.setAll(points, _ -> samplePoint(distribution, dimensionCount, random));
+    Arrays.setAll(points, _ -> distribution.samplePoint(dimensionCount, random));
     assertMatchesReference(
         new KMeansFixture(points), createParameters(Arrays.copyOf(points, 520), 4), random);
   }
@@ -93,9 +83,22 @@ class KMeansExactnessTest {
   void matchesReferenceOnExtremeValuesWithSeveralPanels(Distribution distribution) {
     Random random = new Random(distribution.name().hashCode());
     float[][] points = new float[900][];
-    Arrays.setAll(points, _ -> samplePoint(distribution, 27, random));
+    Arrays.setAll(points, _ -> distribution.samplePoint(27, random));
 
     assertMatchesReference(new KMeansFixture(points), createSeededParameters(520, 3, 1), random);
+  }
+
+  /** Given centroids start with row bounds, which the large drift of update 2 replaces. */
+  @ParameterizedTest
+  @EnumSource
+  void matchesReferenceOnExtremeValuesWithPanelBounds(Distribution distribution) {
+    Random random = new Random(distribution.name().hashCode());
+    float[][] points = new float[1500][];
+    Arrays.setAll(points, _ -> distribution.samplePoint(67, random));
+    float[][] initial = new float[260][];
+    Arrays.setAll(initial, _ -> points[random.nextInt(200)]);
+
+    assertMatchesReference(new KMeansFixture(points), createParameters(initial, 8), random);
   }
 
   @Test
@@ -107,26 +110,6 @@ class KMeansExactnessTest {
 
     assertMatchesReference(
         fixture, createParameters(Arrays.copyOf(fixture.points(), clusterCount), 3), new Random(1));
-  }
-
-  private static float[] samplePoint(Distribution distribution, int dimensionCount, Random random) {
-    float[] point = new float[dimensionCount];
-    double rowFactor = random.nextGaussian();
-    for (int dimension = 0; dimension < dimensionCount; dimension++) {
-      double value =
-          switch (distribution) {
-            case GAUSSIAN -> random.nextGaussian();
-            case LATTICE_WITH_TIES -> random.nextInt(-2, 3) * Math.signum(rowFactor);
-            case FAR_APART_CLUMPS -> Math.rint(rowFactor) * 1e4 + random.nextGaussian();
-            case HEAVY_TAILED_NORMS -> Math.exp(3 * rowFactor) * random.nextGaussian();
-            case ALL_EXPONENTS -> Math.scalb(random.nextDouble(-1, 1), random.nextInt(-150, 128));
-            case SUBNORMAL -> random.nextInt(-99, 99) * (double) Float.MIN_VALUE;
-            case NEAR_OVERFLOW -> random.nextDouble(-1, 1) * Float.MAX_VALUE;
-            case ADJACENT_FLOATS -> 1000 + random.nextInt(9) * (double) Math.ulp(1000f);
-          };
-      point[dimension] = (float) value;
-    }
-    return point;
   }
 
   private static void assertMatchesReference(

@@ -64,6 +64,18 @@ record KMeansFixture(float[][] points) {
         Map.of("init", toBytes(initialCentroids)));
   }
 
+  static Centroids createCentroids(float[][] rows) {
+    float[] values = new float[rows.length * rows[0].length];
+    KMeansFixture.toBytes(rows).asFloatBuffer().get(values);
+    return new Centroids(values, rows[0].length);
+  }
+
+  static CentroidIndex createIndex(float[][] rows, DistanceKernel kernel) {
+    Centroids centroids = createCentroids(rows);
+    return new CentroidIndex(
+        centroids, CentroidBisection.groupCentroids(centroids, centroids, 1), 1, kernel);
+  }
+
   static ByteBuffer toBytes(float[][] rows) {
     ByteBuffer bytes = ByteBuffer.allocate(rows.length * rows[0].length * Float.BYTES);
     FloatBuffer floats = bytes.order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer();

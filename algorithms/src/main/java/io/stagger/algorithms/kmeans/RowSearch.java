@@ -6,95 +6,71 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the nearest centroids of one tile's rows. Scores exclude most columns, and {@link
- * NearestCentroids} compares the others. Holds scratch space for one thread.
+ * NearestCentroids} compares the others. The scorer's columns are the centroids. Holds scratch
+ * space for one thread.
  */
-final class TileSearch {
-  /** Each step of loading covers this many rows, so that their latencies overlap. */
-  private static final int MAX_CHUNK_ROW_COUNT = 16;
-
-  /** Limits the scratch space of a chunk at high dimension counts. */
-  private static final int MAX_CHUNK_VALUE_COUNT = 8192;
-
+final class RowSearch {
   final NearestCentroids nearest;
 
   private final ScorerSelector selector;
+  private final PointTile tile;
   private final ScoreBatch batch;
 
   /** Each row's minimum score over a group's columns other than its nearest. */
   private final int[] groupScoreBits;
 
-  private final CenteredPoint[] points;
-  private final int[] chunkLabels = new int[MAX_CHUNK_ROW_COUNT];
-  private final Prefetcher prefetcher = new Prefetcher();
-  private final PointTile tile;
-  private long[][] blocks = new long[0][];
+  /** One array per row, which saves the scorer an address computation for each load. */
+  private final long[][] encodedRows;
 
-  @SuppressWarnings("NullAway.Init") // Set by beginTile.
-  private PointPartition partition;
+  private BlockScorer scorer;
+  private long[][] blocks = new long[0][];
 
   @SuppressWarnings("NullAway.Init") // Set by beginTile.
   private CentroidIndex index;
 
-  private int firstRow;
-
-  TileSearch(ScorerSelector selector, int dimensionCount) {
-    int capacity = PointTile.getRowCapacity(dimensionCount);
+  RowSearch(ScorerSelector selector, PointTile tile, ScoreBatch batch) {
     this.selector = selector;
-    nearest = new NearestCentroids(capacity, dimensionCount);
-    batch = new ScoreBatch(capacity);
-    groupScoreBits = new int[capacity];
-    tile = new PointTile(selector.getFloatScorer(), dimensionCount);
-    points =
-        new CenteredPoint
-            [Math.clamp(MAX_CHUNK_VALUE_COUNT / dimensionCount, 1, MAX_CHUNK_ROW_COUNT)];
-    Arrays.setAll(points, _ -> new CenteredPoint(dimensionCount));
+    this.tile = tile;
+    this.batch = batch;
+    batch.reserveRows(tile.rowCapacity);
+    nearest = tile.nearest;
+    groupScoreBits = new int[tile.rowCapacity];
+    scorer = selector.getFloatScorer();
+    encodedRows = new long[tile.rowCapacity][scorer.getRowLength()];
   }
 
   /** Starts the tile whose row 0 is row {@code firstRow} of {@code partition}. */
   void beginTile(PointPartition partition, int firstRow, CentroidIndex index) {
-    this.partition = partition;
-    this.firstRow = firstRow;
     this.index = index;
-    BlockScorer scorer = selector.chooseScorer(index.centroids.getCount());
-    tile.setScorer(scorer);
+    tile.beginTile(partition, firstRow, index);
+    BlockScorer newScorer = selector.chooseScorer(index.centroids.getCount());
+    if (!scorer.equals(newScorer)) {
+      scorer = newScorer;
+      Arrays.setAll(encodedRows, _ -> new long[newScorer.getRowLength()]);
+    }
     blocks = index.getBlocks(scorer);
   }
 
-  /**
-   * Reads the first {@code count} of the ascending {@code rows}, and makes each one's label its
-   * nearest centroid so far.
-   */
+  /** Calls {@link PointTile#loadRows}, and encodes those rows. */
   void loadRows(int[] rows, int count, int[] labels) {
-    tile.copyRows(partition, firstRow, rows, count);
-    for (int first = 0; first < count; first += points.length) {
-      loadChunk(rows, first, Math.min(points.length, count - first), labels);
+    tile.loadRows(rows, count, labels);
+    for (int first = 0; first < count; first += tile.chunk.length) {
+      int length = tile.centerChunk(rows, first, count);
+      for (int slot = 0; slot < length; slot++) {
+        scorer.encodeRow(tile.chunk[slot], encodedRows[rows[first + slot]]);
+      }
     }
   }
 
-  private void loadChunk(int[] rows, int first, int length, int[] labels) {
-    for (int slot = 0; slot < length; slot++) {
-      int label = Math.min(labels[firstRow + rows[first + slot]], index.centroids.getCount() - 1);
-      chunkLabels[slot] = index.centroids.getCanonical(label);
-    }
-    prefetcher.prefetchCentroids(index.centroids, chunkLabels, length);
-    for (int slot = 0; slot < length; slot++) {
-      points[slot].centerValues(tile.values, tile.getOffset(rows[first + slot]), index);
-    }
-    for (int slot = 0; slot < length; slot++) {
-      int row = rows[first + slot];
-      nearest.setCentroid(row, chunkLabels[slot], computeSquaredDistance(row, chunkLabels[slot]));
-    }
-    for (int slot = 0; slot < length; slot++) {
-      tile.encodeRow(rows[first + slot], points[slot]);
+  /** Labels all rows of {@code partition} by comparing them with every centroid. */
+  void labelRows(PointPartition partition, CentroidIndex index, int[] labels) {
+    for (int firstRow = 0; firstRow < labels.length; firstRow += tile.rowCapacity) {
+      beginTile(partition, firstRow, index);
+      labelTile(labels, firstRow, Math.min(tile.rowCapacity, labels.length - firstRow));
     }
   }
 
-  private float computeSquaredDistance(int row, int centroid) {
-    return index.computeSquaredDistance(centroid, tile.values, tile.getOffset(row));
-  }
-
-  /** Labels the tile's first {@code rowCount} rows by comparing them with every centroid. */
-  void labelRows(int[] labels, int rowCount) {
+  private void labelTile(int[] labels, int firstRow, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       batch.selectedRows[row] = row;
     }
@@ -138,14 +114,13 @@ final class TileSearch {
   private void searchColumns(
       int firstColumn, int endColumn, int rowCount, @Nullable TileBounds bounds, float[] drifts) {
     for (int fromIndex = 0; fromIndex < rowCount; fromIndex += ScoreBatch.ROW_CAPACITY) {
-      batch.fromIndex = fromIndex;
-      batch.rowCount = Math.min(ScoreBatch.ROW_CAPACITY, rowCount - fromIndex);
+      batch.setRows(fromIndex, rowCount);
       for (int column = firstColumn; column < endColumn; column += ScoreBatch.COLUMN_CAPACITY) {
         batch.panelCount =
             Math.min(
                 ScoreBatch.PANEL_CAPACITY,
                 Math.ceilDiv(endColumn - column, ScoreBatch.COLUMN_COUNT));
-        tile.computeScores(blocks, column, batch);
+        batch.computeScores(scorer, encodedRows, blocks, column);
         if (batch.panelCount > 1) {
           index.kernel.mergePanels(batch);
         }
@@ -222,8 +197,8 @@ final class TileSearch {
     if (centroid == nearest.getCentroid(row)) {
       return ScoreBatch.INFINITY_BITS;
     }
-    float distance = computeSquaredDistance(row, centroid);
-    if (!nearest.isNearer(row, centroid, distance, tile.values, index.centroids)) {
+    float distance = tile.computeSquaredDistance(row, centroid);
+    if (!tile.isNearer(row, centroid, distance)) {
       selector.recordRejectedCandidate();
       return Float.floatToRawIntBits(nearest.computeScore(distance));
     }
