@@ -76,7 +76,7 @@ The oscillation was isolated on a star with one such cycle, by turning off one m
 | Item | Path from file to result |
 |---|---|
 | Edge | `EdgeReader`, `RowLoader`, `IndexedGraph`, `GraphSplitter`, `EdgeShuffle`, `PartitionBuilder`, `EdgeMatrix`, `ActivePartition`, `FrozenRound`, `ResultWriter` |
-| Point | `PointReader`, `SliceReader`, `PointBlock`, `PointPartition`, `TileSearch`, `KMeansMapper`, `AllReduce`, `ResultWriter` |
+| Point | `PointReader`, `SliceReader`, `PointBlock`, `PointPartition`, `PanelSearch`, `KMeansMapper`, `AllReduce`, `ResultWriter` |
 
 Neither path returns to an earlier stage. Edges are grouped by target and then packed again for the sweep. That second pass is the price of
 a stored format that does not depend on the kernel.

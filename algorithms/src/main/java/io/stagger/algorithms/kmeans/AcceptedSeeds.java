@@ -1,5 +1,10 @@
 package io.stagger.algorithms.kmeans;
 
+import io.stagger.algorithms.kmeans.centroids.CentroidGroups;
+import io.stagger.algorithms.kmeans.centroids.CentroidIndex;
+import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
+import io.stagger.algorithms.kmeans.search.NearestCentroids;
 import io.stagger.api.points.PointPartition;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;

@@ -1,5 +1,8 @@
 package io.stagger.algorithms.kmeans;
 
+import io.stagger.algorithms.kmeans.centroids.CentroidHistory;
+import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
+import io.stagger.algorithms.kmeans.search.SearchScratch;
 import io.stagger.api.exact.ExactSumFormat;
 import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;

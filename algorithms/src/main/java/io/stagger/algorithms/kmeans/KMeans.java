@@ -1,5 +1,6 @@
 package io.stagger.algorithms.kmeans;
 
+import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
 import io.stagger.api.ArgumentNames;
 import io.stagger.api.JobParameters;
 import io.stagger.api.exact.ExactRoundAlgorithm;

@@ -3,6 +3,9 @@ package io.stagger.algorithms.kmeans;
 import io.stagger.algorithms.kmeans.KMeansModel.Finished;
 import io.stagger.algorithms.kmeans.KMeansModel.Lloyd;
 import io.stagger.algorithms.kmeans.KMeansModel.Seeding;
+import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
+import io.stagger.algorithms.kmeans.search.KernelWarmUp;
 import io.stagger.api.exact.ExactRoundJob;
 import io.stagger.api.exact.ModelStatus;
 import io.stagger.api.exact.ModelStatus.Phase;
@@ -30,10 +33,7 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
     models = new ModelFactory(context);
     clusterCount = settings.clusterCount();
     dimensionCount = dataset.dimensionCount();
-    if (new ScorerSelector(kernel, dimensionCount).chooseScorer(clusterCount)
-        instanceof VectorPackedScorer) {
-      KernelWarmUp.startOnce(kernel);
-    }
+    KernelWarmUp.startOnce(kernel, clusterCount, dimensionCount);
   }
 
   @Override

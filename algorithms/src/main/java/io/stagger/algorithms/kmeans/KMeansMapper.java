@@ -1,5 +1,6 @@
 package io.stagger.algorithms.kmeans;
 
+import io.stagger.algorithms.kmeans.encoding.WordBuffer;
 import io.stagger.api.exact.PartitionMapper;
 import io.stagger.api.exact.RowTable;
 import io.stagger.api.points.PointPartition;

@@ -1,5 +1,8 @@
 package io.stagger.algorithms.kmeans;
 
+import io.stagger.algorithms.kmeans.centroids.CentroidIndex;
+import io.stagger.algorithms.kmeans.centroids.Centroids;
+
 /** The state of a job between two rounds. */
 sealed interface KMeansModel {
   /**

@@ -2,6 +2,7 @@ package io.stagger.algorithms.kmeans;
 
 import static io.stagger.api.StaggerException.invalidInput;
 
+import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.api.JobParameters;
 import io.stagger.api.points.PointDataset;
 import java.nio.ByteBuffer;

@@ -3,6 +3,10 @@ package io.stagger.algorithms.kmeans;
 import static io.stagger.api.exact.ExactRoundJob.MAX_MODEL_COUNT;
 import static io.stagger.api.exact.ExactRoundJob.MAX_TABLE_COUNT;
 
+import io.stagger.algorithms.kmeans.centroids.CentroidHistory;
+import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
+import io.stagger.algorithms.kmeans.search.PointTile;
+
 /** Upper bounds on the heap that a job needs on one worker. See journal/model-memory.md. */
 final class MemoryEstimate {
   /** A model has each value in float32, and encoded for each of the two scorers. */

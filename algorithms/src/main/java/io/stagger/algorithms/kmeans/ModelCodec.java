@@ -3,6 +3,9 @@ package io.stagger.algorithms.kmeans;
 import io.stagger.algorithms.kmeans.KMeansModel.Finished;
 import io.stagger.algorithms.kmeans.KMeansModel.Lloyd;
 import io.stagger.algorithms.kmeans.KMeansModel.Seeding;
+import io.stagger.algorithms.kmeans.centroids.CentroidGroups;
+import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.encoding.WordBuffer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 

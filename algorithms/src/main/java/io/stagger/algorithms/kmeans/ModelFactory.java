@@ -2,6 +2,11 @@ package io.stagger.algorithms.kmeans;
 
 import io.stagger.algorithms.kmeans.KMeansModel.Lloyd;
 import io.stagger.algorithms.kmeans.KMeansModel.Seeding;
+import io.stagger.algorithms.kmeans.centroids.CentroidBisection;
+import io.stagger.algorithms.kmeans.centroids.CentroidGroups;
+import io.stagger.algorithms.kmeans.centroids.CentroidIndex;
+import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.search.PanelBounds;
 import java.util.Arrays;
 
 /** Builds models with their search index, and decides when centroids are grouped. */

@@ -1,6 +1,14 @@
 package io.stagger.algorithms.kmeans;
 
-import io.stagger.algorithms.kmeans.CentroidHistory.Version;
+import io.stagger.algorithms.kmeans.centroids.CentroidDrift;
+import io.stagger.algorithms.kmeans.centroids.CentroidGroups;
+import io.stagger.algorithms.kmeans.centroids.CentroidHistory.Version;
+import io.stagger.algorithms.kmeans.centroids.CentroidIndex;
+import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.encoding.WordBuffer;
+import io.stagger.algorithms.kmeans.search.PanelBounds;
+import io.stagger.algorithms.kmeans.search.PartitionBounds;
+import io.stagger.algorithms.kmeans.search.RowBounds;
 import io.stagger.api.points.PointPartition;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

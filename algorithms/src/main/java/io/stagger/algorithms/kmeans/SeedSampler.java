@@ -1,5 +1,6 @@
 package io.stagger.algorithms.kmeans;
 
+import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.api.exact.RowTable;
 import io.stagger.api.points.PointPartition;
 

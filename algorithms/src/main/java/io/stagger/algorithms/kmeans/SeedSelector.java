@@ -1,5 +1,7 @@
 package io.stagger.algorithms.kmeans;
 
+import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.encoding.FloatPairs;
 import io.stagger.api.exact.RowTable;
 import java.util.Comparator;
 import java.util.Objects;

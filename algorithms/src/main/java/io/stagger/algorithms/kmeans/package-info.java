@@ -1,5 +1,5 @@
 /**
- * Exact k-means: k-means++ seeding, then Lloyd's algorithm with a float32 filter and bounds on
- * groups of centroids. Uses only the API.
+ * Exact k-means as a job: k-means++ seeding, Lloyd's rounds, their models and their sums. Uses its
+ * subpackages and the API.
  */
 package io.stagger.algorithms.kmeans;

@@ -2,6 +2,13 @@ package io.stagger.algorithms.kmeans;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.algorithms.kmeans.centroids.CentroidIndex;
+import io.stagger.algorithms.kmeans.kernel.BlockScorer;
+import io.stagger.algorithms.kmeans.kernel.CenteredPoint;
+import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
+import io.stagger.algorithms.kmeans.kernel.ScalarDistanceKernel;
+import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
+import io.stagger.algorithms.kmeans.kernel.ScorerSelector;
 import io.stagger.generator.points.PointShape;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
@@ -61,15 +68,15 @@ class DistanceKernelTest {
   @Test
   void selectorUsesFloatScoresForSomeTilesAfterManyRejectedCandidates() {
     ScorerSelector selector = new ScorerSelector(KERNEL, 128);
-    assertThat(selector.chooseScorer(2000)).isInstanceOf(VectorPackedScorer.class);
+    assertThat(selector.chooseScorer(2000)).isNotEqualTo(selector.getFloatScorer());
     selector.recordScores(16);
     selector.recordRejectedCandidate();
 
     List<BlockScorer> scorers =
         Stream.generate(() -> selector.chooseScorer(2000)).limit(100).toList();
 
-    assertThat(scorers.getFirst()).isInstanceOf(VectorFloatScorer.class);
-    assertThat(scorers.getLast()).isInstanceOf(VectorPackedScorer.class);
+    assertThat(scorers.getFirst()).isEqualTo(selector.getFloatScorer());
+    assertThat(scorers.getLast()).isNotEqualTo(selector.getFloatScorer());
   }
 
   /** Scores each of {@code points} against all of them. */

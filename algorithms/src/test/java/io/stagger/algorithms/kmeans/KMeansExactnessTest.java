@@ -6,6 +6,8 @@ import static io.stagger.algorithms.kmeans.KMeansFixture.getLabels;
 import static io.stagger.algorithms.kmeans.KMeansFixture.getMatrix;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.algorithms.kmeans.centroids.CentroidGroups;
+import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
 import io.stagger.api.JobParameters;
 import io.stagger.api.result.ResultPart;
 import io.stagger.generator.points.PointShape;

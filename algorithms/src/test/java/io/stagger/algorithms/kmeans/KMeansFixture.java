@@ -1,5 +1,9 @@
 package io.stagger.algorithms.kmeans;
 
+import io.stagger.algorithms.kmeans.centroids.CentroidBisection;
+import io.stagger.algorithms.kmeans.centroids.CentroidIndex;
+import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
 import io.stagger.api.JobParameters;
 import io.stagger.api.exact.SequentialRunner;
 import io.stagger.api.points.ExponentRange;

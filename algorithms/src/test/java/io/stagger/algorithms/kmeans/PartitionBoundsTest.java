@@ -2,6 +2,17 @@ package io.stagger.algorithms.kmeans;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.algorithms.kmeans.centroids.CentroidDrift;
+import io.stagger.algorithms.kmeans.centroids.CentroidGroups;
+import io.stagger.algorithms.kmeans.centroids.CentroidIndex;
+import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.encoding.WordBuffer;
+import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
+import io.stagger.algorithms.kmeans.kernel.ScalarDistanceKernel;
+import io.stagger.algorithms.kmeans.search.PanelBounds;
+import io.stagger.algorithms.kmeans.search.PartitionBounds;
+import io.stagger.algorithms.kmeans.search.RowBounds;
+import io.stagger.algorithms.kmeans.search.SearchScratch;
 import io.stagger.api.JobParameters;
 import io.stagger.api.exact.PartitionMapper;
 import io.stagger.api.exact.RowTable;

@@ -1,5 +1,7 @@
 package io.stagger.algorithms.kmeans;
 
+import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
+import io.stagger.algorithms.kmeans.kernel.ScalarDistanceKernel;
 import io.stagger.api.JobParameters;
 import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.exact.PartitionMapper;

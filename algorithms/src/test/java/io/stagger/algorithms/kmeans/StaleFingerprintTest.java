@@ -2,6 +2,7 @@ package io.stagger.algorithms.kmeans;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.algorithms.kmeans.centroids.CentroidHistory;
 import io.stagger.api.JobParameters;
 import io.stagger.api.exact.ExactRoundJob;
 import io.stagger.api.exact.PartitionMapper;
