@@ -63,7 +63,18 @@ A machine that was down during `--output-on-workers --overwrite` kept its old pa
 | Publish over an existing output only when every machine has a member | Chosen (4c7e864). The job waits [as for input shards](paused-members.md). |
 
 Members report whether they created a staging directory. One creator among several hosts proves that they share it, and then no host is needed.
-An old output that exists only on the absent machine is not detected.
+
+That missed an old output that only the absent machine holds, which is the state after a user answers the refusal by deleting the other parts.
+
+| Option | Outcome |
+|---|---|
+| Search the records of earlier export jobs | Not built. Only the latest 1,000 are kept. |
+| The checkpoint before publication adds a hash of the real path to the replicated state | Chosen (828702c). It costs 8 bytes a path, for good. Paths of earlier versions are unknown. |
+
+## Staging directories of ended attempts
+
+A cancelled, refused or restarted export left a copy of its parts for 12 hours. The member that created the directory now deletes it, but only once the
+leader has ended the attempt. Deleting it when the member itself gives up would make its neighbors fail the job with a write error, instead of a restart.
 
 ## A slow worker in `--output-on-workers` (3063cb0)
 

@@ -43,4 +43,11 @@ with it, and under 0.1 s if it started 1 s earlier. On 12 real processes with 3.
 Wrong guess: that a directory is shared if every answering host lists the same files. That also holds if only one host answers, and for copies
 of which the absent host has a newer one with more files. Both cases imported a part of the input without an error. Hosts now compare the inode
 number and change time of their first file (5526efc). A file system that gives each client its own inode numbers counts as machine-local, which
-costs only a wait. Cloned disk images agree on both values and still count as shared. No real NFS server was tested.
+costs only a wait.
+
+Cloned disk images agree on both values. Outside a list of network file system types, the identity therefore also covers the device, boot id and
+kernel host name (828702c). A probe file would need no list, but inputs are often read-only. No real NFS server or cloned image was tested.
+
+Second wrong guess: that equal names, sizes and three 4 KiB samples prove a copy. Shards of mostly zero vectors, or a copy with one corrected row,
+pass that test. Hosts now compare a CRC-32C of the whole file, but only if its modification times differ. Always comparing would make every host read
+all of an unrecognized shared file system.

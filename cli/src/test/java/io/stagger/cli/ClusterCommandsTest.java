@@ -77,7 +77,7 @@ class ClusterCommandsTest {
 
   @Test
   void startsFromAnOutputWhoseNameHasGlobCharacters() throws IOException {
-    runOnCluster("kmeans --input @points --k 2 --output @k[1]").requireSuccess();
+    runOnCluster("submit --algorithm kmeans --parameter k=2 --input @points --output @k[1]").requireSuccess();
     runOnCluster("kmeans --input @points --k 2 --init @k[1] --output @k2").requireSuccess();
   }
 

@@ -55,8 +55,7 @@ public final class DatasetCommands {
 
     @Override
     public Integer call() {
-      if (kind == InputKind.POINTS && graphOptions.isSet()) {
-        throw StaggerException.invalidInput("--vertices and --undirected apply only to a graph");
+      if (kind == InputKind.POINTS ) { graphOptions.rejectForPoints();
       }
       Map<String, String> inputOptions = formatOptions.toMap();
       JobRequest request = JobRequest.forImport(name, kind, JobInput.of(input));

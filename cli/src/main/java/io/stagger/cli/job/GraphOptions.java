@@ -1,5 +1,6 @@
 package io.stagger.cli.job;
 
+import io.stagger.api.StaggerException;
 import io.stagger.client.JobInput;
 import io.stagger.client.JobRequest;
 import java.util.Map;
@@ -23,7 +24,9 @@ final class GraphOptions {
     return vertexList != null || undirected;
   }
 
-  JobRequest applyOptions(JobRequest request, Map<String, String> inputOptions) {
+  void rejectForPoints() { if (isSet()) { throw StaggerException.invalidInput("--vertices and --undirected apply only to a graph"); } }
+
+JobRequest applyOptions(JobRequest request, Map<String, String> inputOptions) {
     if (undirected) {
       inputOptions.put("undirected", "true");
     }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
@@ -33,16 +34,15 @@ import picocli.CommandLine.Option;
 public final class SubmitCommand extends GraphCommand {
   @Option(
       names = "--jar",
-      required = true,
       paramLabel = "FILE",
       description =
-          "A jar that lists its algorithms in META-INF/services/io.stagger.api.Algorithm.")
-  Path jar = Path.of("");
+          "A jar that lists its algorithms in META-INF/services/io.stagger.api.Algorithm. Default: the built-in ones.")
+  @Nullable Path jar;
 
   @Option(
       names = "--algorithm",
       paramLabel = "NAME",
-      description = "Which of the jar's algorithms to run. Default: its only one.")
+      description = "The algorithm to run. Default: the jar's only one.")
   @Nullable String algorithmName;
 
   @Option(
@@ -65,32 +65,44 @@ public final class SubmitCommand extends GraphCommand {
 
   @Override
   JobRequest describeAlgorithm(Map<String, String> inputOptions) throws IOException {
-    try (var _ = new JarFile(jar.toFile())) {
-      // Opening it is the check.
-    } catch (IOException e) {
-      throw StaggerException.invalidInput(
-          "--jar %s is not a readable jar: %s".formatted(jar, e.getMessage()));
-    }
-    byte[] content = Files.readAllBytes(jar);
-    JobRequest request;
-    try (var loader = new URLClassLoader(new URL[] {jar.toUri().toURL()})) {
-      Algorithm algorithm = findAlgorithm(loader);
-      request =
-          algorithm instanceof FixedPointAlgorithm
-              ? createGraphRequest(algorithm.getName(), inputOptions)
-              : JobRequest.forAlgorithm(algorithm.getName(), InputKind.POINTS);
-    } catch (ServiceConfigurationError | LinkageError e) {
-      throw new StaggerException(
-          ErrorCode.INVALID_INPUT,
-          "cannot load %s: %s (cause: %s)".formatted(jar, e, e.getCause()),
-          e);
-    }
+    JobRequest request =
+        jar == null
+            ? createAlgorithmRequest(SubmitCommand.class.getClassLoader(), inputOptions)
+            : createJarRequest(jar, inputOptions);
     parameters.forEach(request::putParameter);
     vertexValues.forEach((name, location) -> request.putVertexValues(name, JobInput.of(location)));
     for (Map.Entry<String, Path> attachment : attachments.entrySet()) {
       request.putAttachment(attachment.getKey(), Files.readAllBytes(attachment.getValue()));
     }
-    return request.putAttachment("jar", content);
+    return request;
+  }
+
+  private JobRequest createJarRequest(Path file, Map<String, String> inputOptions)
+      throws IOException {
+    try (var _ = new JarFile(file.toFile())) {
+      // Opening it is the check.
+    } catch (IOException e) {
+      throw StaggerException.invalidInput(
+          "--jar %s is not a readable jar: %s".formatted(file, e.getMessage()));
+    }
+    try (var loader = new URLClassLoader(new URL[] {file.toUri().toURL()})) {
+      return createAlgorithmRequest(loader, inputOptions)
+          .putAttachment("jar", Files.readAllBytes(file));
+    } catch (ServiceConfigurationError | LinkageError e) {
+      throw new StaggerException(
+          ErrorCode.INVALID_INPUT,
+          "cannot load %s: %s (cause: %s)".formatted(file, e, e.getCause()),
+          e);
+    }
+  }
+
+  private JobRequest createAlgorithmRequest(ClassLoader loader, Map<String, String> inputOptions) {
+    Algorithm algorithm = findAlgorithm(loader);
+    if (algorithm instanceof FixedPointAlgorithm) {
+      return createGraphRequest(algorithm.getName(), inputOptions);
+    }
+    graphOptions.rejectForPoints();
+    return JobRequest.forAlgorithm(algorithm.getName(), InputKind.POINTS);
   }
 
   private Algorithm findAlgorithm(ClassLoader loader) {
@@ -108,7 +120,7 @@ public final class SubmitCommand extends GraphCommand {
           "--algorithm must name one of %s, which %s lists in META-INF/services/%s"
               .formatted(
                   algorithms.stream().map(Algorithm::getName).toList(),
-                  jar,
+                  Objects.toString(jar, "Stagger"),
                   Algorithm.class.getName()));
     }
     return matches.getFirst();
