@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -19,6 +18,12 @@ import java.util.function.ToDoubleFunction;
 final class LoadBalancer {
   /** A smaller slowdown is within the error of the measurement, and counts as none. */
   private static final double MIN_SLOWDOWN = 1.5;
+
+  /** A healthy member is up to this slow while its sibling hyperthread is busy. */
+  private static final double MAX_SHARED_CORE_SLOWDOWN = 2.2;
+
+  /** Such a slowdown usually ends within a few rounds, so its delay has this weight. */
+  private static final double SHARED_CORE_DELAY_WEIGHT = 0.2;
 
   /** A slow member gets less than its speed allows, since too little costs less than too much. */
   private static final double SLOWDOWN_MARGIN = 1.2;
@@ -41,21 +46,8 @@ final class LoadBalancer {
   /** The share of the remaining rounds for which a lag is expected to continue. */
   private static final double LAG_PERSISTENCE = 0.5;
 
-  /** A change slows convergence by about this many rounds. */
-  private static final double ADDED_ROUNDS = 1;
-
   /** Partitions return to a recovered member only after a view has lasted this long. */
   private static final long MIN_NANOS_BEFORE_RETURN = 1_000_000_000;
-
-  /**
-   * What plans are judged by. Times are in the units of {@link LoadPlan}.
-   *
-   * @param slowdowns as measured, also of members that keep their partitions
-   * @param roundCount the rounds in which a plan must repay its cost
-   * @param minSaving the share of a round that a plan must save
-   */
-  private record Evaluation(
-      double[] slowdowns, double changeCost, double roundCount, double minSaving) {}
 
   private final View view;
   private final double minDelayNanos;
@@ -95,14 +87,17 @@ final class LoadBalancer {
     // A plan visits every partition, which is too slow for each tick of a large cluster.
     nextPlanNanos = nowNanos + (long) (minDelayNanos / 4);
     double[] plannedSlowdowns = choosePlannedSlowdowns(slowdowns, requiredDelayNanos / 4);
-    double changeRounds = estimateChangeNanos(forecast, roundNanos) / Math.max(1, roundNanos);
-    Evaluation evaluation =
-        new Evaluation(
+    double unitNanos = Math.max(1, roundNanos) / targetTime;
+    PlanSelector selector =
+        new PlanSelector(
             slowdowns,
-            changeRounds * targetTime,
+            estimateChangeNanos(forecast, roundNanos) / unitNanos,
+            estimateAddedRoundNanos(forecast, roundNanos, nowNanos) / unitNanos,
             forecast.remainingRounds() * (lagging ? LAG_PERSISTENCE : 1),
             lagging ? MIN_SAVING : 0);
-    return choosePlan(plannedSlowdowns, index -> listReceivers(index, progress), evaluation)
+    return selector
+        .selectPlan(
+            () -> new LoadPlan(view, plannedSlowdowns, index -> listReceivers(index, progress)))
         .map(plan -> createPolicy(plan, plannedSlowdowns).setLastRound(forecast.round()));
   }
 
@@ -121,34 +116,17 @@ final class LoadBalancer {
     return slowdowns;
   }
 
-  /** Doubles the limit on a receiver's cost while it binds, and keeps the best plan that pays. */
-  private Optional<LoadPlan> choosePlan(
-      double[] slowdowns, IntFunction<int[]> receivers, Evaluation evaluation) {
-    LoadPlan best = null;
-    double bestGain = 0;
-    for (int maxCost = LoadPlan.LOAD_COST; ; maxCost *= 2) {
-      LoadPlan plan = new LoadPlan(view, slowdowns, receivers);
-      double currentTime = plan.predictRoundTime(evaluation.slowdowns);
-      plan.balanceLoad(maxCost);
-      double saving = currentTime - plan.predictRoundTime(evaluation.slowdowns);
-      // The duration of an ordinary change includes a few loads.
-      double cost =
-          ADDED_ROUNDS * targetTime + Math.max(evaluation.changeCost, plan.getReceiverCost());
-      double gain = saving * evaluation.roundCount - cost;
-      if (saving > evaluation.minSaving * currentTime && gain > bestGain) {
-        best = plan;
-        bestGain = gain;
-      }
-      if (plan.getReceiverCost() + LoadPlan.LOAD_COST <= maxCost) {
-        return Optional.ofNullable(best);
-      }
-    }
-  }
-
   /** A change costs at least a round. The last one also completed a round, which is no cost. */
   private double estimateChangeNanos(LagMonitor.Forecast forecast, double roundNanos) {
     return Math.max(
         minDelayNanos, Math.max(roundNanos, (double) forecast.changeNanos() - roundNanos));
+  }
+
+  /** A change adds about one round. Where the network bounds rounds, that includes their waits. */
+  private double estimateAddedRoundNanos(
+      LagMonitor.Forecast forecast, double roundNanos, long nowNanos) {
+    double meanRoundNanos = (double) (nowNanos - viewStartNanos) / (forecast.round() + 1);
+    return Math.max(roundNanos, Math.min(meanRoundNanos, minDelayNanos));
   }
 
   private double computeRequiredDelayNanos(LagMonitor.Forecast forecast, double roundNanos) {
@@ -198,7 +176,11 @@ final class LoadBalancer {
           slowdowns[member] == 1 || busyNanos[member] == 0
               ? 0
               : (double) (entry.getBusyNanos() - busyNanos[member]) * (1 - balancedTime / time);
-      delayNanos[member] = Math.max(0, delayNanos[member] + delay - TOLERATED_DELAY * elapsedNanos);
+      double excess = delay - TOLERATED_DELAY * elapsedNanos;
+      if (excess > 0 && slowdowns[member] < MAX_SHARED_CORE_SLOWDOWN) {
+        excess *= SHARED_CORE_DELAY_WEIGHT;
+      }
+      delayNanos[member] = Math.max(0, delayNanos[member] + excess);
       busyNanos[member] = entry.getBusyNanos();
     }
     return Arrays.stream(delayNanos).max().orElseThrow();

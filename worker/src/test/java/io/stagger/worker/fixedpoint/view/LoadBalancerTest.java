@@ -93,6 +93,13 @@ class LoadBalancerTest {
   }
 
   @Test
+  void unloadsMemberAtHalfSpeedOnlyAfterManyRounds() {
+    remainingRounds = 20;
+    assertThat(runRounds(20, Map.of(3, 2f))).isEmpty();
+    assertThat(runRounds(20, Map.of(3, 2f))).isPresent();
+  }
+
+  @Test
   void movesOnlyPartitionsWhoseReplicasHaveArrived() {
     missingPartitions = IntStream.range(1, PARTITIONS_PER_MEMBER).boxed().toList();
     assertThat(runRounds(5, Map.of(0, 3f))).isEmpty();
