@@ -47,8 +47,10 @@ class PartialPublishTest extends ClusterFixture {
           () -> kill.isDone() || job.isDone(),
           done -> done);
     } finally {
-      // An active trigger would kill a worker in the next job.
-      kill.cancel(false);
+      // An active trigger would kill a worker in the next job. The debugger kills under this lock.
+      synchronized (fault) {
+        kill.cancel(false);
+      }
     }
     if (!kill.isCancelled()) {
       kill.get().resumeThread();
