@@ -12,8 +12,8 @@ final class Convergence {
   static final String ERROR_BOUND = "errorBound";
   private static final String ERROR_ESTIMATE = "errorEstimate";
 
-  /** The sparse last rounds and the final global round take as long as this many full rounds. */
-  private static final int FINAL_ROUNDS = 3;
+  /** The mean rate misses the slow last rounds and the final global round by about this factor. */
+  private static final double REMAINING_WORK_FACTOR = 1.5;
 
   private static final int TYPICAL_ROUND_COUNT = 15;
 
@@ -176,7 +176,7 @@ final class Convergence {
   double estimateRemainingWork() {
     double remainingRounds = estimateRemainingRounds();
     return Double.isFinite(remainingRounds)
-        ? remainingRounds + FINAL_ROUNDS
+        ? REMAINING_WORK_FACTOR * remainingRounds
         : (double) Math.max(TYPICAL_ROUND_COUNT, roundCount);
   }
 
