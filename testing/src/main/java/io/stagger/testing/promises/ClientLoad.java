@@ -39,9 +39,11 @@ final class ClientLoad implements AutoCloseable {
     this.recorder = recorder;
     var seeds = new SplittableRandom(seed);
     List<JobPlan.Source> sources = JobPlan.Source.WITHOUT_S3;
+    List<Workload> nightly = new ArrayList<>(Workload.NIGHTLY);
+    nightly.add(Workload.KMEANS_PANEL_BOUNDS);
     List<Profile> profiles =
         new ArrayList<>(
-            Collections.nCopies(clientCount, new Profile(Workload.NIGHTLY, sources, false, false)));
+            Collections.nCopies(clientCount, new Profile(nightly, sources, false, false)));
     profiles.add(new Profile(List.of(Workload.values()), sources, true, sharesFileSystem));
     profiles.add(new Profile(Workload.USER_JARS, sources, false, false));
     profiles.add(new Profile(Workload.IMPORT_VARIANTS, sources, false, false));

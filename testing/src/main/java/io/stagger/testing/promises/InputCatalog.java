@@ -44,7 +44,12 @@ final class InputCatalog {
       return switch (workload) {
         case PAGERANK_WEB, PAGERANK_HASHED, PAGERANK_TELEPORT, PAGERANK_USER_JAR, PAGERANK_URLS ->
             new PageRankInput(path, workload, seed);
-        case KMEANS_INIT, KMEANS_SEEDED, KMEANS_USER_JAR, KMEANS_PARQUET, KMEANS_SMALL_SPLITS ->
+        case KMEANS_INIT,
+            KMEANS_SEEDED,
+            KMEANS_USER_JAR,
+            KMEANS_PARQUET,
+            KMEANS_SMALL_SPLITS,
+            KMEANS_PANEL_BOUNDS ->
             new KMeansInput(path, workload, seed, centroidCount);
         case COMPONENTS, SHORTEST_PATHS, BREADTH_FIRST_SEARCH ->
             new TraversalInput(path, workload, seed);

@@ -34,7 +34,6 @@ import java.util.stream.Stream;
 /** k-means on generated points, from a seed or from the first rows. */
 final class KMeansInput implements WorkloadInput {
   private static final int POINT_COUNT = 20_000;
-  private static final int DIMENSION_COUNT = 32;
   private static final int MAX_ROUNDS = 30;
 
   private final float[][] points;
@@ -49,10 +48,11 @@ final class KMeansInput implements WorkloadInput {
     seeded = workload == Workload.KMEANS_SEEDED;
     this.centroidCount = centroidCount;
     if (!Files.exists(directory)) {
+      boolean usesPanelBounds = workload == Workload.KMEANS_PANEL_BOUNDS;
       new PointGenerator(
-              seeded ? PointShape.TOPICS : PointShape.UNSTRUCTURED,
+              seeded || usesPanelBounds ? PointShape.TOPICS : PointShape.UNSTRUCTURED,
               POINT_COUNT,
-              DIMENSION_COUNT,
+              usesPanelBounds ? 64 : 32,
               seed)
           .writeShard(directory, PART_COUNT, 0, 1);
       if (workload == Workload.KMEANS_PARQUET) {
@@ -81,7 +81,7 @@ final class KMeansInput implements WorkloadInput {
     if (seeded) {
       return request.putParameter("seed", 1);
     }
-    ByteBuffer bytes = ByteBuffer.allocate(centroidCount * DIMENSION_COUNT * Float.BYTES);
+    ByteBuffer bytes = ByteBuffer.allocate(centroidCount * points[0].length * Float.BYTES);
     FloatBuffer values = bytes.order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer();
     Arrays.stream(points, 0, centroidCount).forEach(values::put);
     return request.putAttachment("init", bytes.array());

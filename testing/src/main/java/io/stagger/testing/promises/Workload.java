@@ -25,7 +25,9 @@ public enum Workload {
   /** Row groups, whose readers send most points to other owners. */
   KMEANS_PARQUET(InputKind.POINTS),
   /** Has so many splits that a slow reader hands over its unread points. */
-  KMEANS_SMALL_SPLITS(InputKind.POINTS);
+  KMEANS_SMALL_SPLITS(InputKind.POINTS),
+  /** Has enough dimensions and drift for panel bounds. The other workloads use row bounds. */
+  KMEANS_PANEL_BOUNDS(InputKind.POINTS);
 
   public static final List<Workload> NIGHTLY =
       List.of(PAGERANK_WEB, PAGERANK_HASHED, KMEANS_INIT, KMEANS_SEEDED);

@@ -31,7 +31,8 @@ import java.util.random.RandomGenerator;
  * committed rounds. Then every machine loses power, and the results must still be right.
  *
  * <p>The last 300 of each 1,000 seeds also have a {@link StragglerSchedule}, more faults, exports
- * and a breadth-first search. The last 20 have a large cluster.
+ * and a breadth-first search. The last 20 have a large cluster. From 940 to 959, k-means uses panel
+ * bounds.
  */
 public final class ClusterSimulation {
   private static final String JOB_JSON = "{\"%s\": 1}".formatted(StagedOutput.JOB_FILE_FIELD);
@@ -44,13 +45,15 @@ public final class ClusterSimulation {
   private final SimulatedClient client;
   private final boolean hasStragglers;
   private final boolean hasExport;
+  private final boolean usesPanelBounds;
   private final boolean hasTinySplits;
 
   private ClusterSimulation(long seed) {
     boolean isLarge = seed % 1000 >= 980;
     hasExport = seed % 1000 >= 700;
     hasStragglers = hasExport && !isLarge;
-    hasTinySplits = hasStragglers && seed % 3 == 0;
+    usesPanelBounds = seed % 1000 >= 940 && seed % 1000 < 960;
+    hasTinySplits = hasStragglers && !usesPanelBounds && seed % 3 == 0;
     simulator = new Simulator(seed);
     random = simulator.createRandom();
     cluster =
@@ -76,7 +79,7 @@ public final class ClusterSimulation {
     cluster.listNodes().forEach(NodeSlot::startIfStopped);
     simulator.runFor(Duration.ofMillis(200));
     PageRankWorkload pageRank = new PageRankWorkload(directory, random);
-    KMeansWorkload kMeans = new KMeansWorkload(directory, random);
+    KMeansWorkload kMeans = new KMeansWorkload(directory, random, usesPanelBounds);
     long uploadId = client.call(ClusterService::openUpload);
     BlockRef init =
         client.call(service -> service.uploadBlock(uploadId, kMeans.encodeInitialCentroids()));

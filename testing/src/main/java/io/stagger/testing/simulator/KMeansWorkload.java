@@ -28,13 +28,24 @@ final class KMeansWorkload implements Workload {
   private final int maxRounds;
 
   KMeansWorkload(Path directory, RandomGenerator random) throws IOException {
-    points = new float[random.nextInt(50, 800)][random.nextInt(1, 20)];
+    this(directory, random, false);
+  }
+
+  /** Panel bounds need 64 dimensions and 256 centroids. */
+  KMeansWorkload(Path directory, RandomGenerator random, boolean usesPanelBounds)
+      throws IOException {
+    points =
+        usesPanelBounds
+            ? new float[random.nextInt(1_500, 3_000)][random.nextInt(64, 70)]
+            : new float[random.nextInt(50, 800)][random.nextInt(1, 20)];
     for (float[] point : points) {
       for (int dimension = 0; dimension < point.length; dimension++) {
-        point[dimension] = (float) random.nextGaussian();
+        // With equal variance in 64 dimensions, no bound would prune.
+        double scale = usesPanelBounds && dimension >= 4 ? 0.01 : 1;
+        point[dimension] = (float) (scale * random.nextGaussian());
       }
     }
-    initialCentroids = Arrays.copyOf(points, random.nextInt(2, 20));
+    initialCentroids = Arrays.copyOf(points, random.nextInt(2, 20) + (usesPanelBounds ? 254 : 0));
     maxRounds = random.nextInt(1, 25);
     file = directory.resolve("points.npy");
     new NpyArray(new long[] {points.length, points[0].length}, ResultValues.of(flattenRows(points)))
