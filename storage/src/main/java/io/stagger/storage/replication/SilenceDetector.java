@@ -79,14 +79,16 @@ final class SilenceDetector {
         pingSender.accept(peer);
       }
     });
-    return !peers.isEmpty();
+    // The reply of one resumed peer raises the limit, which must decay before the next transfer.
+    return !peers.isEmpty() || limitTicks > MIN_LIMIT_TICKS;
   }
 
   /** When most peers reply slowly, this node's link or the whole cluster is busy. */
   private void updateLimit() {
     int[] delays = peers.values().stream().mapToInt(state -> state.replyDelayTicks).toArray();
     Arrays.sort(delays);
-    int proposedLimit = LIMIT_OVER_MEDIAN_DELAY * delays[(delays.length - 1) / 2];
+    int proposedLimit =
+        delays.length == 0 ? 0 : LIMIT_OVER_MEDIAN_DELAY * delays[(delays.length - 1) / 2];
     limitTicks =
         Math.clamp(Math.max(proposedLimit, limitTicks - 1), MIN_LIMIT_TICKS, MAX_LIMIT_TICKS);
   }

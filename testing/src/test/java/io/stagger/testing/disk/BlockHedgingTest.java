@@ -52,6 +52,21 @@ class BlockHedgingTest {
   }
 
   @Test
+  void anEarlierPauseDoesNotDelayTheNextHedge() {
+    for (int pause = 0; pause < 2; pause++) {
+      BlockId id = cluster.awaitResult(cluster.startWrite(1000, 1, 2)).getId();
+      cluster.getNode(1).process.pause();
+      long startNanos = cluster.simulator.nanoTime();
+      assertThat(cluster.verifyRead(id, 0, 1, 2)).isTrue();
+      assertThat(Duration.ofNanos(cluster.simulator.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(1));
+      cluster.simulator.runFor(Duration.ofSeconds(3));
+      cluster.getNode(1).process.resume();
+      cluster.simulator.runFor(Duration.ofSeconds(6));
+    }
+  }
+
+  @Test
   void oneWayCutIsHedged() {
     cluster.network.cutLink("host-1", "host-0");
     assertHoldersWithin(Duration.ofSeconds(1), 0, SPARE);

@@ -30,9 +30,10 @@ record ExportTask(int index, BlockRef block, int chunk, int chunkCount, List<Int
     long totalBytes = blocks.stream().mapToLong(BlockRef::getLength).sum();
     long chunkBytes = Math.clamp(totalBytes / TARGET_CHUNK_COUNT, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     List<ExportTask> tasks = new ArrayList<>();
-    for (BlockRef block : blocks) {
+    for (int blockIndex = 0; blockIndex < blocks.size(); blockIndex++) {
+      BlockRef block = blocks.get(blockIndex);
       IntStream substitutes =
-          IntStream.of(tasks.size(), tasks.size() + 1)
+          IntStream.of(blockIndex, blockIndex + 1)
               .map(index -> index % assignment.getMembersCount());
       List<Integer> candidates =
           IntStream.concat(IntStream.of(context.getBlocks().listHolderMembers(block)), substitutes)
