@@ -90,3 +90,27 @@ three alternating runs:
 
 An earlier series of the new code, while other programs saturated the disk, had runs of up to 7.0 s, and up to 4.6 s for the unchanged export to a
 shared location. On a quiet disk that export needed no change: 0.17-0.22 s without stragglers, and 0.21-0.35 s with one 10x slow.
+
+## An export that waited 5 s for a paused worker (336c9f6)
+
+| Guess | Test | Outcome |
+|---|---|---|
+| The leader restarts the export too late | 312 simulated exports on the workers' disks: each of 24 workers paused at 13 offsets | Wrong. The longest took 0.81 s. |
+| The disk's syncs are slow | The same pauses on real processes, with the output on a tmpfs | Wrong. Up to 2.7 s there, and 3.4 s on the disk. |
+| One slow part triples the hedge delay | The modification times of the parts | Wrong. The parts were not started: all waited for one block read. |
+
+After a worker restarts, its old incarnation names no member, so other members read its blocks remotely. Such a read is hedged after four times the
+median reply delay of the tracked peers. A resumed peer is often the only one, so its pause raised the limit to as much as 5 s. The timer that lowers
+the limit then stopped, because no transfer ran. It now runs until the limit is back at 0.6 s.
+
+The same commit chooses such readers by block index. By part index, one member got two of three blocks. The two changes were not timed separately on
+real processes; in the simulator, the first alone takes the read from 2.0 s to under 1 s.
+
+`seconds.export` for 2 million ranks on four restarted workers, three alternating runs at a load average above 100:
+
+| Pause of one worker | Before | After |
+|---|---|---|
+| First | 1.3, 1.4, 2.6 | 1.0, 1.4, 2.6 |
+| Second, 6 s after the first ended | 2.7, 3.4, 5.5 | 2.6, 1.1, 1.1 |
+
+The remaining runs of 2.6 s were not explained. The logs of the first 5 s export were not found, so this is a reproduction and not a proof of its cause.
