@@ -111,3 +111,5 @@ rounding does not accumulate in each round.
 
 It breaks the exactness promise and is slower too, presumably because centroids jump between the local and the
 merged positions, which loosens every bound. The run is in one process, so it omits the saved reduces.
+
+[kmeans-panel-bounds.md](kmeans-panel-bounds.md) continues with the transposed layout of the bounds.
