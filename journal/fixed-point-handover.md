@@ -1,5 +1,7 @@
 # Moving partitions without losing rounds
 
+[A later entry](fixed-point-move-cost.md) revises the handover and the rules for a move.
+
 ## Problem
 
 On `graph` under `rotating`, partial mode iterated for 8.9 s and the barrier for 8.4 s. Traces of 12 workers with
