@@ -76,8 +76,26 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void aRetryDoesNotDeleteFilesAddedToItsOutput() throws IOException {
+    for (String option : new String[] {"", " --output-on-workers"}) {
+      String name = "annotated" + option.length();
+      String command =
+          "kmeans --input @points --k 2 --idempotency-key night-3 --output @" + name + option;
+      runOnCluster(command).requireSuccess();
+      Path addedFile = Files.writeString(directory.resolve(name).resolve("sizes.npy"), "added");
+
+      runOnCluster(command).requireError(2, "sizes.npy");
+      assertThat(addedFile).hasContent("added");
+
+      runOnCluster(command + " --overwrite").requireSuccess();
+      assertThat(addedFile).doesNotExist();
+    }
+  }
+
+  @Test
   void startsFromAnOutputWhoseNameHasGlobCharacters() throws IOException {
-    runOnCluster("submit --algorithm kmeans --parameter k=2 --input @points --output @k[1]").requireSuccess();
+    runOnCluster("submit --algorithm kmeans --parameter k=2 --input @points --output @k[1]")
+        .requireSuccess();
     runOnCluster("kmeans --input @points --k 2 --init @k[1] --output @k2").requireSuccess();
   }
 

@@ -39,7 +39,7 @@ class UsageTest {
         "kmeans --local --input @in --output @out | --k",
         "submit --local --jar @none.jar --input @in --output @out | not a readable jar",
         "submit --local --algorithm kmeans --undirected --input @in --output @out | only to a graph",
-"job list --cluster @c | not a cluster directory",
+        "job list --cluster @c | not a cluster directory",
         "cluster start --cluster @c --coordinators 2 | 1, 3 or 5",
         "cluster start --cluster @c --workers 1 | --workers",
         "cluster start --cluster @c --worker-cpus 3-1 | --worker-cpus",

@@ -2,6 +2,7 @@ package io.stagger.client;
 
 import io.stagger.api.StaggerException;
 import io.stagger.formats.output.ExportOptions;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -23,9 +24,18 @@ public record JobOutput(String location, Map<String, String> options, boolean ov
     return ExportOptions.parse(options).onWorkers();
   }
 
-  /** Returns this output with permission to replace an earlier one. */
-  public JobOutput withOverwrite() {
-    return new JobOutput(location, options, true);
+  boolean isRetry() {
+    return ExportOptions.parse(options).retry();
+  }
+
+  /** Returns this output with permission to replace an earlier one that has no added files. */
+  public JobOutput asRetry() {
+    if (overwrite) {
+      return this;
+    }
+    Map<String, String> retryOptions = new HashMap<>(options);
+    retryOptions.put(ExportOptions.RETRY, "true");
+    return new JobOutput(location, retryOptions, true);
   }
 
   public static JobOutput of(String location) {

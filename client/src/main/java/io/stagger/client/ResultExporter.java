@@ -173,6 +173,9 @@ final class ResultExporter {
   }
 
   private JobStatus publishOutput(StagedOutput staged, JobStatus exportedRound) {
+    if (output.isRetry()) {
+      staged.checkNoAddedFiles();
+    }
     JobStatus status = addExportTime(exportedRound);
     staged.publish((Json.formatIndented(status) + "\n").getBytes(UTF_8));
     if (status.state() == JobState.COMPLETE) {

@@ -1,6 +1,5 @@
 package io.stagger.cli.job;
 
-import io.stagger.api.StaggerException;
 import io.stagger.cli.console.ClusterCommand;
 import io.stagger.cli.console.TextFormat;
 import io.stagger.client.JobInput;
@@ -55,7 +54,8 @@ public final class DatasetCommands {
 
     @Override
     public Integer call() {
-      if (kind == InputKind.POINTS ) { graphOptions.rejectForPoints();
+      if (kind == InputKind.POINTS) {
+        graphOptions.rejectForPoints();
       }
       Map<String, String> inputOptions = formatOptions.toMap();
       JobRequest request = JobRequest.forImport(name, kind, JobInput.of(input));

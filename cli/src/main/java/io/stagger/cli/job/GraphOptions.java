@@ -24,9 +24,13 @@ final class GraphOptions {
     return vertexList != null || undirected;
   }
 
-  void rejectForPoints() { if (isSet()) { throw StaggerException.invalidInput("--vertices and --undirected apply only to a graph"); } }
+  void rejectForPoints() {
+    if (isSet()) {
+      throw StaggerException.invalidInput("--vertices and --undirected apply only to a graph");
+    }
+  }
 
-JobRequest applyOptions(JobRequest request, Map<String, String> inputOptions) {
+  JobRequest applyOptions(JobRequest request, Map<String, String> inputOptions) {
     if (undirected) {
       inputOptions.put("undirected", "true");
     }

@@ -40,7 +40,7 @@ public final class JobFile {
    */
   static JobOutput allowRetry(JobOutput output, JobRequest request) {
     return findJob(output.location()).filter(request::matchesJob).isPresent()
-        ? output.withOverwrite()
+        ? output.asRetry()
         : output;
   }
 

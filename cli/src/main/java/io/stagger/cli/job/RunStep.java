@@ -91,7 +91,7 @@ record RunStep(
   private JobStatus repeatExport(JobRunner runner, JobStatus job, JobOutput output) {
     printReuseNotice(job);
     try {
-      return runner.getClient().exportResult(job.id(), output.withOverwrite());
+      return runner.getClient().exportResult(job.id(), output.asRetry());
     } catch (StaggerException e) {
       // A result expires only after a complete export.
       if (e.getCode() == ErrorCode.NOT_FOUND) {

@@ -38,9 +38,10 @@ final class JobSpecs {
           ExportOptions.FORMAT,
           ExportOptions.JOB_JSON,
           ExportOptions.ON_WORKERS,
-          ExportOptions.OVERWRITE);
+          ExportOptions.OVERWRITE,
+          ExportOptions.RETRY);
   private static final List<String> BOOLEAN_OPTIONS =
-      List.of(ExportOptions.ON_WORKERS, ExportOptions.OVERWRITE, "undirected");
+      List.of(ExportOptions.ON_WORKERS, ExportOptions.OVERWRITE, ExportOptions.RETRY, "undirected");
 
   private JobSpecs() {}
 

@@ -7,12 +7,14 @@ import java.util.Map;
  *
  * @param onWorkers whether each worker writes its parts to its own disk, and publishes them
  * @param overwrite whether such workers may replace an earlier output
+ * @param retry whether {@code overwrite} excludes an output to which a user has added files
  * @param jobJson the content that such workers write to {@code job.json}
  */
-public record ExportOptions(boolean onWorkers, boolean overwrite, String jobJson) {
+public record ExportOptions(boolean onWorkers, boolean overwrite, boolean retry, String jobJson) {
   public static final String FORMAT = "format";
   public static final String ON_WORKERS = "on-workers";
   public static final String OVERWRITE = "overwrite";
+  public static final String RETRY = "retry";
   public static final String JOB_JSON = "job-json";
 
   private static final String MINIMAL_JOB_JSON = "{\"" + StagedOutput.JOB_FILE_FIELD + "\": null}";
@@ -21,6 +23,7 @@ public record ExportOptions(boolean onWorkers, boolean overwrite, String jobJson
     return new ExportOptions(
         Boolean.parseBoolean(options.get(ON_WORKERS)),
         Boolean.parseBoolean(options.get(OVERWRITE)),
+        Boolean.parseBoolean(options.get(RETRY)),
         options.getOrDefault(JOB_JSON, MINIMAL_JOB_JSON));
   }
 }

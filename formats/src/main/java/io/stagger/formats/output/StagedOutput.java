@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 
 /** An output directory that is written under a hidden name and then appears whole. */
 public final class StagedOutput implements AutoCloseable {
@@ -26,6 +27,9 @@ public final class StagedOutput implements AutoCloseable {
   public static final String JOB_FILE_FIELD = "globalRounds";
 
   private static final int MAX_JOB_FILE_BYTES = 1 << 20;
+
+  /** Two exports of one result can divide it into different parts. */
+  private static final Pattern PART_NAME = Pattern.compile("[^/]+/part-\\d+\\.(tsv|parquet|npy)");
 
   private final FileAccess files;
   private final String location;
@@ -77,6 +81,21 @@ public final class StagedOutput implements AutoCloseable {
   /** Returns the location that a {@link ResultWriter} takes. */
   public String getStagingLocation() {
     return staging.getLocation();
+  }
+
+  /** Throws if publishing would delete a file that a user has added to the earlier output. */
+  public void checkNoAddedFiles() {
+    try {
+      for (String name : staging.listUnstagedFiles()) {
+        if (!name.equals(JOB_FILE) && !PART_NAME.matcher(name).matches()) {
+          throw StaggerException.invalidInput(
+              "the output %s has the file %s, which is not part of the result; move it, or pass --overwrite"
+                  .formatted(location, name));
+        }
+      }
+    } catch (IOException e) {
+      throw ResultWriter.createWriteError(location, e);
+    }
   }
 
   /** Adds {@link #JOB_FILE} and moves the written files to the output location. */

@@ -4,6 +4,7 @@ import io.stagger.formats.store.StagingArea;
 import io.stagger.formats.store.StoreRequest;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A hidden prefix inside the target. S3 has no rename, so publication copies the objects on the
@@ -40,6 +41,14 @@ final class S3StagingArea implements StagingArea {
   public List<String> listTargetNames() throws IOException {
     List<String> names = listNames(target);
     return names.contains(INCOMPLETE_NAME) && !names.contains(MARKER_NAME) ? List.of() : names;
+  }
+
+  @Override
+  public List<String> listUnstagedFiles() throws IOException {
+    Set<String> contentNames = Set.copyOf(listNames(directory.resolveName(CONTENT_DIRECTORY)));
+    return excludeName(listNames(target), INCOMPLETE_NAME).stream()
+        .filter(name -> !contentNames.contains(name))
+        .toList();
   }
 
   @Override

@@ -60,6 +60,19 @@ final class LocalStagingArea implements StagingArea {
   }
 
   @Override
+  public List<String> listUnstagedFiles() throws IOException {
+    Path content = directory.resolve(CONTENT_DIRECTORY);
+    try (Stream<Path> entries = Files.exists(target) ? Files.walk(target) : Stream.empty()) {
+      return entries
+          .filter(entry -> !Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS))
+          .map(target::relativize)
+          .filter(file -> !Files.exists(content.resolve(file)))
+          .map(Path::toString)
+          .toList();
+    }
+  }
+
+  @Override
   public boolean create() throws IOException {
     Files.createDirectories(directory);
     try {

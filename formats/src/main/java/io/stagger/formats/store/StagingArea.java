@@ -15,6 +15,9 @@ public interface StagingArea {
   /** Returns the names in the target directory. Throws if the target cannot be written. */
   List<String> listTargetNames() throws IOException;
 
+  /** Returns the relative paths of the target's files that the content lacks. */
+  List<String> listUnstagedFiles() throws IOException;
+
   /** Creates the location and its content directory. Returns false if it already exists. */
   boolean create() throws IOException;
 

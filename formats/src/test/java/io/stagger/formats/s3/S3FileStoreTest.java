@@ -172,6 +172,17 @@ class S3FileStoreTest {
   }
 
   @Test
+  void tellsAddedFilesFromResultParts() throws IOException {
+    publishTable(ROOT + "/annotated", OutputFormat.TSV, 0, 1);
+    try (StagedOutput output = StagedOutput.create(files, ROOT + "/annotated", true, "1")) {
+      output.checkNoAddedFiles();
+      putEmptyObjects("annotated/labels/top.tsv");
+
+      assertThatThrownBy(output::checkNoAddedFiles).hasMessageContaining("labels/top.tsv");
+    }
+  }
+
+  @Test
   void keepsAPrefixThatAnotherProgramMarkedAsIncomplete() throws IOException {
     putEmptyObjects("foreign/_INCOMPLETE", "foreign/rows.csv");
 

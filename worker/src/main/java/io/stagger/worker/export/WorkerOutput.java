@@ -63,6 +63,9 @@ final class WorkerOutput implements AutoCloseable {
       ownedOutput = staged;
       deleteEarlierAttempts(Path.of(staged.getStagingLocation()).resolveSibling(""), tokenPrefix);
     }
+    if (options.retry()) {
+      staged.checkNoAddedFiles();
+    }
     byte[] realPath = new File(location).getCanonicalPath().getBytes(UTF_8);
     return new Staging(
         staged.getStagingLocation(),
