@@ -2,7 +2,7 @@
 
 A model that had written none of the code reviewed commit f899434, and then the later changes to bounds, streams, handover and recovery.
 It did not read most of the id indexing in e71c219, which only the end-to-end jobs below cover.
-An earlier review had not read the kernels. [library-assumptions.md](library-assumptions.md) has the checks of Netty, Parquet, S3 and `.npy`.
+An earlier review had not read the kernels. [code-review.md](code-review.md) has a later one, of the whole code.
 
 ## Caveats and silent defaults
 

@@ -78,3 +78,19 @@ and the graph with 495 million vertices (14.4 s at fceffb7) were not repeated.
 
 The 24-worker rehearsal found that [pushes between hosts](early-replicas.md#pushes-stay-within-a-host) tripled the replication time. Runs on one
 machine, and on machines with one or four workers, had not shown that.
+
+## Panel bounds, bounded sends and the cost of moves, together
+
+Three machines with 8 workers each, `rotating`, 90 million edges and 15 million points, seed 78. The commits alternated, each run on new JVMs.
+All k-means results had equal checksums, and all ranks were within an estimated 2.3e-7 of one barrier run's.
+
+| Seconds | 2a77784 | 38213e4 |
+|---|---|---|
+| k-means, whole job | 74.9, 75.0, 80.4 | 75.8, 65.8, 71.4 |
+| Its import, with replication | 22.1, 26.2, 21.2 | 22.8, 24.0, 21.5 |
+| PageRank iteration, the JVMs' first job | 6.3, 6.0, 8.0 | 8.8, 5.1, 9.0 |
+| Later, partial | 3.36, 2.21, 2.77 | 3.36, 1.98, 2.14 |
+| Barrier, as the job after that | 2.39, 2.79, 2.72 | 2.73, 2.34, 2.14 |
+
+The partial run was the second job in the first pair, and the third in the others. The loopback throughput that bounded sends cost does not
+show in replication. On cold JVMs, PageRank still moved 32 to 89 partitions.
