@@ -71,6 +71,20 @@ Two more cases were found by reading and guarded without a reproduction: a crash
 
 A forced election would have cleared the count of running requests without an exit, but Ratis accepts that request only from a log that ends in the current term. One bug was ours: a joining member exited on an unchecked gRPC exception.
 
+## A recovery thread that outlived its member
+
+`RaftFuzzTest` with seed 818 and five members failed after 39 faults. A member that had started twice on an empty disk stayed at term 0 and logged nothing. The first guesses, a blocked Ratis client call or a recent change to reads or joins, were wrong.
+
+`RatisLog.close` does not wait for the recovery thread, and a closed Ratis server still returns its division. The first start's thread waited for a status behind a cut, resumed together with the second start's, and both wrote `identity.tmp`. The running member lost the rename and terminated with `NoSuchFileException`. The test did not log terminations, so for that run the cause is inferred from its disks. An instrumented run then logged this exception, and `RaftCluster` now logs every termination.
+
+| Option | Outcome |
+|---|---|
+| A unique temporary file | Not built. The closed member would still overwrite its successor's identity. |
+| Interrupt and join the thread in `close` | Not built. Its wait for statuses is not interruptible, so an unreachable peer would delay a shutdown by seconds. |
+| `RaftDirectory` rejects writes and deletions after `close`, which waits for a running one | Chosen. With both threads released at once, 4 of 20 second starts terminated without it, and 0 of 20 with it. |
+
+`RatisLogTest.recoveryDoesNotWriteToTheDataDirectoryAfterClose` fails without the fix. A thread that wrote its identity just before `close` can still send one join request. The leader admits only an identity that answers appends, so that request times out, as after a crash during a join.
+
 ## Faults on real processes
 
 Three coordinators and two workers on one overloaded machine, with a client that imported small datasets without pause. After each fault, every acknowledged dataset had to exist.

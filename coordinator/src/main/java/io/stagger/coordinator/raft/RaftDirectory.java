@@ -16,7 +16,7 @@ import org.apache.ratis.util.FileUtils;
 
 /**
  * A coordinator's locked data directory: the file {@code identity}, and one Ratis storage directory
- * for each identity. A damaged log stays in place until its replacement has joined.
+ * for each identity. A damaged log stays in place until its replacement has joined. Thread-safe.
  */
 final class RaftDirectory implements Closeable {
   private static final String STORAGE_PREFIX = "raft-";
@@ -42,7 +42,8 @@ final class RaftDirectory implements Closeable {
         : Optional.empty();
   }
 
-  void writeIdentity(PeerIdentity identity) throws IOException {
+  synchronized void writeIdentity(PeerIdentity identity) throws IOException {
+    checkOpen();
     Files.createDirectories(getStorageDirectory(identity));
     FileOperations.writeAtomically(
         root.resolve("identity"), (identity.value() + "\n").getBytes(UTF_8));
@@ -61,7 +62,8 @@ final class RaftDirectory implements Closeable {
     return root.resolve(STORAGE_PREFIX + identity.value());
   }
 
-  void deleteStorageExcept(PeerIdentity identity) throws IOException {
+  synchronized void deleteStorageExcept(PeerIdentity identity) throws IOException {
+    checkOpen();
     try (DirectoryStream<Path> directories = Files.newDirectoryStream(root, STORAGE_PREFIX + "*")) {
       for (Path directory : directories) {
         if (!directory.equals(getStorageDirectory(identity))) {
@@ -71,8 +73,15 @@ final class RaftDirectory implements Closeable {
     }
   }
 
+  /** {@link MemberRecovery} can outlive {@link #close}, when another member may hold the lock. */
+  private void checkOpen() throws IOException {
+    if (!lockFile.isOpen()) {
+      throw new IOException("data directory %s is closed".formatted(root));
+    }
+  }
+
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     lockFile.close();
   }
 }

@@ -22,9 +22,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.NetUtils;
 import org.awaitility.core.ConditionFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Members with real sockets and disks, whose state is the list of their applied entries. */
 final class RaftCluster implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftCluster.class);
+
   static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
   static final int SNAPSHOT_INTERVAL = 16;
 
@@ -37,6 +41,12 @@ final class RaftCluster implements AutoCloseable {
 
     Member(RaftSettings settings) throws IOException {
       log = new RatisLog(settings, eventLoop);
+      var _ =
+          log.getTermination()
+              .exceptionally(cause -> {
+                LOG.error("Member {} has terminated", settings.nodeId(), cause);
+                return null;
+              });
     }
 
     CompletableFuture<byte[]> appendEntry(String entry) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.api.ErrorCode;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -199,6 +201,31 @@ class RatisLogTest {
         .until(() -> !old.log.getStatus().voting());
     cluster.stopMember(follower);
     waitUntil(() -> old.entries.equals(List.of("first", "joined")));
+  }
+
+  /** A successor may have locked the directory, and would lose its identity file. */
+  @Test
+  void recoveryDoesNotWriteToTheDataDirectoryAfterClose() throws IOException {
+    cluster = new RaftCluster(root, 5);
+    cluster.commitEntry("first");
+    int follower = (cluster.waitForLeader() + 1) % 5;
+    int unresponsivePeer = (follower + 1) % 5;
+    cluster.stopMember(follower);
+    cluster.wipeDisk(follower);
+    // Only the restarted follower uses the new address, where its status request blocks.
+    cluster.assignNewAddress(unresponsivePeer);
+    try (var listener =
+        new ServerSocket(cluster.getPort(unresponsivePeer), 0, InetAddress.getLoopbackAddress())) {
+      cluster.startMember(follower);
+      try (var _ = listener.accept()) {
+        cluster.stopMember(follower);
+        cluster.wipeDisk(follower);
+      }
+    }
+    waitUntil(() ->
+        Thread.getAllStackTraces().keySet().stream()
+            .noneMatch(thread -> thread.getName().equals("raft-recovery")));
+    assertThat(cluster.getDirectory(follower)).doesNotExist();
   }
 
   @Test
