@@ -92,6 +92,24 @@ class PartitionBoundsTest {
   }
 
   @Test
+  void rowSearchFollowsPanelSearchWithMoreCentroidsThanTileRows() {
+    KMeansFixture fixture = KMeansFixture.generate(PointShape.TOPICS, 1200, 128);
+    PointPartition partition = fixture.splitPoints(1200).getFirst();
+    float[][] centroids = Arrays.copyOf(fixture.points(), 600);
+    CentroidIndex index = KMeansFixture.createIndex(centroids, KERNEL);
+    SearchScratch scratch = SearchScratch.create(KERNEL, partition.dimensionCount());
+    int[] panelLabels = new int[partition.rowCount()];
+    int[] rowLabels = new int[partition.rowCount()];
+
+    createBounds(true, partition, index.groups, KERNEL).updateLabels(index, panelLabels, scratch);
+    scratch.rowSearch().labelRows(partition, index, rowLabels);
+
+    assertThat(rowLabels)
+        .isEqualTo(panelLabels)
+        .isEqualTo(LloydReference.computeClustering(fixture.points(), centroids, 0).labels());
+  }
+
+  @Test
   void seededRunSelectsPanelBoundsAndWarmStartKeepsGroups() {
     KMeansFixture fixture = KMeansFixture.generate(PointShape.TOPICS, 4000, 64);
     JobParameters seeded = KMeansFixture.createSeededParameters(256, 6, 1);
