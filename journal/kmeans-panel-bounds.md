@@ -101,3 +101,10 @@ These were variants of the prototype, and were not committed.
 | A level range of 0.2 or 0.5 upper bounds instead of 0.3 | -2 to +3% |
 
 Four digits in a float64 would have an error bound of 8.6%, not the 5% first estimated. Wrapping integer multiplications hold no more digits than 16-bit lanes do.
+
+## A shared batch failed jobs
+
+The two searches first shared one `ScoreBatch`. The scorer reads up to five entries past the selected rows, so a centroid index that a panel search
+had left there made a later row search fail its job. That needs k above the tile size, and a slice that is rebuilt on the model before the first panel
+round. No test had panel bounds with more than 273 centroids; the fault check on real machines found it. Each search has its own batch since 659e1e2.
+After that, 40 randomized jobs with k from 513 to 2,100 and 64 to 800 dimensions, with handovers and lost caches, matched the reference.
