@@ -90,8 +90,12 @@ public final class JobTermination {
     JobSpec spec = job.getSpec();
     Manifest result = JobStage.getLastStage(job).getRecord().getResult();
     if (spec.hasExport()) {
-      if (!spec.getExport().getLatestRound() && !spec.getExport().getStaged()) {
-        recordExport(spec.getExport().getSourceJobId());
+      JobRecord source = jobs.findJob(spec.getExport().getSourceJobId());
+      // A result that was exported before could otherwise expire ahead of the confirmation.
+      if (source != null
+          && !spec.getExport().getLatestRound()
+          && (!spec.getExport().getStaged() || source.getExportVersion() > 0)) {
+        recordExport(source.getId());
       }
     } else if (spec.getAlgorithm().isEmpty()) {
       state.addDataset(

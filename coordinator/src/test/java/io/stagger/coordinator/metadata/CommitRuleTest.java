@@ -86,15 +86,30 @@ class CommitRuleTest {
     LogEntry.Builder confirmation = LogEntry.newBuilder().setConfirmExport(jobId);
     assertThat(applyEntry(confirmation).getErrorCode()).isEqualTo("CONFLICT");
     completeJob(jobId);
+    completeStagedExport();
+    assertThat(state.getJobs().getJob(jobId).getExportVersion()).isZero();
+
+    applyEntry(confirmation);
+    assertThat(state.getJobs().getJob(jobId).getExportVersion()).isPositive();
+  }
+
+  @Test
+  void aRepeatedStagedExportRenewsRetentionBeforeItsConfirmation() {
+    completeJob(jobId);
+    applyEntry(LogEntry.newBuilder().setConfirmExport(jobId));
+    long firstVersion = state.getJobs().getJob(jobId).getExportVersion();
+
+    completeStagedExport();
+
+    assertThat(state.getJobs().getJob(jobId).getExportVersion()).isGreaterThan(firstVersion);
+  }
+
+  private void completeStagedExport() {
     JobSpec.Builder export = JobSpec.newBuilder();
     export.getExportBuilder().setSourceJobId(jobId).setStaged(true);
     String exportId = applyEntry(LogEntry.newBuilder().setSubmitJob(export)).getJobId();
     startAttempt(exportId, StageKind.STAGE_KIND_EXPORT);
     completeJob(exportId);
-    assertThat(state.getJobs().getJob(jobId).getExportVersion()).isZero();
-
-    applyEntry(confirmation);
-    assertThat(state.getJobs().getJob(jobId).getExportVersion()).isPositive();
   }
 
   private void completeJob(String id) {
