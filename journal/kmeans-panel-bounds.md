@@ -108,3 +108,16 @@ The two searches first shared one `ScoreBatch`. The scorer reads up to five entr
 had left there made a later row search fail its job. That needs k above the tile size, and a slice that is rebuilt on the model before the first panel
 round. No test had panel bounds with more than 273 centroids; the fault check on real machines found it. Each search has its own batch since 659e1e2.
 After that, 40 randomized jobs with k from 513 to 2,100 and 64 to 800 dimensions, with handovers and lost caches, matched the reference.
+
+## On 24 workers
+
+The `box` nightly under `rotating` took 57 s at e7301c0, against 43 s at 12f8ae8 some hours earlier, and T1 rose from 1.09 to 1.21. Unchanged
+tasks, such as the model update, were also 25% slower. So the commits were alternated, with k-means as each new cluster's first job under `rotating`:
+
+| Commit | Seconds | Map seconds a worker | `waitFraction` |
+|---|---|---|---|
+| 2a77784 | 63.6, 60.3, 50.9 | 49.7, 47.5, 39.0 | 0.144, 0.136, 0.152 |
+| 659e1e2 | 65.5, 62.9, 49.9 | 49.3, 48.4, 39.2 | 0.164, 0.153, 0.140 |
+
+The host explains most of the slowdown, but panel bounds gain nothing here, and a loss of a few percent is not excluded. They stay for their gain
+at 768 dimensions, and on [real machines](real-machines.md), where two of three pairs were 11 to 12% faster.

@@ -62,3 +62,15 @@ and at most 0.1% during the point shapes after `topics`. No run was repeated.
 
 The sweep reached 37% of memory bandwidth, against 44% at 3669d20. Seed, host and code all differ, and the cause was not isolated.
 The time limit ended the series before `far-from-origin` at 1 million points.
+
+## At 659e1e2
+
+Seed 3001, on 16 vCPUs of family 26. Fault tests and a build filled the other 16 from about the end of run 1, which slowed every system.
+
+| Run | PageRank | k-means | Baseline PageRank | Baseline k-means | NetworKit | scikit-learn |
+|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 4.95 | 11.45 | 11.05 | 21.50 | 26.7 | 41.6 |
+| 2 | 8.11 | 17.27 | 19.12 | 28.80 | 37.1 | 43.6 |
+| 3 | 8.39 | 16.94 | 17.54 | 28.24 | 36.8 | 44.4 |
+
+The machine differs from that of 12f8ae8, so the higher ratios are no measure of the changes between the two.
