@@ -135,7 +135,10 @@ final class PeerRequestFilter {
       throws IOException {
     checkLeader(request.getServerRequest(), request.getLeaderTerm());
     try {
-      AppendEntriesReplyProto reply = server.appendEntries(request);
+      AppendEntriesReplyProto reply =
+          isInConfiguration(server)
+              ? server.appendEntries(request)
+              : appendWhileJoining(server, request);
       directorySync.syncIfChanged(reply.getTerm());
       return reply;
     } catch (IOException | RuntimeException e) {
@@ -147,6 +150,26 @@ final class PeerRequestFilter {
       }
       throw e;
     }
+  }
+
+  /**
+   * The first append that is not marked as initializing starts the election timer. Ratis shuts down
+   * a member whose timer expires before it has a configuration that names it.
+   */
+  private AppendEntriesReplyProto appendWhileJoining(
+      RaftServer server, AppendEntriesRequestProto request) throws IOException {
+    AppendEntriesReplyProto reply =
+        server.appendEntries(request.toBuilder().setInitializing(true).build());
+    if (isInConfiguration(server)) {
+      // The new configuration may need this member's vote before another heartbeat arrives.
+      server.appendEntries(request.toBuilder().clearEntries().build());
+    }
+    return reply;
+  }
+
+  private boolean isInConfiguration(RaftServer server) throws IOException {
+    return server.getDivision(RatisProperties.GROUP_ID).getRaftConf().getPeer(identity.toPeerId())
+        != null;
   }
 
   private InstallSnapshotReplyProto handleSnapshot(

@@ -97,8 +97,12 @@ class PeerRequestFilterTest {
 
   @BeforeEach
   void startFollower() throws IOException {
-    var credentials = ClusterCredentials.generate(root, List.of());
-    Path storage = Files.createDirectories(root.resolve("data/storage"));
+    startServer(root, FOLLOWER, LEADER);
+  }
+
+  private void startServer(Path directory, RaftPeer... peers) throws IOException {
+    var credentials = ClusterCredentials.generate(directory, List.of());
+    Path storage = Files.createDirectories(directory.resolve("data/storage"));
     var settings =
         new RaftSettings(
             "follower",
@@ -128,7 +132,7 @@ class PeerRequestFilterTest {
         filter.filterIncoming(
             RaftServer.newBuilder()
                 .setServerId(FOLLOWER.getId())
-                .setGroup(RaftGroup.valueOf(RatisProperties.GROUP_ID, FOLLOWER, LEADER))
+                .setGroup(RaftGroup.valueOf(RatisProperties.GROUP_ID, peers))
                 .setProperties(properties)
                 .setParameters(
                     FilteredRpcType.createParameters(settings, filter, new LeadershipCheck()))
@@ -137,6 +141,29 @@ class PeerRequestFilterTest {
     server.start();
     division = server.getDivision(RatisProperties.GROUP_ID);
     assertThat(appendEntries(1, VoteGuard.EMPTY_LOG, 1)).isTrue();
+  }
+
+  /** Ratis starts the election timer in the transition to {@code RUNNING}. */
+  @Test
+  void joiningMemberStartsItsElectionTimerWithItsConfiguration() throws IOException {
+    server.close();
+    startServer(Files.createDirectory(root.resolve("joining")));
+    assertThat(division.getInfo().getLifeCycleState()).isEqualTo(LifeCycle.State.STARTING);
+
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(HEADER)
+            .setLeaderTerm(1)
+            .setPreviousLog(TermIndex.valueOf(1, 0).toProto());
+    request
+        .addEntriesBuilder()
+        .setTerm(1)
+        .setIndex(1)
+        .getConfigurationEntryBuilder()
+        .addPeers(LEADER.getRaftPeerProto())
+        .addPeers(FOLLOWER.getRaftPeerProto());
+    server.appendEntriesAsync(request.build()).join();
+    assertThat(division.getInfo().getLifeCycleState()).isEqualTo(LifeCycle.State.RUNNING);
   }
 
   @Test
