@@ -112,6 +112,16 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
     return isInConfiguration() && guard.isCaughtUp(getLastEntry());
   }
 
+  /**
+   * Returns whether the configuration that this member replaces still needs its own majority. The
+   * loss of another disk would then leave no leader, so the member must not be reported as up.
+   */
+  static boolean isJoining(RaftServer.Division division) {
+    var previousPeers = division.getRaftConf().getPreviousPeers();
+    return !previousPeers.isEmpty()
+        && previousPeers.stream().noneMatch(peer -> peer.getId().equals(division.getId()));
+  }
+
   /** Returns the term in which this member leads and has applied all earlier entries, or 0. */
   long getLeaderTerm() {
     DivisionInfo info = getDivision().getInfo();
@@ -123,7 +133,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
     DivisionInfo info = getDivision().getInfo();
     RaftPeerId leaderId = info.getLeaderId();
     return new RaftStatus(
-        isVoting(),
+        isVoting() && !isJoining(getDivision()),
         leader,
         leaderId == null ? null : PeerIdentity.of(leaderId).getNodeId(),
         info.getCurrentTerm(),

@@ -150,20 +150,35 @@ class PeerRequestFilterTest {
     startServer(Files.createDirectory(root.resolve("joining")));
     assertThat(division.getInfo().getLifeCycleState()).isEqualTo(LifeCycle.State.STARTING);
 
+    appendConfiguration(1, List.of(LEADER));
+    assertThat(division.getInfo().getLifeCycleState()).isEqualTo(LifeCycle.State.RUNNING);
+  }
+
+  @Test
+  void memberIsJoiningUntilTheJointConfigurationEnds() throws IOException {
+    appendConfiguration(1, List.of(LEADER));
+    assertThat(RaftMember.isJoining(division)).isTrue();
+    appendConfiguration(2, List.of());
+    assertThat(RaftMember.isJoining(division)).isFalse();
+    appendConfiguration(3, List.of(LEADER, FOLLOWER));
+    assertThat(RaftMember.isJoining(division)).isFalse();
+  }
+
+  private void appendConfiguration(long index, List<RaftPeer> oldPeers) throws IOException {
     var request =
         AppendEntriesRequestProto.newBuilder()
             .setServerRequest(HEADER)
             .setLeaderTerm(1)
-            .setPreviousLog(TermIndex.valueOf(1, 0).toProto());
+            .setPreviousLog(TermIndex.valueOf(1, index - 1).toProto());
     request
         .addEntriesBuilder()
         .setTerm(1)
-        .setIndex(1)
+        .setIndex(index)
         .getConfigurationEntryBuilder()
         .addPeers(LEADER.getRaftPeerProto())
-        .addPeers(FOLLOWER.getRaftPeerProto());
+        .addPeers(FOLLOWER.getRaftPeerProto())
+        .addAllOldPeers(ProtoUtils.toRaftPeerProtos(oldPeers));
     server.appendEntriesAsync(request.build()).join();
-    assertThat(division.getInfo().getLifeCycleState()).isEqualTo(LifeCycle.State.RUNNING);
   }
 
   @Test
