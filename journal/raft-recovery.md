@@ -101,3 +101,12 @@ Three coordinators and two workers on one overloaded machine, with a client that
 None of 630 datasets was lost. In the 8 faults that hit the leader alone, a new one answered after 0.9 to 2.3 s. The paused process rejoined without a restart. On a 320 KiB file system, a coordinator exited with "No space left on device", and caught up once it had space.
 
 Power loss itself was not part of this run.
+
+## Two windows of a join
+
+Both appeared only on overloaded cores.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A joining member stopped itself (fuzz seed 886). | Inferred from its disk and Ratis's source: a heartbeat started its election timer before its configuration entry arrived. | Appends count as initializing until then (6f9dbbb). Waiting for the next heartbeat instead would withhold a vote that the new configuration may need. |
+| `OutageTest` ended without a leader. | A replacement was reported as up during the joint configuration. The leader's disk was lost next, so the old configuration had no majority. | It is up only once its log has the final configuration (b9482cc). Voting is unchanged. |
