@@ -69,12 +69,26 @@ Three coordinators, six workers and four clients, on a shared 32-core machine. F
 | 706 and 713 together, commit 8f9121b, like seed 701 | 45 | 415 | 169 | 570 | 604 | None |
 | 707, commit 8f9121b, four workers with three threads | 31 | 167 | 76 | 229 | 227 | None |
 | 708 and 714 together, commit 8f9121b, coordinator faults on three and five coordinators | 67 | 323 | 123 | 471 | 256 | None |
+| 800 and 801 together, commit 2a77784 | 96 | 912 | 294 | 1,211 | 817 | None |
+| 802, commit dea7579; from here on, with S3 outages, string ids, points in Parquet and small splits | 30 | 259 | 137 | 338 | 713 | N twice |
+| 806, commit f4c63a0, patched to run only S3 clients and S3 outages, and to excuse N | 40 | 169 | 72 | 227 | 306 | O: one read, reported twice |
+| 802 and 806 together, commit 9f19a8a, without that excuse | 70 | 401 | 183 | 534 | 816 | None |
+| 803, 807, 812 to 814, 816, 817 and 824 together, commits up to e7301c0; from 814 on, with panel bounds | 247 | 1,780 | 861 | 2,396 | 5,101 | None |
+| 850 to 852 together, commit 96bd413, stopped | 55 | | | | | No hang or exit; the histories were not checked |
+| 872, 875, 876, 878 and 879 together, commit 659e1e2, one host | 111 | 1,403 | 586 | 1,817 | 2,011 | None |
+| 877, commit 659e1e2, one host, four workers with three threads | 16 | 327 | 135 | 442 | 494 | R |
+| 853 to 855 together, commit 659e1e2, stopped | 106 | | | | | No hang or exit; the histories were not checked |
+| 877, 880 to 884 and 889 together, commit 3e719f1 | 220 | 1,743 | 807 | 2,282 | 3,011 | None |
+| 887 and 888 together, commit 3e719f1, stopped | 44 | | | | | No hang or exit; the histories were not checked |
+| 890 to 893 together, commit 6f9dbbb; three of them with coordinator faults | 205 | 1,361 | 546 | 1,773 | 1,772 | None |
+| 895 to 898 together, commit b9482cc, likewise | 100 | 773 | 349 | 1,026 | 949 | None |
 
 Seeds 51 to 73 ran three at a time on six cores. The stopped ones gave way to a newer commit, so they lack the final phase, and their
 unread results and running jobs are unchecked. Pruning was on in every run; the history does not record how much it skipped.
 
 From seed 650 on, cluster directories were on a tmpfs, where a sync takes no time. Seed 651 recorded no fault, because its S3 server
-had no anonymous identity yet.
+had no anonymous identity yet. Nor did seeds 870, 871, 873 and 874, on other virtual machines: no node in a network namespace reached
+another there. The cause was not found, so those machines ran only with `STAGGER_SKIP_NAMESPACES=1`.
 
 The first start of seed 8 recorded nothing: its client was a newer build than the cluster, which rejected it. Nor did that of seed 41, whose
 recorder did not pass `weighted` to an import.
@@ -94,9 +108,13 @@ recorder did not pass `weighted` to an import.
 | K | An export on the workers was refused while three of four workers were down. The result was read later. | The client exited with code 3, "certainly not accepted", for a complete job. It now waits out the shortage. The first guess was a checker bug, since that export is a job; review rejected the exemption (43a2296). |
 | L | A job on S3 failed every retry with status 500. | A harness bug: two concurrent SeaweedFS servers shared Unix sockets in `/tmp`, so one created its volumes in the other. Each now has its own `/tmp`. |
 | M | A follower exited 2 s after it had caught up, with `lastWrittenIndex == 6307` at entry 6309. | Ratis moves its log writer back to the index of an installed snapshot, even if the log is longer. The follower now commits the matching entries, so Ratis skips the snapshot (b997735). The log level hid the installation itself; `PeerRequestFilterTest` gives the same exception without the fix. Truncating the log was rejected, because it could drop acknowledged entries. |
+| N | Half a second of connection resets to S3 failed an import or an export, mostly as bad input. | The SDK's default is three attempts within a second. Requests now retry for at least 31 s (9f19a8a). The first plan was to excuse errors during an outage, since input files must stay readable. That rule was never committed, because P4 says that a cut only delays. |
+| O | A result expired although its only export had failed. | The cluster counted an export before the client had published it. The client now confirms the publication (c5a07a6). A code review found the same bug. |
+| R | A result had expired 10 exports after its second export. Both exports were published. | The fix of O brought back E: the end of the second export's job applied retention before the client's confirmation (3e719f1). A second export with `--round latest` can still expire in this way. |
 
 A model that had not written them reviewed the corrections of D, H and I, and found each as strict as before. For D, a seeded round must
 now descend from the fault-free job's initial centroids. Those must be input points, and are part of the digest that all final results share.
+Another model also reviewed the added workloads and faults of c2fafa7 and 38213e4, which change no rule.
 
 ## Which paths the runs reach
 
@@ -105,6 +123,8 @@ now descend from the fault-free job's initial centroids. Those must be input poi
 | Reassignment | At 8f9121b, 528 k-means and 186 PageRank jobs reported it; 778 and 777 completed. Workers logged 349 reassignments for speed in graph jobs. |
 | Pruning, and moved caches | Flight Recorder's method timing on one worker for 15 s: 1,645 calls of `updateLabels`, 1,081 of `flagUnconfirmedRows` and 156 of `restoreCache` |
 | Pushes, graph handovers, handovers of unread points, export relays | JaCoCo on the simulator's straggler seeds, up to 12f8ae8: every line of `ReplicaPusher`, `LoadBalancer`, `UnreadSlices` and `ExportCollector` ran. |
+| Pushes within a host, and handovers of unread points | JaCoCo on the workers of the [large jobs](#large-jobs-on-one-host), at dea7579: every line of both classes ran. |
+| Panel bounds | JaCoCo on 20 simulator seeds: 60 of the 65 lines of `PanelBounds`. Method timing on one worker of seed 814 for 15 s: 87 searches and 11 encodings for a move. |
 | S3 | 32 complete jobs at 8f9121b. Seeds 652 to 654 passed although no worker touched S3: the bucket was outside the allowed roots, so the client uploaded and downloaded. Only the node logs showed that. |
 
 ## Fuzzing the replicated log
@@ -124,8 +144,22 @@ timeout, so their seeds do not carry over. [raft-recovery.md](raft-recovery.md) 
 | cd58575 | 2 | 217 | Passed, one with the seed of the fifth row. |
 | b997735 | 1 | 2 | Seed 700, on saturated cores: the leader applied only 19 entries in 80 s, while its followers applied 2,855. |
 | 8f9121b | 2 | 407 | Passed, with seed 700 on the same cores under a similar load, and seed 701. |
+| dea7579 | 1 | 45 | Seed 804: a closed member was still installing a snapshot. Closing now waits for the running request (2c1fb6d). |
+| 2c1fb6d | 2 | 412 | Passed, with seed 804 and, with reads added, seed 809. |
+| 38213e4 | 1 | 39 | Seed 818, five members: one never joined. The recovery thread of its closed predecessor had renamed the same `identity.tmp`. A closed data directory now rejects writes (96bd413). |
+| 96bd413, 659e1e2 | 2 | 388 | Passed, with seeds 818 and 856. |
+| 3e719f1 | 1 | 198 | Passed, with seed 885. |
+| 3e719f1 | 1 | 83 | Seed 886, five members: a joining member stopped itself. Inferred from its disk and Ratis's source: its election timer expired before it had a configuration that names it. The timer now starts with that configuration (6f9dbbb). |
+| 6f9dbbb | 2 | 365 | Passed, with seeds 886 and 894, at a lower load. |
+| b9482cc | 2 | 187 | Passed, with seeds 900 and 901. |
 
-The last two rows ran `RaftFuzzTest` itself. The first guess for the stall was a deadlock at the first snapshot. In fact Ratis's
+The failures of seeds 804 and 818 need a restart within one process. For seed 818, a blocked request was one of the guesses. A copy
+that logged terminations and injected only empty disks and cuts showed the exception once in about 1,000 faults.
+
+The test's reads do not reach a deposed leader: with the confirmation of leadership removed, seed 810 still passed. A cut blocks only one
+member's port, so a leader keeps its outgoing connections. `RatisLogTest` has the directed case.
+
+From b997735 on, the rows ran `RaftFuzzTest` itself. The first guess for the stall of seed 700 was a deadlock at the first snapshot. In fact Ratis's
 `submitClientRequestAsync` waits for its client thread, so each append blocked the event loop, and each applied entry needs a turn of that loop.
 The loop managed 44 appends a second against up to 83 proposed, so its queue kept growing. Thread dumps of a second run showed both waits.
 A dedicated thread now submits the requests (8f9121b).
@@ -178,6 +212,33 @@ Both gave the same bytes as a fault-free barrier job without pruning.
 
 At 8440ba1, `--output-on-workers --overwrite` waited for a machine that was down for 16 s. All five machines then had the new output alone.
 
+Seed 860 ran three times with one fault plan: 10 workers, rotating stragglers, three pauses, three partitions, power loss twice on one machine
+and twice on all, and the replacement of a destroyed worker's machine. Then PageRank on 30 million edges and k-means on 2 million points with
+k = 2,000 were submitted. All machines lost power just after the acceptance, the inputs were deleted, and a coordinator's machine was
+destroyed while both jobs ran.
+
+| Commit | Complete jobs | With reassignment | Results | Intermediate rounds | Large jobs, against barrier jobs without pruning |
+|---|--:|--:|--:|--:|---|
+| 96bd413 | 89 | 60 | 146 | 442 | PageRank matched. **k-means failed** with an `ArrayIndexOutOfBoundsException`. |
+| 659e1e2 | 99 | 64 | 159 | 472 | Both matched. |
+| 3e719f1 | 83 | 55 | 137 | 407 | Both matched. |
+| 6f9dbbb, seed 861 | 61 | 29 | 120 | 299 | Both matched. PageRank completed before the last fault. |
+
+Seed 861 had a shorter plan of 10 faults. It replaced a coordinator's machine instead of a worker's, and then destroyed the leader's.
+
+The row search and the panel search of a thread shared one array of selected rows, past whose count the scorer reads. After a panel search it
+held centroid indexes, which can exceed a tile's 512 rows. So the failure needs k above 512, a full tile, and a slice that is taken over in the
+first round with panel bounds. No other workload had the first two, and a larger dimension count did not make the simulator reach it.
+A kill in round 2 failed three of three local jobs, and none of three with separate arrays (659e1e2).
+
+The first run also reported three results as expired after 17, 18 and 19 exports. Three large results had been exported outside the history,
+which gives the documented 20. The later runs export them after the last final phase; another model found that as strict.
+
+## Large jobs on one host
+
+A script ran k-means on 2 million points and PageRank on 30 million edges, on six workers with stragglers. Just after a worker logged a push
+or a reassignment, it killed or paused a worker. At three commits up to 5fb2b12, all 30 jobs, with 28 faults, matched a barrier job without pruning.
+
 ## Runs of the real-process tests
 
 | Run | Outcome |
@@ -188,6 +249,7 @@ At 8440ba1, `--output-on-workers --overwrite` waited for a machine that was down
 | Fourth, on two cores that other processes also used | 50 of 50 passed, in 10 min 22 s. |
 | Fifth, likewise, with k = 32 instead of 256, and without C2 in coordinators and the test JVM | 50 of 50 passed, in 7 min 52 s. The target is 7 min. The two changes were not timed separately. |
 | Sixth, commit e0c2657 | 50 of 50 passed. |
+| Commit 3e719f1, on two cores | `OutageTest` failed. A replacement coordinator reported `UP` during the joint configuration, and the loss of the leader's disk then left no leader. It now reports `UP` once the join has ended (b9482cc). |
 
 ## `PartialPublishTest` under overload
 
@@ -221,9 +283,12 @@ as a copy. The file is now exempt only once it has been seen synced.
 
 ## Not covered
 
+- Commit b9482cc on real machines.
 - Overflow of the 256 MiB send queue: these workloads send a few megabytes.
-- More than 41 simulated or 35 real workers. At 8f9121b, only the simulator had more than 10, and so export relays.
-- Faults of the S3 server, Amazon S3, and points in Parquet.
-- Outside the simulator: pushes within a host, and the handover of unread points.
+- More than 41 simulated or 35 real workers. Since 8f9121b, only the simulator has had more than 10, and so export relays.
+- Amazon S3, error responses such as 503, a crash of the S3 server, and outages above 16 s.
+- Random faults at k above 273 or with full tiles. Only the few large jobs above have the nightly's shape.
+- In recorded histories: `stagger run`, `--warm-start`, `--rounds`, deadlines, deletions, and imports of stored datasets.
+- Reads from a deposed leader, and staging directories that an export leaves. Only directed tests check them.
 - User algorithms with logic of their own: the jar delegates to PageRank and k-means.
 - Loss of unsynced writes, which only the simulator and real machines inject.
