@@ -1,0 +1,101 @@
+package io.stagger.worker.runtime;
+
+import io.stagger.api.result.ResultCodec;
+import io.stagger.api.result.ResultPart;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.worker.stage.StageBlocks;
+import io.stagger.worker.stage.StageControl;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Makes the blocks of a global round durable and commits its manifest, beside the tasks. */
+public final class Checkpointer {
+  private static final int REPLICA_CANDIDATE_COUNT = 8;
+
+  /** A worker's results can exceed the limit of one block, and each is encoded on the heap. */
+  private static final long MAX_RESULT_BLOCK_BYTES = 64 << 20;
+
+  private final Topology topology;
+  private final FailureDetector detector;
+  private final TaskExecutor executor;
+  private final StageBlocks blocks;
+  private final StageControl control;
+
+  Checkpointer(
+      Topology topology,
+      FailureDetector detector,
+      TaskExecutor executor,
+      StageBlocks blocks,
+      StageControl control) {
+    this.topology = topology;
+    this.detector = detector;
+    this.executor = executor;
+    this.blocks = blocks;
+    this.control = control;
+  }
+
+  /** Encodes a block for the commit {@code sequence}, and stores it here and on a replica. */
+  public void writeBlock(
+      long sequence, Callable<MemorySegment> encoder, Consumer<BlockRef> onDurable) {
+    executor.submitTask(
+        TaskExecutor.Priority.URGENT,
+        "encode block",
+        encoder,
+        content ->
+            blocks.write(blocks.createBlockId(sequence), content, chooseHolders(), onDurable));
+  }
+
+  /** Writes {@code parts} as result blocks, one at a time. Without parts, calls back at once. */
+  public void writeResultBlocks(
+      long sequence, List<ResultPart> parts, Consumer<List<BlockRef>> onDurable) {
+    if (parts.isEmpty()) {
+      onDurable.accept(List.of());
+      return;
+    }
+    int partCount = countPartsOfFirstBlock(parts);
+    writeBlock(
+        sequence,
+        () -> ResultCodec.encode(parts.subList(0, partCount)),
+        first ->
+            writeResultBlocks(
+                sequence,
+                parts.subList(partCount, parts.size()),
+                rest -> onDurable.accept(Stream.concat(Stream.of(first), rest.stream()).toList())));
+  }
+
+  /** Commits a global round. {@code onOutcome} is that of {@link StageControl#commit}. */
+  public void commitRound(Manifest manifest, boolean isFinal, Consumer<Boolean> onOutcome) {
+    control.commit(
+        isFinal ? CommitKind.COMMIT_KIND_FINAL : CommitKind.COMMIT_KIND_CHECKPOINT,
+        manifest,
+        onOutcome);
+  }
+
+  private static int countPartsOfFirstBlock(List<ResultPart> parts) {
+    long byteCount = 0;
+    for (int index = 0; index < parts.size(); index++) {
+      byteCount += parts.get(index).values().content().byteSize();
+      if (index > 0 && byteCount > MAX_RESULT_BLOCK_BYTES) {
+        return index;
+      }
+    }
+    return parts.size();
+  }
+
+  private int[] chooseHolders() {
+    int localWorker = topology.getLocalWorker();
+    int replica =
+        IntStream.range(0, REPLICA_CANDIDATE_COUNT)
+            .map(ordinal -> blocks.chooseReplicaMember(localWorker, ordinal))
+            .filter(detector::isResponsive)
+            .findFirst()
+            .orElseGet(() -> blocks.chooseReplicaMember(localWorker, 0));
+    return IntStream.of(localWorker, replica).distinct().toArray();
+  }
+}

@@ -1,0 +1,86 @@
+package io.stagger.worker.runtime;
+
+import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.worker.stage.PartitionGroups;
+import io.stagger.worker.stage.Placement;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+
+/**
+ * The workers of an attempt as a grid. Its rows are the partition groups. A <em>column</em> has one
+ * worker of each group, so a worker that talks to its row and its column has O(sqrt(N)) peers.
+ */
+public final class Topology {
+  private final List<WorkerInfo> workers;
+  private final int localWorker;
+  private final Supplier<Placement> placement;
+  private final PartitionGroups groups;
+
+  public Topology(List<WorkerInfo> workers, int localWorker, Supplier<Placement> placement) {
+    this.workers = workers;
+    this.localWorker = localWorker;
+    this.placement = placement;
+    groups = new PartitionGroups(workers);
+  }
+
+  public int getLocalWorker() {
+    return localWorker;
+  }
+
+  /** Counts lost workers too. */
+  public int getWorkerCount() {
+    return workers.size();
+  }
+
+  public WorkerInfo getWorker(int worker) {
+    return workers.get(worker);
+  }
+
+  public long countThreads() {
+    return workers.stream().mapToLong(WorkerInfo::getThreadCount).sum();
+  }
+
+  public Placement getPlacement() {
+    return placement.get();
+  }
+
+  public boolean isLive(int worker) {
+    return getPlacement().isLive(worker);
+  }
+
+  public int getGroupCount() {
+    return groups.getGroupCount();
+  }
+
+  public int getGroup(int worker) {
+    return groups.getGroup(worker);
+  }
+
+  /** Returns the workers of {@code group}, which are consecutive, lost ones included. */
+  public int[] listGroupWorkers(int group) {
+    return groups.listMembers(group);
+  }
+
+  /** Returns the index of {@code worker} within its group. */
+  public int getColumn(int worker) {
+    return worker - listGroupWorkers(getGroup(worker))[0];
+  }
+
+  /** Returns the worker of {@code group} in {@code column}. Columns wrap in a smaller group. */
+  public int getColumnWorker(int group, int column) {
+    return findColumnWorker(group, column, _ -> true);
+  }
+
+  /** Returns the first usable worker of {@code group} from {@code column} on, or -1 if none is. */
+  public int findColumnWorker(int group, int column, IntPredicate isUsable) {
+    int[] candidates = listGroupWorkers(group);
+    for (int offset = 0; offset < candidates.length; offset++) {
+      int worker = candidates[(column + offset) % candidates.length];
+      if (isUsable.test(worker)) {
+        return worker;
+      }
+    }
+    return -1;
+  }
+}
