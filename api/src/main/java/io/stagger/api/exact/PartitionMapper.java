@@ -12,7 +12,20 @@ import java.util.function.BiConsumer;
 public interface PartitionMapper<M> {
   /** Returns a mapper without a cache. {@code mapFunction} adds its sums to an empty table. */
   static <M> PartitionMapper<M> of(BiConsumer<M, RowTable> mapFunction) {
-    return new UncachedMapper<>(mapFunction);
+    return new PartitionMapper<>() {
+      private RowTable sums = new RowTable();
+
+      @Override
+      public void map(M model) {
+        sums = new RowTable();
+        mapFunction.accept(model, sums);
+      }
+
+      @Override
+      public void combine(RowTable target) {
+        target.addAll(sums, 1);
+      }
+    };
   }
 
   /**
@@ -23,26 +36,32 @@ public interface PartitionMapper<M> {
   void map(M model);
 
   /**
-   * Adds to {@code changes} the sums of the last {@link #map}, minus the <em>combined sums</em>,
-   * which are those of the previous call, or zero. Only these changes cross the network. Several
-   * mappers may use one table at once.
+   * Adds the sums of the last {@link #map} to {@code target}, which several mappers may use at
+   * once.
    *
-   * <p>The total restarts at zero after each initialization round. A mapper with a cache therefore
-   * leaves its combined sums zero in such a round; the runtime replaces any other mapper.
+   * <p>A mapper that {@link #hasCache} also subtracts its <em>combined sums</em>: those of its
+   * previous call, or zero. It leaves them zero in an initialization round, because the total
+   * restarts at zero after each.
    */
-  void combine(RowTable changes);
+  void combine(RowTable target);
 
-  /** Returns whether {@link #map} is cheaper after a similar model, so that speculation pays. */
+  /**
+   * Returns whether this mapper keeps state between rounds. If it does not, the runtime creates a
+   * new mapper for each round, and calls {@link #map} and {@link #combine} once.
+   */
   default boolean hasCache() {
     return false;
   }
 
-  /** Encodes the cache and the combined sums for the next owner, if {@link #hasCache}. */
+  /**
+   * Encodes the combined sums, and any of the cache, for the next owner. If the result is empty,
+   * that owner recomputes them from the previous model.
+   */
   default ByteBuffer encodeCache() {
     return ByteBuffer.allocate(0);
   }
 
-  /** Like {@link #encodeCache}, but without the parts that {@link #map} can recompute. */
+  /** Returns what the runtime sends: {@link #encodeCache}, less what {@link #map} can recompute. */
   default ByteBuffer encodeMinimalCache() {
     return encodeCache();
   }

@@ -9,15 +9,14 @@ import java.util.List;
 /** Runs a job on the calling thread, with the result that a cluster gives. Use it in unit tests. */
 public final class SequentialRunner<M> {
   private final ExactRoundJob<M> job;
-  private final List<PointPartition> partitions;
-  private final List<PartitionMapper<M>> mappers;
+  private final List<IncrementalMapper<M>> mappers;
   private RowTable total = new RowTable();
   private M model;
 
   public SequentialRunner(ExactRoundJob<M> job, List<PointPartition> partitions) {
     this.job = job;
-    this.partitions = List.copyOf(partitions);
-    mappers = new ArrayList<>(partitions.stream().map(job::createMapper).toList());
+    mappers =
+        partitions.stream().map(partition -> new IncrementalMapper<>(job, partition)).toList();
     model = job.createInitialModel();
   }
 
@@ -28,14 +27,7 @@ public final class SequentialRunner<M> {
   /** Runs one round. The job must not be finished. */
   public void runRound() {
     boolean isInitialization = getStatus().phase() == Phase.INITIALIZATION;
-    for (int index = 0; index < mappers.size(); index++) {
-      PartitionMapper<M> mapper = mappers.get(index);
-      mapper.map(model);
-      mapper.combine(total);
-      if (isInitialization && !mapper.hasCache()) {
-        mappers.set(index, job.createMapper(partitions.get(index)));
-      }
-    }
+    mappers.forEach(mapper -> mapper.addChanges(model, total));
     model = job.reduceGlobal(model, total);
     if (isInitialization) {
       total = new RowTable();

@@ -7,7 +7,6 @@ import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.result.ResultPart;
 import io.stagger.api.result.ResultValues;
 import io.stagger.worker.node.StageHarness;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -26,7 +25,7 @@ class ExactRoundLimitsTest {
   })
   void failsJobWhosePhasesAreOutOfOrder(String phases, String expectedMessage) {
     HashChainJob job =
-        new HashChainJob(3, true) {
+        new HashChainJob(3, false) {
           @Override
           public ModelStatus getStatus(Model model) {
             Phase phase = Phase.valueOf(phases.split(" ", -1)[model.round()]);
@@ -60,12 +59,11 @@ class ExactRoundLimitsTest {
 
   @Test
   void grantsOnlyAsManySlicesAsFitTheCacheLimit() {
-    ByteBuffer largeCache = ByteBuffer.allocate(24 << 20);
     HashChainJob job =
         new HashChainJob(8, true) {
           @Override
-          ByteBuffer encodeWholeCache(ByteBuffer minimalCache) {
-            return largeCache;
+          int getCacheBytes() {
+            return 24 << 20;
           }
         };
     ExactScenario scenario = new ExactScenario(new StageHarness(3, 2, 8, 1), 2, 128, job);

@@ -119,8 +119,8 @@ class HashChainJob implements ExactRoundJob<HashChainJob.Model> {
     return List.of(labels);
   }
 
-  ByteBuffer encodeWholeCache(ByteBuffer minimalCache) {
-    return minimalCache;
+  int getCacheBytes() {
+    return MIN_MODEL_BYTES;
   }
 
   private static void addSums(Model model, LongStream rows, int sign, RowTable sums) {
@@ -159,14 +159,9 @@ class HashChainJob implements ExactRoundJob<HashChainJob.Model> {
 
     @Override
     public ByteBuffer encodeCache() {
-      return encodeWholeCache(encodeMinimalCache());
-    }
-
-    @Override
-    public ByteBuffer encodeMinimalCache() {
       return combinedModel == null
           ? ByteBuffer.allocate(0)
-          : encodePaddedModel(combinedModel, MIN_MODEL_BYTES);
+          : encodePaddedModel(combinedModel, getCacheBytes());
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.stagger.worker.exact.map;
 
+import io.stagger.api.exact.IncrementalMapper;
 import io.stagger.api.exact.ModelStatus.Phase;
-import io.stagger.api.exact.PartitionMapper;
 import io.stagger.api.exact.RowTable;
 import io.stagger.api.points.PointPartition;
 import io.stagger.api.result.ResultPart;
@@ -22,7 +22,7 @@ public final class SliceMapper<M> {
 
   private static final int NO_ROUND = Integer.MIN_VALUE;
 
-  private @Nullable PartitionMapper<M> mapper;
+  private @Nullable IncrementalMapper<M> mapper;
   private @Nullable ByteBuffer receivedCache;
 
   /** The round of the combined sums, once the started task and {@code receivedCache} apply. */
@@ -33,7 +33,7 @@ public final class SliceMapper<M> {
 
   /** Continues from {@code cache}, which another member encoded after {@code round}, if newer. */
   public void acceptCache(ByteBuffer cache, int round, boolean isMinimal) {
-    if (round > combinedRound) {
+    if (round > combinedRound && cache.hasRemaining()) {
       receivedCache = cache;
       combinedRound = round;
       mappedRound = isMinimal ? mappedRound : round;
@@ -50,7 +50,7 @@ public final class SliceMapper<M> {
 
   /** Must not be called while a task uses the mapper. */
   boolean hasCacheOfRound(int round) {
-    return combinedRound == round && receivedCache == null && mapper != null && mapper.hasCache();
+    return combinedRound == round && receivedCache == null && mapper != null;
   }
 
   /**
@@ -65,37 +65,33 @@ public final class SliceMapper<M> {
     combinedRound = state.round();
     mappedRound = state.getPhase() == Phase.INITIALIZATION ? NO_ROUND : state.round();
     return () -> {
-      PartitionMapper<M> prepared = prepareMapper(state, points, cache, baseRound);
-      prepared.map(state.model());
-      prepared.combine(sums);
+      IncrementalMapper<M> prepared = prepareMapper(state, points, cache, baseRound);
+      prepared.addChanges(state.model(), sums);
       return state.getPhase() == Phase.LAST_ROUND ? prepared.listResultParts() : List.of();
     };
   }
 
   void mapProvisionalModel(M model) {
-    Objects.requireNonNull(mapper).map(model);
+    Objects.requireNonNull(mapper).mapProvisionalModel(model);
   }
 
   ByteBuffer encodeCache(boolean isMinimal) {
-    PartitionMapper<M> cached = Objects.requireNonNull(mapper);
-    return isMinimal ? cached.encodeMinimalCache() : cached.encodeCache();
+    return Objects.requireNonNull(mapper).encodeState();
   }
 
   /** Moves the combined sums from {@code baseRound} to the round before that of {@code state}. */
-  private PartitionMapper<M> prepareMapper(
+  private IncrementalMapper<M> prepareMapper(
       RoundState<M> state, PointPartition points, @Nullable ByteBuffer cache, int baseRound) {
     M previousModel = state.previousModel();
     // A round of absolute sums needs a mapper whose combined sums are zero.
-    if (mapper == null
-        || (previousModel == null && (baseRound == state.round() || !mapper.hasCache()))) {
-      mapper = state.job().createMapper(points);
+    if (mapper == null || (previousModel == null && baseRound == state.round())) {
+      mapper = new IncrementalMapper<>(state.job(), points);
     }
     if (cache != null) {
-      mapper.restoreCache(cache);
+      mapper.restoreState(cache);
     }
     if (previousModel != null && baseRound != state.round() - 1) {
-      mapper.map(previousModel);
-      mapper.combine(new RowTable());
+      mapper.addChanges(previousModel, new RowTable());
     }
     return mapper;
   }

@@ -1,0 +1,85 @@
+package io.stagger.api.exact;
+
+import io.stagger.api.exact.ModelStatus.Phase;
+import io.stagger.api.points.PointPartition;
+import io.stagger.api.result.ResultPart;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Calls a job's mappers as the runtime does, and yields the change of one partition's sums from
+ * round to round whether they have a cache or not. Job authors do not need it.
+ */
+public final class IncrementalMapper<M> {
+  private final ExactRoundJob<M> job;
+  private final PointPartition partition;
+  private PartitionMapper<M> mapper;
+
+  /** The sums of the previous round, for a mapper without a cache. */
+  private RowTable previousSums = new RowTable();
+
+  private boolean isUsed;
+  private boolean isChecked;
+
+  public IncrementalMapper(ExactRoundJob<M> job, PointPartition partition) {
+    this.job = job;
+    this.partition = partition;
+    mapper = job.createMapper(partition);
+  }
+
+  /** Adds the sums for {@code model}, minus those of the previous call after initialization. */
+  public void addChanges(M model, RowTable changes) {
+    boolean isInitialization = job.getStatus(model).phase() == Phase.INITIALIZATION;
+    if (mapper.hasCache()) {
+      mapper.map(model);
+      mapper.combine(changes);
+      if (!isInitialization && !isChecked) {
+        checkRepeatedCombine();
+      }
+      return;
+    }
+    if (isUsed) {
+      mapper = job.createMapper(partition);
+    }
+    isUsed = true;
+    RowTable sums = new RowTable();
+    mapper.map(model);
+    mapper.combine(sums);
+    changes.addAll(previousSums, -1);
+    changes.addAll(sums, 1);
+    previousSums = isInitialization ? new RowTable() : sums;
+  }
+
+  /** Prepares the cache, if there is one, for a model that is close to {@code model}. */
+  public void mapProvisionalModel(M model) {
+    if (mapper.hasCache()) {
+      mapper.map(model);
+    }
+  }
+
+  /** Returns the state for the next owner. If it is empty, that owner repeats the last round. */
+  public ByteBuffer encodeState() {
+    return mapper.hasCache() ? mapper.encodeMinimalCache() : ByteBuffer.allocate(0);
+  }
+
+  /** Continues from a non-empty result of {@link #encodeState}. */
+  public void restoreState(ByteBuffer state) {
+    mapper.restoreCache(state);
+  }
+
+  public List<ResultPart> listResultParts() {
+    return mapper.listResultParts();
+  }
+
+  private void checkRepeatedCombine() {
+    isChecked = true;
+    RowTable repeated = new RowTable();
+    mapper.combine(repeated);
+    repeated.removeZeroRows();
+    if (repeated.listKeys().length > 0) {
+      throw new IllegalStateException(
+          mapper.getClass().getName()
+              + " returns true from hasCache, so combine must add only the change since its previous call, but a repeated call added sums again");
+    }
+  }
+}
