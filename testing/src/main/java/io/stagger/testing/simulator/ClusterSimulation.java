@@ -142,7 +142,6 @@ public final class ClusterSimulation {
             random.nextInt(4) == 0 ? SyncMode.SYNC_MODE_BARRIER : SyncMode.SYNC_MODE_PARTIAL)
         .putTuning("partitions-per-worker", Integer.toString(random.nextInt(1, 5)))
         .putTuning("split-bytes", Integer.toString(random.nextInt(500, 8_000)))
-        .putTuning("cross-host-push", "true")
         .putTuning("min-slice-rows", "10")
         .putTuning("slices-per-thread", Integer.toString(random.nextInt(1, 9)))
         .putTuning("topology", random.nextBoolean() ? "grid" : "direct")

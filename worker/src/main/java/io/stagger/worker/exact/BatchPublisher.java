@@ -1,85 +1,130 @@
 package io.stagger.worker.exact;
 
-import io.stagger.worker.exact.commit.BlockWriter;
+import io.stagger.api.exact.ModelStatus.Phase;
+import io.stagger.api.exact.RowTable;
+import io.stagger.api.result.ResultPart;
 import io.stagger.worker.exact.map.SliceBatch;
-import io.stagger.worker.exact.map.SliceTable;
-import io.stagger.worker.exact.member.StageServices;
 import io.stagger.worker.exact.proto.Annotations;
 import io.stagger.worker.exact.reduce.AllReduce;
 import io.stagger.worker.exact.reduce.Fanout;
 import io.stagger.worker.exact.reduce.PartialSums;
+import io.stagger.worker.runtime.Checkpointer;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.TaskExecutor.Priority;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
- * Contributes this member's batches to the current round's reduce, and retains them for a new
- * placement epoch. Results become durable first, so a complete last round has all of its results.
+ * Contributes this worker's batches to the current round's reduce, and retains their encodings for
+ * a new placement epoch. Results become durable first, so a complete last round has all its
+ * results.
  */
 final class BatchPublisher {
-  /** A member that owns less than this share of its slices is slow, and asks for no role. */
-  private static final double SLOW_OWNED_SHARE = 0.6;
+  private record EncodedBatch(
+      BitSet slices, boolean isBackup, List<ByteBuffer> shards, List<ResultPart> resultParts) {}
 
-  private final StageServices services;
+  private final TaskExecutor executor;
+  private final Checkpointer checkpointer;
   private final AllReduce allReduce;
-  private final SliceTable<?> table;
-  private final BlockWriter writer;
-  private final List<SliceBatch> batches = new ArrayList<>();
+  private final Fanout fanout;
+  private final Supplier<IntStream> avoidedWorkers;
+  private List<EncodedBatch> batches = new ArrayList<>();
+  private RowTable spareTable = new RowTable();
   private int round;
-  private boolean isLastRound;
+  private Phase phase = Phase.INITIALIZATION;
 
-  /** Changes whenever the contributions that are being prepared become obsolete. */
-  private int generation;
+  /** Changes whenever the batches that are being encoded become obsolete. */
+  private int batchGeneration;
 
-  BatchPublisher(StageServices services, AllReduce allReduce, SliceTable<?> table) {
-    this.services = services;
+  /** Changes whenever the result blocks that are being written become obsolete. */
+  private int blockGeneration;
+
+  /** {@code avoidedWorkers} lists the workers that should have no role in the next round. */
+  BatchPublisher(
+      TaskExecutor executor,
+      Checkpointer checkpointer,
+      AllReduce allReduce,
+      Fanout fanout,
+      Supplier<IntStream> avoidedWorkers) {
+    this.executor = executor;
+    this.checkpointer = checkpointer;
     this.allReduce = allReduce;
-    this.table = table;
-    writer = new BlockWriter(services);
+    this.fanout = fanout;
+    this.avoidedWorkers = avoidedWorkers;
   }
 
-  void startRound(int round, boolean isLastRound) {
-    this.isLastRound = isLastRound;
+  /** Returns a table of zeros, whose rows an earlier round has allocated. */
+  RowTable startRound(int round, Phase phase) {
     this.round = round;
-    generation++;
-    batches.clear();
+    this.phase = phase;
+    batchGeneration++;
+    blockGeneration++;
+    batches = new ArrayList<>();
+    RowTable table = spareTable;
+    spareTable = new RowTable();
+    return table;
   }
 
   void publishBatch(SliceBatch batch) {
-    batches.add(batch);
-    int batchGeneration = generation;
-    Annotations.Builder annotations = Annotations.newBuilder().setLastRound(isLastRound);
-    Arrays.stream(services.monitor().listSuspectedMembers())
-        .forEach(annotations::addAvoidedMembers);
-    if (table.getOwnedShare() < SLOW_OWNED_SHARE) {
-      annotations.addAvoidedMembers(services.context().getMemberIndex());
+    int generation = batchGeneration;
+    // The rows of an initialization round have other keys and lengths than later ones.
+    boolean isReusable = phase == Phase.ITERATION && !batch.isBackup() && batches.isEmpty();
+    executor.submitTask(
+        Priority.URGENT,
+        "encode sums",
+        () -> fanout.encodeShards(batch.sums()),
+        shards -> {
+          if (generation == batchGeneration) {
+            batches.add(
+                new EncodedBatch(batch.slices(), batch.isBackup(), shards, batch.resultParts()));
+            contributeBatch(batches.getLast());
+          }
+          if (isReusable) {
+            executor.submitTask(
+                Priority.NORMAL,
+                "encode sums",
+                () -> clearRows(batch.sums()),
+                table -> spareTable = table);
+          }
+        });
+  }
+
+  /** Publishes all batches again, with new result blocks, since a lost worker may have held one. */
+  void republishBatches() {
+    blockGeneration++;
+    batches.forEach(this::contributeBatch);
+  }
+
+  private static RowTable clearRows(RowTable table) {
+    table.removeZeroRows();
+    for (long key : table.listKeys()) {
+      Arrays.fill(Objects.requireNonNull(table.findRow(key)), 0);
     }
-    writer.writeResultBlocks(
+    return table;
+  }
+
+  private void contributeBatch(EncodedBatch batch) {
+    int generation = blockGeneration;
+    checkpointer.writeResultBlocks(
         round + 1L,
         batch.resultParts(),
-        blocks ->
-            contributeSums(batch, annotations.addAllResultBlocks(blocks).build(), batchGeneration));
-  }
-
-  /** Publishes all batches again, with new result blocks, since a lost member may have held one. */
-  void republishBatches() {
-    List<SliceBatch> retained = List.copyOf(batches);
-    startRound(round, isLastRound);
-    retained.forEach(this::publishBatch);
-  }
-
-  private void contributeSums(SliceBatch batch, Annotations annotations, int batchGeneration) {
-    Fanout fanout = allReduce.getMemberFanout();
-    services
-        .tasks()
-        .runUrgent(
-            "encode sums",
-            () -> fanout.encodeShards(batch.sums()),
-            shards -> {
-              if (batchGeneration == generation) {
-                allReduce.contributeSums(
-                    new PartialSums(batch.slices(), batch.isBackup(), 0, annotations, shards));
-              }
-            });
+        blocks -> {
+          if (generation == blockGeneration) {
+            Annotations.Builder annotations =
+                Annotations.newBuilder()
+                    .setLastRound(phase == Phase.LAST_ROUND)
+                    .addAllResultBlocks(blocks);
+            avoidedWorkers.get().forEach(annotations::addAvoidedWorkers);
+            allReduce.contributeSums(
+                new PartialSums(
+                    batch.slices(), batch.isBackup(), annotations.build(), batch.shards()));
+          }
+        });
   }
 }

@@ -1,60 +1,41 @@
 package io.stagger.worker.exact;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
 import io.stagger.api.exact.ExactRoundAlgorithm;
 import io.stagger.api.exact.ExactRoundJob;
-import io.stagger.transport.Network;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.exact.commit.RoundManifest;
-import io.stagger.worker.exact.map.PartitionLoader;
-import io.stagger.worker.exact.member.StageServices;
-import io.stagger.worker.exact.proto.ExactMessage;
-import io.stagger.worker.exact.proto.Signal;
 import io.stagger.worker.exact.state.RoundState;
 import io.stagger.worker.pointimport.PointLayout;
-import io.stagger.worker.stage.PayloadFragments;
+import io.stagger.worker.runtime.RuntimeStage;
+import io.stagger.worker.runtime.TaskExecutor.Priority;
 import io.stagger.worker.stage.Placement;
-import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The ITERATE stage of an exact-round job. It loads the first model, from the algorithm or from a
- * checkpoint, and passes messages to the {@link RoundDriver} once that can interpret them.
+ * checkpoint, and then starts the {@link RoundDriver}.
  */
-public final class ExactRoundStage implements Stage {
-  /** Leaves the rest of a network message for the header. */
-  private static final int MAX_FRAGMENT_BYTES = Network.MAX_MESSAGE_BYTES / 2;
-
-  private record Delivery(int sender, ExactMessage message, ByteBuffer payload) {}
-
-  private final StageContext context;
+public final class ExactRoundStage extends RuntimeStage {
   private final PointLayout points;
-  private final List<Delivery> deferredDeliveries = new ArrayList<>();
-  private final PayloadFragments fragments;
   private @Nullable RoundDriver<?> driver;
 
   public ExactRoundStage(StageContext context) {
-    this.context = context;
+    super(context);
     points = PointLayout.of(context.getAssignment().getSource());
-    ExactMessage fragmentHeader =
-        ExactMessage.newBuilder().setFragment(Signal.getDefaultInstance()).build();
-    fragments = new PayloadFragments(context, fragmentHeader, MAX_FRAGMENT_BYTES);
   }
 
   @Override
   public void start() {
     ExactRoundAlgorithm algorithm = (ExactRoundAlgorithm) context.getAlgorithm();
     JobParameters parameters = context.getParameters();
-    WorkerInfo worker = context.getAssignment().getMembers(context.getMemberIndex());
-    context.<ExactRoundJob<?>>compute(
+    WorkerInfo worker = topology.getWorker(topology.getLocalWorker());
+    executor.<ExactRoundJob<?>>submitTask(
+        Priority.NORMAL,
         "create job",
         () -> requireMemory(algorithm.createJob(parameters, points.getDataset()), worker),
         job -> {
@@ -64,26 +45,14 @@ public final class ExactRoundStage implements Stage {
   }
 
   @Override
-  public void onMessage(int sender, byte[] header, ByteBuffer payload)
-      throws InvalidProtocolBufferException {
-    ExactMessage message = ExactMessage.parseFrom(header);
-    if (message.hasFragment()) {
-      fragments.addFragment(sender, payload);
-    } else {
-      deliverMessage(new Delivery(sender, message, fragments.assemblePayload(sender, payload)));
-    }
-  }
-
-  @Override
-  public void onPlacementChanged(Placement previous, Placement current) {
+  protected void onWorkersLost(Placement previous, Placement current) {
     if (driver != null) {
-      driver.onPlacementChanged(previous, current);
-      retryDeferredDeliveries();
+      driver.onWorkersLost(previous, current);
     }
   }
 
   /**
-   * Must not depend on the member count, or an outage could fail an accepted job. The coordinator
+   * Must not depend on the worker count, or an outage could fail an accepted job. The coordinator
    * adds the points and other jobs, and waits for more workers.
    */
   private static ExactRoundJob<?> requireMemory(ExactRoundJob<?> job, WorkerInfo worker) {
@@ -107,7 +76,8 @@ public final class ExactRoundStage implements Stage {
 
   private <M> void loadFirstState(ExactRoundJob<M> job) {
     if (!context.getAssignment().hasCheckpoint()) {
-      context.compute(
+      executor.submitTask(
+          Priority.NORMAL,
           "initial model",
           () -> RoundState.createFirst(job, 0, job.createInitialModel()),
           this::startDriver);
@@ -119,7 +89,8 @@ public final class ExactRoundStage implements Stage {
         .read(
             RoundManifest.getModelBlock(checkpoint),
             content ->
-                context.compute(
+                executor.submitTask(
+                    Priority.NORMAL,
                     "restore model",
                     () ->
                         RoundState.createFirst(
@@ -130,30 +101,9 @@ public final class ExactRoundStage implements Stage {
   }
 
   private <M> void startDriver(RoundState<M> firstState) {
-    StageServices services =
-        StageServices.create(context, fragments, points.getDataset().pointCount());
-    driver = new RoundDriver<>(services, new PartitionLoader(context, points), firstState);
+    driver =
+        new RoundDriver<>(
+            context, topology, messenger, detector, executor, checkpointer, points, firstState);
     driver.start();
-    retryDeferredDeliveries();
-  }
-
-  private void deliverMessage(Delivery delivery) {
-    ExactMessage message = delivery.message();
-    int epoch = context.getPlacement().getEpoch();
-    if (driver == null || message.getEpoch() > epoch) {
-      deferredDeliveries.add(delivery);
-      return;
-    }
-    // Only the partials of one epoch are disjoint. Totals and grants stay valid in later epochs.
-    boolean isFenced = message.hasPartial() && message.getEpoch() < epoch;
-    if (!isFenced && context.getPlacement().isLive(delivery.sender())) {
-      driver.onMessage(delivery.sender(), message, delivery.payload());
-    }
-  }
-
-  private void retryDeferredDeliveries() {
-    List<Delivery> deliveries = List.copyOf(deferredDeliveries);
-    deferredDeliveries.clear();
-    deliveries.forEach(this::deliverMessage);
   }
 }

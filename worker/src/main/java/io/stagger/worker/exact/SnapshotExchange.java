@@ -1,137 +1,100 @@
 package io.stagger.worker.exact;
 
-import io.stagger.api.exact.ExactRoundJob;
-import io.stagger.worker.exact.member.StageServices;
 import io.stagger.worker.exact.proto.ExactMessage;
 import io.stagger.worker.exact.proto.Signal;
-import io.stagger.worker.exact.proto.Snapshot;
-import io.stagger.worker.exact.reduce.AllReduce;
-import io.stagger.worker.exact.state.RoundState;
-import io.stagger.worker.exact.state.RowCodec;
-import io.stagger.worker.stage.PayloadFragments;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
+import io.stagger.worker.exact.state.GlobalSums;
+import io.stagger.worker.runtime.Channel;
+import io.stagger.worker.runtime.FailureDetector;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.TaskExecutor.Priority;
+import io.stagger.worker.runtime.Topology;
+import java.util.random.RandomGenerator;
 
 /**
- * Brings a member that missed a total up to date with the round state of a member that is ahead. A
- * total is missed after a long pause, or when a reducer fails after replying to only some members.
+ * Brings a worker that missed a total up to date with the round state of a worker that is ahead. A
+ * total is missed after a long pause, or when a reducer fails after replying to only some workers.
  */
 final class SnapshotExchange<M> {
   private static final int TIMEOUTS_PER_RETRY = 3;
 
-  private record EncodedSnapshot(Snapshot header, ByteBuffer payload) {}
-
-  private final StageServices services;
-  private final Consumer<RoundState<M>> onNewerState;
-  private RoundState<M> state;
+  private final Topology topology;
+  private final FailureDetector detector;
+  private final TaskExecutor executor;
+  private final RandomGenerator random;
+  private final Channel<ExactMessage.Builder> channel;
+  private final GlobalSums<M> sums;
+  private int round;
   private int newestRound;
-  private int newestMember;
+  private int newestWorker;
   private int waitTicks;
   private int retryTicks;
 
   SnapshotExchange(
-      StageServices services, RoundState<M> firstState, Consumer<RoundState<M>> onNewerState) {
-    this.services = services;
-    this.state = firstState;
-    this.onNewerState = onNewerState;
+      Topology topology,
+      FailureDetector detector,
+      TaskExecutor executor,
+      RandomGenerator random,
+      Channel<ExactMessage.Builder> channel,
+      GlobalSums<M> sums) {
+    this.topology = topology;
+    this.detector = detector;
+    this.executor = executor;
+    this.random = random;
+    this.channel = channel;
+    this.sums = sums;
   }
 
-  void startRound(RoundState<M> next) {
-    state = next;
+  void startRound(int round) {
+    this.round = round;
     waitTicks = 0;
     retryTicks = 0;
   }
 
-  void recordPeerRound(int member, int round) {
-    if (round >= newestRound || !services.monitor().isResponsive(newestMember)) {
-      newestRound = round;
-      newestMember = member;
+  void recordPeerRound(int worker, int workerRound) {
+    if (workerRound >= newestRound || !detector.isResponsive(newestWorker)) {
+      newestRound = workerRound;
+      newestWorker = worker;
     }
   }
 
-  /** Called on each tick during which this member waits for a total. */
-  void onWaitTick() {
-    if (newestRound <= state.round()) {
-      // The only members that are ahead may be ones with which this member exchanges nothing.
-      if (++retryTicks % (TIMEOUTS_PER_RETRY * services.monitor().getTimeoutTicks()) == 0) {
-        int memberCount = services.context().getAssignment().getMembersCount();
-        services.monitor().probeIfSilent(services.context().getRandom().nextInt(memberCount));
+  /** Called on each tick until this worker has the round's total. */
+  void onTick(boolean isWaiting) {
+    int timeoutTicks = detector.getTimeoutTicks();
+    if (newestRound <= round) {
+      // The only workers that are ahead may be ones with which this worker exchanges nothing.
+      if (isWaiting && ++retryTicks >= TIMEOUTS_PER_RETRY * timeoutTicks) {
+        retryTicks = 0;
+        requestSnapshot(random.nextInt(topology.getWorkerCount()));
       }
       return;
     }
-    services.monitor().probeIfSilent(newestMember);
-    int timeoutTicks = services.monitor().getTimeoutTicks();
-    boolean mayGetTotal = newestRound - state.round() <= AllReduce.RETAINED_ROUND_COUNT;
+    detector.probeIfSilent(newestWorker);
+    // If a worker is ahead while this one still maps, backups have completed the round.
+    boolean mayGetTotal = isWaiting && newestRound == round + 1;
     if (++waitTicks > (mayGetTotal ? timeoutTicks : 0)) {
       waitTicks = -TIMEOUTS_PER_RETRY * timeoutTicks;
-      services
-          .messenger()
-          .send(
-              newestMember,
-              ExactMessage.newBuilder().setSnapshotRequest(Signal.getDefaultInstance()));
+      requestSnapshot(
+          detector.isResponsive(newestWorker)
+              ? newestWorker
+              : random.nextInt(topology.getWorkerCount()));
     }
   }
 
-  void onRequest(int member, int memberRound) {
-    RoundState<M> current = state;
-    if (memberRound < current.round()) {
-      services
-          .tasks()
-          .runUrgent(
-              "encode snapshot",
-              () -> encodeSnapshot(current),
-              snapshot ->
-                  services
-                      .messenger()
-                      .send(
-                          member,
-                          ExactMessage.newBuilder().setSnapshot(snapshot.header()),
-                          snapshot.payload()));
+  void onRequest(int worker, int workerRound) {
+    if (workerRound < round) {
+      executor.submitTask(
+          Priority.URGENT,
+          "encode snapshot",
+          sums::encodeSnapshot,
+          snapshot ->
+              channel.send(
+                  worker,
+                  ExactMessage.newBuilder().setSnapshot(snapshot.header()),
+                  snapshot.payload()));
     }
   }
 
-  void onSnapshot(Snapshot header, ByteBuffer payload) {
-    ExactRoundJob<M> job = state.job();
-    if (header.getRound() > state.round()) {
-      services
-          .tasks()
-          .runUrgent(
-              "decode snapshot", () -> decodeSnapshot(job, header, payload.slice()), onNewerState);
-    }
-  }
-
-  private static <M> EncodedSnapshot encodeSnapshot(RoundState<M> state) {
-    List<ByteBuffer> sections = new ArrayList<>();
-    sections.add(state.job().encodeModel(state.model()));
-    Snapshot.Builder header =
-        Snapshot.newBuilder()
-            .setRound(state.round())
-            .setModelBytes(sections.getLast().remaining())
-            .addAllAvoidedMembers(state.avoidedMembers());
-    M previousModel = state.previousModel();
-    if (previousModel != null) {
-      sections.add(state.job().encodeModel(previousModel));
-      header.setPreviousModelBytes(sections.getLast().remaining());
-    }
-    sections.add(RowCodec.encodeRows(state.previousSums(), state.previousSums().listKeys()));
-    return new EncodedSnapshot(header.build(), PayloadFragments.concatenateBuffers(sections));
-  }
-
-  private static <M> RoundState<M> decodeSnapshot(
-      ExactRoundJob<M> job, Snapshot header, ByteBuffer payload) {
-    int sumsOffset = header.getModelBytes() + header.getPreviousModelBytes();
-    M previousModel =
-        header.hasPreviousModelBytes()
-            ? job.decodeModel(payload.slice(header.getModelBytes(), header.getPreviousModelBytes()))
-            : null;
-    return new RoundState<>(
-        job,
-        header.getRound(),
-        job.decodeModel(payload.slice(0, header.getModelBytes())),
-        previousModel,
-        RowCodec.decodeSum(List.of(payload.slice(sumsOffset, payload.limit() - sumsOffset))),
-        header.getAvoidedMembersList());
+  private void requestSnapshot(int worker) {
+    channel.send(worker, ExactMessage.newBuilder().setSnapshotRequest(Signal.getDefaultInstance()));
   }
 }

@@ -1,7 +1,7 @@
 /**
  * The runtime of exact-round jobs. Start at {@link io.stagger.worker.exact.ExactRoundStage}. A
  * round passes from {@code map} through {@code reduce} to the next {@code state}, while {@code
- * reassignment} and {@code commit} run beside it. This package connects them. Uses the stage
- * interface, the exact-round contract and the block formats, and knows no algorithm.
+ * commit} runs beside it. This package connects them. Uses the shared runtime, the exact-round
+ * contract and the block formats, and knows no algorithm.
  */
 package io.stagger.worker.exact;

@@ -91,7 +91,7 @@ public final class FailureDetector {
     if (worker != topology.getLocalWorker()
         && topology.isLive(worker)
         && !probedWorkers.get(worker)
-        && tick - lastMessageTicks[worker] >= getTimeoutTicks()) {
+        && tick - lastMessageTicks[worker] >= 2 * getTimeoutTicks() / 3) {
       probedWorkers.set(worker);
       probeTicks[worker] = tick;
       channel.send(worker, Probe.getDefaultInstance());

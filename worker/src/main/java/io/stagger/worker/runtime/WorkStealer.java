@@ -13,6 +13,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -109,7 +110,7 @@ public final class WorkStealer {
   public void reportLag() {
     long nowNanos = loop.nanoTime();
     long endNanos = nowNanos + workload.estimateRemainingNanos();
-    long minGainNanos = workload.getMinGainNanos();
+    long minGainNanos = workload.getMinGainNanos() / 2;
     for (Peer peer : peers.values()) {
       long lagNanos = endNanos - Math.max(nowNanos + handoverNanos, peer.endNanos);
       if (peer.round == round
@@ -125,7 +126,7 @@ public final class WorkStealer {
   public void requestWork() {
     long nowNanos = loop.nanoTime();
     long endNanos = nowNanos + Math.max(handoverNanos, workload.estimateRemainingNanos());
-    long latestEndNanos = endNanos + workload.getMinGainNanos();
+    long latestEndNanos = endNanos + workload.getMinGainNanos() / 2;
     Peer latest = null;
     for (Peer victim : victims) {
       if (victim.owesGrant && nowNanos - victim.requestNanos <= 2 * handoverNanos) {
@@ -154,6 +155,14 @@ public final class WorkStealer {
       }
     }
     return false;
+  }
+
+  /** Returns the time until {@code worker} is idle, if it has reported its load in this round. */
+  public OptionalLong findRemainingNanos(int worker) {
+    Peer peer = peers.get(worker);
+    return peer == null || peer.round != round
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(0, peer.endNanos - loop.nanoTime()));
   }
 
   /** Returns the smoothed time from a request to its grant. */
@@ -229,13 +238,17 @@ public final class WorkStealer {
             .filter(unit -> request.getPartitionsList().contains(ownership.getPartition(unit)))
             .toArray();
     IntList units = new IntArrayList();
-    double lagNanos = (double) (endNanos - thief.endNanos - workload.getMinGainNanos());
+    double lagNanos = (double) (endNanos - thief.endNanos);
     double acceptableWork = request.getMaxWork();
     for (int home : new int[] {thief.worker, topology.getLocalWorker()}) {
+      // A return ends the cost of a second cache, so any gain justifies it.
+      long minGainNanos = home == thief.worker ? 0 : workload.getMinGainNanos();
       for (int unit : candidates) {
         double work = workload.getWork(unit);
         double movedNanos = work * request.getMovedNanosPerWork();
-        if (ownership.getHome(unit) == home && movedNanos < lagNanos && work <= acceptableWork) {
+        if (ownership.getHome(unit) == home
+            && movedNanos + (double) minGainNanos < lagNanos
+            && work <= acceptableWork) {
           double addedNanos = movedNanos / countThreads(thief.worker);
           double savedNanos =
               work * workload.getNanosPerWork() / countThreads(topology.getLocalWorker());

@@ -12,14 +12,11 @@ import java.util.Map;
 public final class TuningSwitches {
   private static final List<String> NAMES =
       List.of(
-          "cache-transfer",
           "checkpoint-interval-millis",
-          "cross-host-push",
           "eager-sweeps",
           "exchange",
           "grace-percent",
           "import-direct-limit",
-          "lag-percent",
           "max-staleness",
           "min-slice-rows",
           "partitioner",

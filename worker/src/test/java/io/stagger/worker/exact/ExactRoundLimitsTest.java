@@ -38,7 +38,7 @@ class ExactRoundLimitsTest {
   }
 
   @Test
-  void dividesLargeResultOfOneMemberIntoBlocks() {
+  void dividesLargeResultOfOneWorkerIntoBlocks() {
     ResultPart padding =
         new ResultPart.ArraySlice("padding", 0, 0, ResultValues.of(new long[(33 << 20) / 8]));
     HashChainJob job =
@@ -58,7 +58,7 @@ class ExactRoundLimitsTest {
   }
 
   @Test
-  void grantsOnlyAsManySlicesAsFitTheCacheLimit() {
+  void grantOmitsTheStatesBeyondItsByteLimit() {
     HashChainJob job =
         new HashChainJob(8, true) {
           @Override
@@ -67,12 +67,17 @@ class ExactRoundLimitsTest {
           }
         };
     ExactScenario scenario = new ExactScenario(new StageHarness(3, 2, 8, 1), 2, 128, job);
-    scenario.spec.putTuning("cache-transfer", "rebuild");
     scenario.startAttempt();
     scenario.runUntilRound(4);
     scenario.deliveries.clear();
     scenario.harness.getProcess(1).setSlowdown(10);
     scenario.finishAndVerify();
-    assertThat(scenario.getLargestGrantSize()).isEqualTo(2);
+    assertThat(scenario.deliveries)
+        .filteredOn(delivery -> delivery.getGrantSize() > 3)
+        .isNotEmpty()
+        .allSatisfy(delivery ->
+            assertThat(delivery.steal().getGrant().getUnitsList())
+                .filteredOn(unit -> unit.getStateBytes() > 0)
+                .hasSize(3));
   }
 }

@@ -8,6 +8,8 @@ import io.stagger.transport.proto.SyncMode;
 import io.stagger.worker.exact.ExactScenario.Delivery;
 import io.stagger.worker.exact.proto.ExactMessage.BodyCase;
 import io.stagger.worker.node.StageHarness;
+import io.stagger.worker.runtime.proto.Envelope;
+import io.stagger.worker.runtime.proto.StealMessage;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -27,75 +29,79 @@ class ExactRoundRecoveryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "16,PARTIAL,4", "16,TOTAL,4", "16,PARTIAL,8", "16,TOTAL,8",
+    "25,PARTIAL,4", "16,TOTAL,4", "25,PARTIAL,8", "16,TOTAL,8",
     "49,PARTIAL,4", "49,TOTAL,4", "49,PARTIAL,8", "49,TOTAL,8"
   })
-  void recoversWhenMemberDiesAfterFeedingFiveOthers(int memberCount, BodyCase body, int round) {
-    ExactScenario scenario = createSmallScenario(1, memberCount);
-    Set<Integer> fedMembers = new HashSet<>();
+  void recoversWhenWorkerDiesAfterFeedingFiveOthers(int workerCount, BodyCase body, int round) {
+    ExactScenario scenario = createSmallScenario(1, workerCount);
+    Set<Integer> fedWorkers = new HashSet<>();
     scenario.setDeliveryFilter(delivery -> {
       if (delivery.sender() != 0 || delivery.receiver() == 0) {
         return true;
       }
-      if (fedMembers.size() == 5) {
+      if (fedWorkers.size() == 5) {
         return false;
       }
       if (delivery.message().getBodyCase() == body
           && delivery.message().getSenderRound() == round
-          && fedMembers.add(delivery.receiver())
-          && fedMembers.size() == 5) {
+          && fedWorkers.add(delivery.receiver())
+          && fedWorkers.size() == 5) {
         scenario.harness.killMember(0);
       }
       return true;
     });
     scenario.startAttempt();
     scenario.finishAndVerify();
-    assertThat(fedMembers).hasSize(5);
+    assertThat(fedWorkers).hasSize(5);
   }
 
   @ParameterizedTest
   @CsvSource({"true,true", "true,false", "false,true", "false,false"})
   void recoversFromCrashDuringHandover(boolean killsVictim, boolean deliversGrant) {
     ExactScenario scenario = new ExactScenario(2, 8, LAST_ROUND);
-    Set<Integer> killedMembers = new HashSet<>();
+    Set<Integer> killedWorkers = new HashSet<>();
     scenario.setDeliveryFilter(delivery -> {
-      if (killedMembers.isEmpty() && delivery.message().getGrant().getSlicesCount() > 0) {
-        killedMembers.add(killsVictim ? delivery.sender() : delivery.receiver());
-        killedMembers.forEach(scenario.harness::killMember);
+      if (killedWorkers.isEmpty() && delivery.getGrantSize() > 0) {
+        killedWorkers.add(killsVictim ? delivery.sender() : delivery.receiver());
+        killedWorkers.forEach(scenario.harness::killMember);
         return deliversGrant;
       }
-      return !killedMembers.contains(delivery.sender());
+      return !killedWorkers.contains(delivery.sender());
     });
     scenario.startAttempt();
     scenario.runUntilRound(4);
     scenario.harness.getProcess(3).setSlowdown(3);
     scenario.finishAndVerify();
-    assertThat(killedMembers).hasSize(1);
+    assertThat(killedWorkers).hasSize(1);
   }
 
-  /** Until the grant, both members count the offered work as the thief's. */
+  /** A load report has no body. */
   @ParameterizedTest
   @CsvSource({
-    "OFFER,true,true",
-    "OFFER,true,false",
-    "OFFER,false,true",
-    "OFFER,false,false",
-    "STEAL_REQUEST,true,true",
-    "STEAL_REQUEST,true,false",
-    "STEAL_REQUEST,false,true",
-    "STEAL_REQUEST,false,false"
+    "BODY_NOT_SET,true,true",
+    "BODY_NOT_SET,true,false",
+    "BODY_NOT_SET,false,true",
+    "BODY_NOT_SET,false,false",
+    "REQUEST,true,true",
+    "REQUEST,true,false",
+    "REQUEST,false,true",
+    "REQUEST,false,false"
   })
-  void finishesWhenMemberStopsBeforeGrant(BodyCase body, boolean stopsSender, boolean isCrash) {
+  void finishesWhenWorkerStopsBeforeGrant(
+      StealMessage.BodyCase body, boolean stopsSender, boolean isCrash) {
     ExactScenario scenario = new ExactScenario(7, 8, LAST_ROUND);
-    Set<Integer> stoppedMembers = new HashSet<>();
+    Set<Integer> stoppedWorkers = new HashSet<>();
     scenario.setDeliveryFilter(delivery -> {
-      if (stoppedMembers.isEmpty() && delivery.message().getBodyCase() == body) {
-        int member = stopsSender ? delivery.sender() : delivery.receiver();
-        stoppedMembers.add(member);
+      if (stoppedWorkers.isEmpty()
+          && delivery.steal().getRound() >= 4
+          && delivery.steal().getBodyCase() == body
+          && (delivery.steal().hasRequest() || delivery.sender() == 3)) {
+        int worker = stopsSender ? delivery.sender() : delivery.receiver();
+        stoppedWorkers.add(worker);
         if (isCrash) {
-          scenario.harness.killMember(member);
+          scenario.harness.killMember(worker);
         } else {
-          scenario.harness.getProcess(member).pause();
+          scenario.harness.getProcess(worker).pause();
         }
         return stopsSender;
       }
@@ -105,28 +111,26 @@ class ExactRoundRecoveryTest {
     scenario.runUntilRound(4);
     scenario.harness.getProcess(3).setSlowdown(3);
     assertThat(scenario.finishAndVerify()).isLessThan(Duration.ofSeconds(8));
-    assertThat(stoppedMembers).hasSize(1);
+    assertThat(stoppedWorkers).hasSize(1);
   }
 
-  /** Member 0 is the first root and commits the result. Member 8 commits the checkpoints. */
+  /** Worker 0 is the first root and commits the result. Worker 8 commits the checkpoints. */
   @ParameterizedTest
-  @CsvSource({"direct,0", "direct,8", "grid,0", "grid,8"})
-  void finishesWithoutSilentMemberThatIsNeverDeclaredLost(String topology, int member) {
+  @ValueSource(ints = {0, 8})
+  void finishesWithoutSilentWorkerThatIsNeverDeclaredLost(int worker) {
     ExactScenario scenario = new ExactScenario(3, 9, 14);
-    scenario.spec.putTuning("topology", topology);
     scenario.startAttempt();
     scenario.runUntilRound(4);
-    scenario.harness.getProcess(member).pause();
+    scenario.harness.getProcess(worker).pause();
     assertThat(scenario.finishAndVerify()).isLessThan(Duration.ofSeconds(5));
     assertThat(scenario.harness.listCommits())
         .anySatisfy(commit -> assertThat(commit.manifest().getSequence()).isBetween(6L, 14L));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"direct", "grid"})
-  void pausedMemberCatchesUpAndGetsItsSlicesBack(String topology) {
+  @Test
+  void pausedWorkerCatchesUpAndGetsItsSlicesBack() {
     ExactScenario scenario = new ExactScenario(4, 9, 20);
-    scenario.spec.putTuning("topology", topology);
+    scenario.rebuildMicros = 9_000;
     scenario.startAttempt();
     scenario.runUntilRound(3);
     scenario.harness.getProcess(2).pause();
@@ -136,15 +140,17 @@ class ExactRoundRecoveryTest {
     List<Delivery> received =
         scenario.deliveries.stream().filter(delivery -> delivery.receiver() == 2).toList();
     assertThat(received).anyMatch(delivery -> delivery.message().hasSnapshot());
-    assertThat(
-            received.stream()
-                .mapToInt(delivery -> delivery.message().getGrant().getSlicesCount())
-                .sum())
-        .isGreaterThan(50);
+    int lostCount =
+        scenario.deliveries.stream()
+            .filter(delivery -> delivery.sender() == 2)
+            .mapToInt(Delivery::getGrantSize)
+            .sum();
+    int regainedCount = received.stream().mapToInt(Delivery::getGrantSize).sum();
+    assertThat(64 - lostCount + regainedCount).isGreaterThan(50);
   }
 
   @Test
-  void restartsFromCheckpointWithFewerMembers() {
+  void restartsFromCheckpointWithFewerWorkers() {
     ExactScenario scenario = new ExactScenario(5, 6, 12);
     scenario.startAttempt();
     scenario.harness.runUntil(() -> scenario.harness.listCommits().size() == 2);
@@ -154,6 +160,7 @@ class ExactRoundRecoveryTest {
     scenario.startAttempt();
     scenario.finishAndVerify();
     assertThat(scenario.deliveries)
+        .filteredOn(delivery -> delivery.channel() == Envelope.Channel.EXCHANGE)
         .allMatch(delivery -> delivery.message().getSenderRound() >= committedRound);
   }
 
@@ -165,27 +172,28 @@ class ExactRoundRecoveryTest {
   @MethodSource("listSeeds")
   void matchesSynchronousRunUnderRandomFaults(long seed) {
     RandomGenerator random = new SplittableRandom(seed);
-    int memberCount = random.nextInt(3, 15);
-    StageHarness harness = new StageHarness(seed, memberCount, random.nextInt(1, 3), 1);
-    runWithRandomFaults(harness, random, memberCount);
+    int workerCount = random.nextInt(3, 15);
+    StageHarness harness = new StageHarness(seed, workerCount, random.nextInt(1, 3), 1);
+    runWithRandomFaults(harness, random, workerCount);
   }
 
   static LongStream listFewerSeeds() {
     return listSeeds().filter(seed -> seed % 10 == 0);
   }
 
-  /** With three members on each host, a grid has three levels. */
   @ParameterizedTest
   @MethodSource("listFewerSeeds")
   void matchesSynchronousRunUnderRandomFaultsOnSharedHosts(long seed) {
     RandomGenerator random = new SplittableRandom(seed);
-    int memberCount = 3 * random.nextInt(8, 13);
-    runWithRandomFaults(new StageHarness(seed, memberCount, 1, 3), random, memberCount);
+    int workerCount = 3 * random.nextInt(8, 13);
+    runWithRandomFaults(new StageHarness(seed, workerCount, 1, 3), random, workerCount);
   }
 
-  /** Member 4 forwards its host's sums without those of member 5. Its substitute's overlap them. */
+  /**
+   * Worker 4 forwards its group's sums without those of worker 5. Its substitute's overlap them.
+   */
   @Test
-  void recoversWhenHostReducerPausesAfterForwardingPartOfItsHost() {
+  void recoversWhenGroupReducerPausesAfterForwardingPartOfItsGroup() {
     ExactScenario scenario =
         new ExactScenario(new StageHarness(6, 64, 1, 4), 64, 4, new HashChainJob(5, true));
     scenario.spec.putTuning("slices-per-thread", "8");
@@ -193,7 +201,7 @@ class ExactRoundRecoveryTest {
       if (delivery.message().getPartial().getRound() != 4) {
         return true;
       }
-      if (delivery.sender() == 4 && delivery.receiver() == 0) {
+      if (delivery.sender() == 4 && delivery.receiver() >= 8) {
         scenario.harness.getProcess(4).pause();
       }
       return delivery.sender() != 5 || delivery.receiver() != 4;
@@ -201,49 +209,50 @@ class ExactRoundRecoveryTest {
     scenario.startAttempt();
     scenario.finishAndVerify();
 
+    // Worker 12 is a root of the shard that worker 4 reduces, and worker 7 is the group's spare.
     assertThat(scenario.deliveries)
-        .anyMatch(delivery -> delivery.message().getPartial().getSeries() > 0);
+        .filteredOn(delivery ->
+            delivery.receiver() == 12 && delivery.message().getPartial().getRound() == 4)
+        .map(Delivery::sender)
+        .contains(4, 7);
   }
 
   private static void runWithRandomFaults(
-      StageHarness harness, RandomGenerator random, int memberCount) {
+      StageHarness harness, RandomGenerator random, int workerCount) {
     ExactScenario scenario =
-        new ExactScenario(harness, memberCount, 3, new HashChainJob(12, random.nextInt(4) > 0));
+        new ExactScenario(harness, workerCount, 3, new HashChainJob(12, random.nextInt(4) > 0));
     scenario
         .spec
         .setSyncMode(
             random.nextInt(8) > 0 ? SyncMode.SYNC_MODE_PARTIAL : SyncMode.SYNC_MODE_BARRIER)
-        .putTuning("topology", random.nextBoolean() ? "grid" : "direct")
-        .putTuning("max-staleness", random.nextBoolean() ? "0" : "1")
-        .putTuning(
-            "cache-transfer", List.of("rebuild", "move", "auto", "auto").get(random.nextInt(4)));
+        .putTuning("max-staleness", random.nextBoolean() ? "0" : "1");
     harness.getNetwork().setDelay(Duration.ZERO, Duration.ofMillis(random.nextInt(1, 10)));
     harness.getNetwork().setLossProbability(random.nextInt(4) > 0 ? 0 : 0.01);
     scenario.startAttempt();
-    // Members that are four apart share no partition.
-    int nextVictim = random.nextInt(memberCount);
-    int remainingKillCount = Math.max(1, memberCount / 4);
+    // Workers that are four apart share no partition.
+    int nextVictim = random.nextInt(workerCount);
+    int remainingKillCount = Math.max(1, workerCount / 4);
     for (int round : random.ints(10, 0, 13).sorted().toArray()) {
       scenario.runUntilRound(round);
       harness.getSimulator().runFor(Duration.ofMillis(random.nextInt(60)));
       if (remainingKillCount > 0 && random.nextInt(5) == 0 && !harness.isFinished()) {
-        int victim = nextVictim % memberCount;
+        int victim = nextVictim % workerCount;
         nextVictim += 4;
         remainingKillCount--;
         harness.getProcess(victim).kill();
         harness.getSimulator().schedule(drawDuration(random), () -> harness.declareLost(victim));
       } else {
-        injectTemporaryFault(harness, random, memberCount);
+        injectTemporaryFault(harness, random, workerCount);
       }
     }
     scenario.finishAndVerify();
   }
 
   private static void injectTemporaryFault(
-      StageHarness harness, RandomGenerator random, int memberCount) {
+      StageHarness harness, RandomGenerator random, int workerCount) {
     Simulator simulator = harness.getSimulator();
-    int member = random.nextInt(memberCount);
-    SimulatedProcess process = harness.getProcess(member);
+    int worker = random.nextInt(workerCount);
+    SimulatedProcess process = harness.getProcess(worker);
     switch (random.nextInt(3)) {
       case 0 -> {
         process.setSlowdown(random.nextInt(2, 11));
@@ -254,10 +263,10 @@ class ExactRoundRecoveryTest {
         simulator.schedule(drawDuration(random), process::resume);
       }
       default -> {
-        String host = harness.getWorker(member).getHost();
+        String host = harness.getWorker(worker).getHost();
         random
-            .ints(random.nextInt(1, memberCount), 0, memberCount)
-            .filter(peer -> peer != member)
+            .ints(random.nextInt(1, workerCount), 0, workerCount)
+            .filter(peer -> peer != worker)
             .forEach(peer -> harness.getNetwork().cutLink(host, harness.getWorker(peer).getHost()));
         simulator.schedule(drawDuration(random), harness.getNetwork()::healLinks);
       }
@@ -268,8 +277,8 @@ class ExactRoundRecoveryTest {
     return Duration.ofMillis(random.nextInt(random.nextInt(3) == 0 ? 50 : 3000));
   }
 
-  private static ExactScenario createSmallScenario(long seed, int memberCount) {
+  private static ExactScenario createSmallScenario(long seed, int workerCount) {
     return new ExactScenario(
-        new StageHarness(seed, memberCount), memberCount, 2, new HashChainJob(LAST_ROUND, true));
+        new StageHarness(seed, workerCount), workerCount, 2, new HashChainJob(LAST_ROUND, true));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stagger.transport.proto.SyncMode;
 import io.stagger.worker.exact.ExactScenario.Delivery;
 import io.stagger.worker.node.StageHarness;
+import io.stagger.worker.runtime.proto.Envelope;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,22 +14,20 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** All durations are virtual, so the comparisons do not depend on the machine. */
 class ExactRoundStageTest {
-  private static final int MEMBER_COUNT = 24;
+  private static final int WORKER_COUNT = 24;
   private static final int LAST_ROUND = 20;
 
   @ParameterizedTest
-  @CsvSource({"2,4,direct,true", "3,1,grid,false", "7,2,direct,false", "19,1,grid,true"})
-  void matchesSynchronousRunInBothModes(
-      int memberCount, int threadCount, String topology, boolean hasCache) {
+  @CsvSource({"2,4,true", "3,1,false", "7,2,false", "19,1,true"})
+  void matchesSynchronousRunInBothModes(int workerCount, int threadCount, boolean hasCache) {
     for (SyncMode mode : new SyncMode[] {SyncMode.SYNC_MODE_PARTIAL, SyncMode.SYNC_MODE_BARRIER}) {
-      StageHarness harness = new StageHarness(1, memberCount, threadCount, 1);
+      StageHarness harness = new StageHarness(1, workerCount, threadCount, 1);
       ExactScenario scenario =
-          new ExactScenario(harness, memberCount, 3, new HashChainJob(8, hasCache));
-      scenario.spec.setSyncMode(mode).putTuning("topology", topology);
+          new ExactScenario(harness, workerCount, 3, new HashChainJob(8, hasCache));
+      scenario.spec.setSyncMode(mode);
       scenario.startAttempt();
       scenario.finishAndVerify();
     }
@@ -36,27 +35,25 @@ class ExactRoundStageTest {
 
   @Test
   void reassignsNothingOnHealthyCluster() {
-    ExactScenario scenario = new ExactScenario(2, MEMBER_COUNT, LAST_ROUND);
+    ExactScenario scenario = new ExactScenario(2, WORKER_COUNT, LAST_ROUND);
     scenario.startAttempt();
     scenario.finishAndVerify();
-    assertThat(scenario.deliveries).noneMatch(delivery -> delivery.message().hasGrant());
+    assertThat(scenario.deliveries).noneMatch(delivery -> delivery.getGrantSize() > 0);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"direct", "grid"})
-  void stragglersCostLittleMoreThanTheirLostCapacity(String topology) {
-    Duration healthy = runWithStragglers(topology, SyncMode.SYNC_MODE_BARRIER, 1);
-    assertThat(runWithStragglers(topology, SyncMode.SYNC_MODE_PARTIAL, 3))
+  @Test
+  void stragglersCostLittleMoreThanTheirLostCapacity() {
+    Duration healthy = runWithStragglers(SyncMode.SYNC_MODE_BARRIER, 1);
+    assertThat(runWithStragglers(SyncMode.SYNC_MODE_PARTIAL, 3))
         .isLessThan(healthy.multipliedBy(115).dividedBy(100));
-    assertThat(runWithStragglers(topology, SyncMode.SYNC_MODE_BARRIER, 3))
+    assertThat(runWithStragglers(SyncMode.SYNC_MODE_BARRIER, 3))
         .isGreaterThan(healthy.multipliedBy(270).dividedBy(100));
   }
 
-  @ParameterizedTest
-  @CsvSource({"move,0", "auto,45"})
-  void slicesLeaveSlowMemberOnceAndReturnWhenItRecovers(String cacheTransfer, int maxRebuildCount) {
-    ExactScenario scenario = new ExactScenario(4, MEMBER_COUNT, LAST_ROUND);
-    scenario.spec.putTuning("cache-transfer", cacheTransfer);
+  @Test
+  void slicesLeaveSlowWorkerOnceAndReturnWhenItRecovers() {
+    ExactScenario scenario = new ExactScenario(4, WORKER_COUNT, LAST_ROUND);
+    scenario.rebuildMicros = 9_000;
     scenario.startAttempt();
     scenario.runUntilRound(3);
     scenario.harness.getProcess(5).setSlowdown(3);
@@ -67,13 +64,11 @@ class ExactRoundStageTest {
     scenario.finishAndVerify();
     assertThat(countGrantedSlices(scenario, 5, true) - countGrantedSlices(scenario, 5, false))
         .isLessThan(8);
-    assertThat(scenario.taskCounts.getOrDefault("rebuild", 0)).isLessThanOrEqualTo(maxRebuildCount);
   }
 
   @Test
-  void lastingLagBelowThresholdMovesSlicesWithoutOscillation() {
+  void lastingLagMovesSlicesWithoutOscillation() {
     ExactScenario scenario = new ExactScenario(13, 8, LAST_ROUND);
-    scenario.spec.putTuning("lag-percent", "40");
     scenario.harness.getProcess(5).setSlowdown(1.25);
     scenario.startAttempt();
     scenario.finishAndVerify();
@@ -82,26 +77,27 @@ class ExactRoundStageTest {
     assertThat(countGrantedSlices(scenario, 5, false)).isLessThan(3);
   }
 
-  /** Each member is at full speed or 1.6x slow, drawn again every 100 ms: 1.23x on average. */
+  /** Each worker is at full speed or 1.6x slow, drawn again every 100 ms: 1.23x on average. */
   @Test
   void changingSpeedsCostLittleMoreThanTheirLostCapacity() {
-    ExactScenario scenario = new ExactScenario(3, MEMBER_COUNT, 10);
-    scenario.spec.putTuning("cache-transfer", "move");
+    ExactScenario scenario = new ExactScenario(3, WORKER_COUNT, 10);
+    scenario.rebuildMicros = 3_000;
     RandomGenerator random = new SplittableRandom(14);
     scenario.startAttempt();
     while (!scenario.harness.isFinished()) {
-      for (int member = 0; member < MEMBER_COUNT; member++) {
-        scenario.harness.getProcess(member).setSlowdown(random.nextBoolean() ? 1 : 1.6);
+      for (int worker = 0; worker < WORKER_COUNT; worker++) {
+        scenario.harness.getProcess(worker).setSlowdown(random.nextBoolean() ? 1 : 1.6);
       }
       scenario.harness.getSimulator().runFor(Duration.ofMillis(100));
     }
-    Duration healthy = runWithStragglers("direct", SyncMode.SYNC_MODE_BARRIER, 1);
+    Duration healthy = runWithStragglers(SyncMode.SYNC_MODE_BARRIER, 1);
     assertThat(scenario.finishAndVerify()).isLessThan(healthy.multipliedBy(133).dividedBy(100));
   }
 
   @Test
-  void recoveredMemberGetsNoMoreSlicesThanItLost() {
-    ExactScenario scenario = new ExactScenario(15, MEMBER_COUNT, 8);
+  void recoveredWorkerGetsNoMoreSlicesThanItLost() {
+    ExactScenario scenario = new ExactScenario(15, WORKER_COUNT, 12);
+    scenario.rebuildMicros = 9_000;
     scenario.harness.getProcess(5).setSlowdown(6);
     scenario.startAttempt();
     scenario.runUntilRound(6);
@@ -113,21 +109,7 @@ class ExactRoundStageTest {
   }
 
   @Test
-  void firstForecastOfARoundDrawsNoLargeGrant() {
-    ExactScenario scenario = new ExactScenario(15, MEMBER_COUNT, 8);
-    scenario.harness.getProcess(5).setSlowdown(20);
-    scenario.startAttempt();
-    scenario.runUntilRound(6);
-    scenario.deliveries.clear();
-    scenario.harness.getProcess(5).setSlowdown(1);
-    scenario.setDeliveryFilter(
-        delivery -> delivery.sender() == 5 || !delivery.message().hasForecast());
-    scenario.finishAndVerify();
-    assertThat(scenario.getLargestGrantSize()).isEqualTo(1);
-  }
-
-  @Test
-  void speculatesOneRoundAheadWhileMemberIsLate() {
+  void speculatesOneRoundAheadWhileWorkerIsLate() {
     ExactScenario scenario = new ExactScenario(5, 8, 10);
     scenario.spec.putTuning("reassignment", "false").putTuning("max-staleness", "1");
     scenario.startAttempt();
@@ -143,13 +125,13 @@ class ExactRoundStageTest {
   }
 
   @Test
-  void peersAndMessagesPerMemberGrowWithSquareRootOfMemberCount() {
-    int memberCount = 256;
+  void peersAndMessagesPerWorkerGrowWithSquareRootOfWorkerCount() {
+    int workerCount = 256;
     int roundCount = 4;
     ExactScenario scenario =
         new ExactScenario(
-            new StageHarness(6, memberCount),
-            memberCount,
+            new StageHarness(6, workerCount),
+            workerCount,
             2,
             new HashChainJob(roundCount - 1, true));
     scenario.startAttempt();
@@ -163,7 +145,7 @@ class ExactRoundStageTest {
   }
 
   @Test
-  void sendsEachShardOfTotalToHostOnce() {
+  void sendsEachShardOfTotalToGroupOnce() {
     ExactScenario scenario =
         new ExactScenario(new StageHarness(10, 64, 1, 4), 64, 2, new HashChainJob(3, true));
     scenario.startAttempt();
@@ -172,14 +154,14 @@ class ExactRoundStageTest {
     assertThat(
             scenario.deliveries.stream()
                 .filter(delivery -> delivery.message().hasTotal())
-                .filter(delivery -> delivery.sender() / 4 != delivery.receiver() / 4)
-                .map(delivery -> List.of(delivery.receiver() / 4, delivery.message().getTotal())))
+                .filter(delivery -> delivery.sender() / 8 != delivery.receiver() / 8)
+                .map(delivery -> List.of(delivery.receiver() / 8, delivery.message().getTotal())))
         .isNotEmpty()
         .doesNotHaveDuplicates();
   }
 
   @Test
-  void memberKeepsItsSlicesAfterWrongSuspicion() {
+  void workerKeepsItsSlicesAfterWrongSuspicion() {
     ExactScenario scenario = new ExactScenario(11, 8, 8);
     scenario.startAttempt();
     scenario.runUntilRound(4);
@@ -190,12 +172,15 @@ class ExactRoundStageTest {
 
     assertThat(scenario.deliveries)
         .anyMatch(delivery -> delivery.message().getPartial().getBackup())
-        .noneMatch(delivery -> delivery.message().hasClaim());
+        .noneMatch(delivery ->
+            delivery.sender() == 7
+                && delivery.getGrantSize() > 0
+                && delivery.steal().getRound() > 5);
   }
 
   @Test
   void pauseLateInJobDelaysOneRoundByLessThanOneSecond() {
-    ExactScenario scenario = new ExactScenario(12, MEMBER_COUNT, LAST_ROUND);
+    ExactScenario scenario = new ExactScenario(12, WORKER_COUNT, LAST_ROUND);
     scenario.startAttempt();
     scenario.runUntilRound(17);
     long pauseNanos = scenario.harness.getSimulator().nanoTime();
@@ -208,7 +193,7 @@ class ExactRoundStageTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"reassignment,maybe", "slices-per-thread,0", "lag-percent,-5"})
+  @CsvSource({"reassignment,maybe", "slices-per-thread,0"})
   void rejectsInvalidTuningValue(String name, String value) {
     ExactScenario scenario = new ExactScenario(7, 2, 3);
     scenario.spec.putTuning(name, value);
@@ -236,23 +221,25 @@ class ExactRoundStageTest {
     scenario.harness.getProcess(2).resume();
     scenario.finishAndVerify();
     assertThat(scenario.deliveries)
-        .anyMatch(delivery -> delivery.receiver() == 2 && delivery.message().hasFragment())
+        .anyMatch(
+            delivery -> delivery.receiver() == 2 && delivery.channel() == Envelope.Channel.FRAGMENT)
         .anyMatch(delivery -> delivery.sender() == 2 && delivery.message().getSenderRound() > 9);
   }
 
-  private static Duration runWithStragglers(String topology, SyncMode mode, double slowdown) {
-    ExactScenario scenario = new ExactScenario(3, MEMBER_COUNT, 10);
-    scenario.spec.setSyncMode(mode).putTuning("topology", topology);
+  private static Duration runWithStragglers(SyncMode mode, double slowdown) {
+    ExactScenario scenario = new ExactScenario(3, WORKER_COUNT, 10);
+    scenario.spec.setSyncMode(mode);
+    scenario.rebuildMicros = 9_000;
     scenario.harness.getProcess(0).setSlowdown(slowdown);
     scenario.harness.getProcess(11).setSlowdown(slowdown);
     scenario.startAttempt();
     return scenario.finishAndVerify();
   }
 
-  private static int countGrantedSlices(ExactScenario scenario, int member, boolean isVictim) {
+  private static int countGrantedSlices(ExactScenario scenario, int worker, boolean isVictim) {
     return scenario.deliveries.stream()
-        .filter(delivery -> (isVictim ? delivery.sender() : delivery.receiver()) == member)
-        .mapToInt(delivery -> delivery.message().getGrant().getSlicesCount())
+        .filter(delivery -> (isVictim ? delivery.sender() : delivery.receiver()) == worker)
+        .mapToInt(Delivery::getGrantSize)
         .sum();
   }
 }

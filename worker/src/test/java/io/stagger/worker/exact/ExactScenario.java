@@ -2,6 +2,7 @@ package io.stagger.worker.exact;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.JobParameters;
 import io.stagger.api.exact.ExactRoundAlgorithm;
@@ -20,6 +21,8 @@ import io.stagger.worker.exact.proto.ExactMessage;
 import io.stagger.worker.node.StageHarness;
 import io.stagger.worker.pointimport.PointBlock;
 import io.stagger.worker.pointimport.PointLayout;
+import io.stagger.worker.runtime.proto.Envelope;
+import io.stagger.worker.runtime.proto.StealMessage;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
@@ -35,9 +38,18 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
-/** Runs a {@link HashChainJob} on simulated members, and compares it with a synchronous run. */
+/** Runs a {@link HashChainJob} on simulated workers, and compares it with a synchronous run. */
 final class ExactScenario {
-  record Delivery(int sender, int receiver, ExactMessage message) {}
+  record Delivery(
+      int sender,
+      int receiver,
+      Envelope.Channel channel,
+      ExactMessage message,
+      StealMessage steal) {
+    int getGrantSize() {
+      return steal.getGrant().getUnitsCount();
+    }
+  }
 
   private record SingleJobAlgorithm(HashChainJob job) implements ExactRoundAlgorithm {
     @Override
@@ -60,20 +72,22 @@ final class ExactScenario {
   final List<Delivery> deliveries = new ArrayList<>();
   final Map<String, Integer> taskCounts = new HashMap<>();
 
+  long rebuildMicros = 40_000;
+
   private final Manifest dataset;
   private final long rowCount;
   private final List<Model> referenceModels;
   private Predicate<Delivery> deliveryFilter = _ -> true;
   private int newestRound;
 
-  ExactScenario(long seed, int memberCount, int lastRound) {
-    this(new StageHarness(seed, memberCount), memberCount, 16, new HashChainJob(lastRound, true));
+  ExactScenario(long seed, int workerCount, int lastRound) {
+    this(new StageHarness(seed, workerCount), workerCount, 16, new HashChainJob(lastRound, true));
   }
 
-  ExactScenario(StageHarness harness, int memberCount, int partitionsPerMember, HashChainJob job) {
+  ExactScenario(StageHarness harness, int workerCount, int partitionsPerWorker, HashChainJob job) {
     this.harness = harness;
     RandomGenerator random = harness.getSimulator().createRandom();
-    dataset = storeDataset(random, memberCount, partitionsPerMember);
+    dataset = storeDataset(random, workerCount, partitionsPerWorker);
     rowCount = PointLayout.of(dataset).getDataset().pointCount();
     referenceModels = job.computeReferenceModels(rowCount);
     harness.setAlgorithm(new SingleJobAlgorithm(job));
@@ -82,7 +96,7 @@ final class ExactScenario {
       long meanMicros =
           switch (name) {
             case "map", "speculate" -> 3_000;
-            case "rebuild" -> 40_000;
+            case "rebuild" -> rebuildMicros;
             default -> 500;
           };
       return Duration.ofNanos(meanMicros * random.nextLong(700, 1300));
@@ -109,14 +123,6 @@ final class ExactScenario {
 
   void runUntilRound(int round) {
     harness.runUntil(() -> newestRound >= round);
-  }
-
-  /** Returns the most slices in one delivered grant. */
-  int getLargestGrantSize() {
-    return deliveries.stream()
-        .mapToInt(delivery -> delivery.message().getGrant().getSlicesCount())
-        .max()
-        .orElse(0);
   }
 
   int getNewestRound() {
@@ -151,20 +157,20 @@ final class ExactScenario {
         .toArray();
   }
 
-  /** The replicas of a member's partitions are on the members that follow it, one each. */
-  private Manifest storeDataset(RandomGenerator random, int memberCount, int partitionsPerMember) {
+  /** The replicas of a worker's partitions are on the workers that follow it, one each. */
+  private Manifest storeDataset(RandomGenerator random, int workerCount, int partitionsPerWorker) {
     List<Integer> rowCounts = new ArrayList<>();
     List<BlockRef> blocks = new ArrayList<>();
     int nextRow = 0;
-    for (int partition = 0; partition < memberCount * partitionsPerMember; partition++) {
+    for (int partition = 0; partition < workerCount * partitionsPerWorker; partition++) {
       float[] values = new float[random.nextInt(3, 9)];
       for (int row = 0; row < values.length; row++) {
         values[row] = nextRow++;
       }
       MemorySegment block = PointBlock.allocateBlock(values.length);
       PointBlock.putValues(block, 0, values, values.length);
-      int owner = partition / partitionsPerMember;
-      int replica = (owner + 1 + partition % partitionsPerMember % (memberCount - 1)) % memberCount;
+      int owner = partition / partitionsPerWorker;
+      int replica = (owner + 1 + partition % partitionsPerWorker % (workerCount - 1)) % workerCount;
       rowCounts.add(values.length);
       blocks.add(harness.storeBlock(block, owner, replica));
     }
@@ -173,11 +179,11 @@ final class ExactScenario {
   }
 
   private final class ObservedStage implements Stage {
-    private final int member;
+    private final int worker;
     private final Stage stage;
 
     ObservedStage(StageContext context) {
-      member = context.getMemberIndex();
+      worker = context.getMemberIndex();
       stage = new ExactRoundStage(context);
     }
 
@@ -189,8 +195,21 @@ final class ExactScenario {
     @Override
     public void onMessage(int sender, byte[] header, ByteBuffer payload)
         throws InvalidProtocolBufferException {
-      Delivery delivery = new Delivery(sender, member, ExactMessage.parseFrom(header));
-      newestRound = Math.max(newestRound, delivery.message().getSenderRound());
+      Envelope envelope = Envelope.parseFrom(header);
+      Envelope.Channel channel = envelope.getChannel();
+      Delivery delivery =
+          new Delivery(
+              sender,
+              worker,
+              channel,
+              ExactMessage.parseFrom(
+                  channel == Envelope.Channel.EXCHANGE ? envelope.getBody() : ByteString.EMPTY),
+              StealMessage.parseFrom(
+                  channel == Envelope.Channel.STEALING ? envelope.getBody() : ByteString.EMPTY));
+      newestRound =
+          Math.max(
+              newestRound,
+              Math.max(delivery.message().getSenderRound(), delivery.steal().getRound()));
       if (deliveryFilter.test(delivery)) {
         deliveries.add(delivery);
         stage.onMessage(sender, header, payload);

@@ -3,11 +3,12 @@ package io.stagger.worker.exact.commit;
 import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.result.ResultCodec;
 import io.stagger.transport.proto.BlockRef;
-import io.stagger.transport.proto.CommitKind;
-import io.stagger.worker.exact.member.StageServices;
+import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.exact.state.RoundState;
+import io.stagger.worker.runtime.Checkpointer;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +19,23 @@ public final class CheckpointCommitter<M> {
   /** Bounds the share of the committer's link and core that checkpoints use. */
   private static final Duration MIN_COMMIT_INTERVAL = Duration.ofMillis(500);
 
-  private final StageServices services;
-  private final BlockWriter writer;
+  /** The first commit also waits for the replication of the input. */
+  private static final Duration MAX_COMMIT_INTERVAL = Duration.ofSeconds(5);
+
+  private static final int INTERVAL_PER_COMMIT_DURATION = 10;
+
+  private final EventLoop loop;
+  private final Checkpointer checkpointer;
+  private final BooleanSupplier isResponsible;
   private @Nullable RoundState<M> uncommittedState;
   private boolean isBusy;
+  private long startNanos;
 
-  public CheckpointCommitter(StageServices services) {
-    this.services = services;
-    writer = new BlockWriter(services);
+  public CheckpointCommitter(
+      EventLoop loop, Checkpointer checkpointer, BooleanSupplier isResponsible) {
+    this.loop = loop;
+    this.checkpointer = checkpointer;
+    this.isResponsible = isResponsible;
   }
 
   public void offerRound(RoundState<M> state) {
@@ -37,16 +47,17 @@ public final class CheckpointCommitter<M> {
 
   public void commitIfResponsible() {
     RoundState<M> state = uncommittedState;
-    if (isBusy || state == null || !services.router().isCheckpointCommitter()) {
+    if (isBusy || state == null || !isResponsible.getAsBoolean()) {
       return;
     }
     isBusy = true;
+    startNanos = loop.nanoTime();
     uncommittedState = null;
-    writer.writeBlock(
+    checkpointer.writeBlock(
         state.round(),
         () -> ResultCodec.encode(state.job().listResultParts(state.model())),
         resultBlock ->
-            writer.writeBlock(
+            checkpointer.writeBlock(
                 state.round(),
                 () -> MemorySegment.ofBuffer(state.job().encodeModel(state.model())),
                 modelBlock -> commitBlocks(state, resultBlock, modelBlock)));
@@ -54,12 +65,17 @@ public final class CheckpointCommitter<M> {
 
   /** A rejected checkpoint needs no retry, because the next round replaces it. */
   private void commitBlocks(RoundState<M> state, BlockRef resultBlock, BlockRef modelBlock) {
-    services
-        .context()
-        .commit(
-            CommitKind.COMMIT_KIND_CHECKPOINT,
-            RoundManifest.createCheckpoint(state, resultBlock, modelBlock),
-            _ -> services.context().getEventLoop().schedule(MIN_COMMIT_INTERVAL, this::endCommit));
+    checkpointer.commitRound(
+        RoundManifest.createCheckpoint(state, resultBlock, modelBlock),
+        false,
+        _ -> {
+          long intervalNanos = INTERVAL_PER_COMMIT_DURATION * (loop.nanoTime() - startNanos);
+          loop.schedule(
+              Duration.ofNanos(
+                  Math.clamp(
+                      intervalNanos, MIN_COMMIT_INTERVAL.toNanos(), MAX_COMMIT_INTERVAL.toNanos())),
+              this::endCommit);
+        });
   }
 
   private void endCommit() {

@@ -2,33 +2,39 @@ package io.stagger.worker.exact.commit;
 
 import io.stagger.api.result.ResultCodec;
 import io.stagger.transport.proto.BlockRef;
-import io.stagger.transport.proto.CommitKind;
-import io.stagger.worker.exact.member.StageServices;
+import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.exact.state.RoundState;
-import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.runtime.Checkpointer;
+import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.stage.StageControl;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits the final result, on the member that has both the last round's total and its result
- * blocks: the first root. All members stay in the last round until the attempt ends, so if that
+ * Commits the final result, on the worker that has both the last round's total and its result
+ * blocks: the first root. All workers stay in the last round until the attempt ends, so if that
  * root fails, its substitute gets both too.
  */
 public final class ResultCommitter<M> {
   /** A rejection normally comes with a placement change, after which the last round repeats. */
   private static final Duration PLACEMENT_CHANGE_TIMEOUT = Duration.ofSeconds(10);
 
-  private final StageContext context;
-  private final BlockWriter writer;
+  private final EventLoop loop;
+  private final Topology topology;
+  private final Checkpointer checkpointer;
+  private final StageControl control;
   private @Nullable RoundState<M> finishedState;
   private List<BlockRef> sliceBlocks = List.of();
   private boolean hasSliceBlocks;
 
-  public ResultCommitter(StageServices services) {
-    context = services.context();
-    writer = new BlockWriter(services);
+  public ResultCommitter(
+      EventLoop loop, Topology topology, Checkpointer checkpointer, StageControl control) {
+    this.loop = loop;
+    this.topology = topology;
+    this.checkpointer = checkpointer;
+    this.control = control;
   }
 
   public void onFinishedState(RoundState<M> state) {
@@ -49,32 +55,30 @@ public final class ResultCommitter<M> {
     }
     hasSliceBlocks = false;
     List<BlockRef> blocks = sliceBlocks;
-    int epoch = context.getPlacement().getEpoch();
-    writer.writeBlock(
+    int epoch = topology.getPlacement().getEpoch();
+    checkpointer.writeBlock(
         state.round(),
         () -> ResultCodec.encode(state.job().listResultParts(state.model())),
         modelBlock ->
-            context.commit(
-                CommitKind.COMMIT_KIND_FINAL,
+            checkpointer.commitRound(
                 RoundManifest.createResult(
                     state, Stream.concat(Stream.of(modelBlock), blocks.stream()).toList()),
+                true,
                 isCommitted -> {
                   if (!isCommitted) {
-                    context
-                        .getEventLoop()
-                        .schedule(PLACEMENT_CHANGE_TIMEOUT, () -> restartIfStillAtEpoch(epoch));
+                    loop.schedule(PLACEMENT_CHANGE_TIMEOUT, () -> restartIfStillAtEpoch(epoch));
                   }
                 }));
   }
 
-  /** Forgets blocks of which a lost member may have held a copy. */
+  /** Forgets blocks of which a lost worker may have held a copy. */
   public void discardSliceBlocks() {
     hasSliceBlocks = false;
   }
 
   private void restartIfStillAtEpoch(int epoch) {
-    if (context.getPlacement().getEpoch() == epoch) {
-      context.restartStage("the final commit was rejected, and no member was lost");
+    if (topology.getPlacement().getEpoch() == epoch) {
+      control.restartStage("the final commit was rejected, and no worker was lost");
     }
   }
 }

@@ -9,7 +9,7 @@ import io.stagger.worker.exact.state.RoundState;
 import java.util.List;
 
 /**
- * The manifest of a committed round. Its sequence is the round, so members that commit at the same
+ * The manifest of a committed round. Its sequence is the round, so workers that commit at the same
  * time need no coordination. A checkpoint's last entry is the encoded model.
  */
 public final class RoundManifest {

@@ -1,2 +1,2 @@
-/** Writes and commits checkpoints and the final result. Uses {@code member} and {@code state}. */
+/** Writes and commits checkpoints and the final result. Uses {@code state}. */
 package io.stagger.worker.exact.commit;

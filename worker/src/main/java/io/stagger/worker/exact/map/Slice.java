@@ -1,81 +1,87 @@
 package io.stagger.worker.exact.map;
 
+import io.stagger.api.exact.IncrementalMapper;
+import io.stagger.api.exact.ModelStatus.Phase;
+import io.stagger.api.exact.RowTable;
+import io.stagger.api.points.PointPartition;
+import io.stagger.api.result.ResultPart;
+import io.stagger.worker.exact.state.RoundState;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A slice whose points this member can read.
- *
- * <p>In each round and placement epoch, at most one member <em>owns</em> a slice, and only the
- * owner may add its sums to those of other slices. Transitions:
- *
- * <ul>
- *   <li>remote to owned: a grant, or the loss of the member that had it;
- *   <li>remote to claimed: that member is suspected, so this one computes backups;
- *   <li>claimed to owned or remote: that member answers, or is lost;
- *   <li>owned to remote: this member grants it, or its partition gets another home.
- * </ul>
+ * Yields the change of one slice's sums in any round, whichever rounds it has missed. One task at a
+ * time uses the mapper, and the event loop owns all other state.
  */
-public final class Slice<M> {
-  private static final int NEVER = Integer.MAX_VALUE;
+final class Slice<M> {
+  private static final int NO_ROUND = Integer.MIN_VALUE;
 
-  private final int id;
-  private SliceMapper<M> mapper = new SliceMapper<>();
-  private int firstOwnedRound = NEVER;
-  private int remoteOwner;
-  private boolean isClaimed;
+  final int id;
 
-  Slice(int id, int remoteOwner) {
+  /** Whether a task is using the mapper, perhaps for an earlier round. */
+  boolean isBusy;
+
+  private @Nullable IncrementalMapper<M> mapper;
+  private @Nullable ByteBuffer receivedState;
+
+  /** The round of the combined sums, once the started task and {@code receivedState} apply. */
+  private int combinedRound = NO_ROUND;
+
+  private int mappedRound = NO_ROUND;
+
+  Slice(int id) {
     this.id = id;
-    this.remoteOwner = remoteOwner;
   }
 
-  public int getId() {
-    return id;
+  int getMappedRound() {
+    return mappedRound;
   }
 
-  public SliceMapper<M> getMapper() {
-    return mapper;
+  /** Continues from {@code state}, which another worker encoded after {@code round}, if newer. */
+  void acceptState(ByteBuffer state, int round) {
+    if (round > combinedRound && state.hasRemaining()) {
+      receivedState = state;
+      combinedRound = round;
+    }
   }
 
-  /** Replaces the mapper. A running task keeps using the old one. */
-  void setMapper(SliceMapper<M> mapper) {
-    this.mapper = mapper;
+  /** Returns whether the cache has missed the round before that of {@code state}. */
+  boolean needsRebuild(RoundState<M> state) {
+    return state.previousModel() != null && mappedRound != state.round() - 1;
   }
 
-  boolean isOwnedIn(int round) {
-    return firstOwnedRound <= round;
+  /** Returns the mapper if it is free and has the cache of {@code round}. */
+  @Nullable IncrementalMapper<M> findMapperOfRound(int round) {
+    return !isBusy && mappedRound == round && receivedState == null ? mapper : null;
   }
 
-  boolean isComputedIn(int round) {
-    return isClaimed || isOwnedIn(round);
-  }
-
-  public boolean isRemote() {
-    return firstOwnedRound == NEVER;
-  }
-
-  boolean isClaimed() {
-    return isClaimed;
-  }
-
-  public int getFirstOwnedRound() {
-    return firstOwnedRound;
-  }
-
-  /** Returns the member to ask for a remote slice: its thief or its home. */
-  int getRemoteOwner() {
-    return remoteOwner;
-  }
-
-  public void acquireOwnership(int firstRound) {
-    firstOwnedRound = firstRound;
-  }
-
-  void releaseOwnership(int nextOwner) {
-    firstOwnedRound = NEVER;
-    remoteOwner = nextOwner;
-    isClaimed = false;
-  }
-
-  public void setClaimed(boolean isClaimed) {
-    this.isClaimed = isClaimed;
+  /**
+   * Returns a task that adds the change of the slice's sums to {@code sums}, and returns the last
+   * round's results. The caller must run it before any other task of this slice.
+   */
+  Callable<List<ResultPart>> createRoundTask(
+      RoundState<M> state, PointPartition points, RowTable sums) {
+    ByteBuffer encoded = receivedState;
+    int baseRound = combinedRound;
+    receivedState = null;
+    combinedRound = state.round();
+    mappedRound = state.round();
+    return () -> {
+      M previousModel = state.previousModel();
+      // A round of absolute sums needs a mapper whose combined sums are zero.
+      if (mapper == null || (previousModel == null && baseRound == state.round())) {
+        mapper = new IncrementalMapper<>(state.job(), points);
+      }
+      if (encoded != null) {
+        mapper.restoreState(encoded);
+      }
+      if (previousModel != null && baseRound != state.round() - 1) {
+        mapper.addChanges(previousModel, new RowTable());
+      }
+      mapper.addChanges(state.model(), sums);
+      return state.getPhase() == Phase.LAST_ROUND ? mapper.listResultParts() : List.of();
+    };
   }
 }

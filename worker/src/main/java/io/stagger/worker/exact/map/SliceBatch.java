@@ -7,13 +7,13 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * The combined output of some of this member's slices in one round.
+ * The change of the sums of some slices in one round, and their results in the last round.
  *
- * @param isBackup whether the batch is one slice that this member does not own
+ * @param isBackup whether it covers one slice that another worker owns
  */
 public record SliceBatch(
-    BitSet slices, boolean isBackup, RowTable sums, List<ResultPart> resultParts) {
-  SliceBatch(boolean isBackup) {
-    this(new BitSet(), isBackup, new RowTable(), new ArrayList<>());
+    boolean isBackup, BitSet slices, RowTable sums, List<ResultPart> resultParts) {
+  SliceBatch(boolean isBackup, RowTable sums) {
+    this(isBackup, new BitSet(), sums, new ArrayList<>());
   }
 }

@@ -1,113 +1,148 @@
 package io.stagger.worker.exact.map;
 
-import io.stagger.api.points.PointPartition;
-import io.stagger.worker.exact.member.StageServices;
+import io.stagger.api.exact.IncrementalMapper;
+import io.stagger.api.exact.RowTable;
 import io.stagger.worker.exact.state.RoundState;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.nio.ByteBuffer;
+import io.stagger.worker.runtime.OwnershipTable;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.TaskExecutor.Priority;
+import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.stage.StageControl;
 import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Queue;
-import java.util.function.Consumer;
+import java.util.Deque;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs this member's slices in the current round, each at most once, and speculates on the next
- * round when no exact work is left.
+ * Runs this worker's slices in the current round, each at most once. It also computes the slices of
+ * suspected owners, as backups, and speculates on the next round when no exact work is left.
  */
 public final class SliceScheduler<M> {
-  /** With no more slices than this left, a task is submitted only to a free thread. */
-  private static final int MIN_GRANTABLE_SLICES_PER_THREAD = 24;
+  /** The rest of the stage. */
+  public interface Listener {
+    void onBatch(SliceBatch batch);
 
-  private final StageServices services;
-  private final SliceTable<M> table;
-  private final PartitionLoader loader;
-  private final RoundProgress progress;
-  private final SliceQueue<M> queue;
-  private final Consumer<SliceBatch> onBatch;
-  private final Runnable onProgress;
+    /** A task has ended. The listener must call {@link #startTasks}. */
+    void onProgress();
+
+    /** Returns the time until {@code worker} is idle in this round, if it is known. */
+    OptionalLong findRemainingNanos(int worker);
+  }
+
+  private final Topology topology;
+  private final OwnershipTable ownership;
+  private final TaskExecutor executor;
+  private final StageControl control;
+  private final SliceStore<M> store;
+  private final IntPredicate needsBackups;
+  private final Listener listener;
+  private final SliceTimes times = new SliceTimes();
+
+  /**
+   * This worker runs each partition's slices from the head, and thieves take them from the tail. A
+   * home starts with the first rows and a thief with the last, so the same few slices move.
+   */
+  private final Map<Integer, Deque<Slice<M>>> pendingByPartition = new TreeMap<>();
 
   private final BitSet startedSlices = new BitSet();
 
-  /** Slices whose mapper a task is using, perhaps for an earlier round. */
-  private final BitSet busySlices = new BitSet();
-
-  private final Queue<Runnable> speculativeStarts = new ArrayDeque<>();
-  private final Int2LongMap speculationNanos = new Int2LongOpenHashMap();
+  /** The started slices other than backups. */
+  private final BitSet combinedSlices = new BitSet();
 
   private RoundState<M> state;
-  private SliceBatch ownedBatch = new SliceBatch(false);
+  private SliceBatch ownedBatch = new SliceBatch(false, new RowTable());
   private boolean hasSealedBatch;
-
   private int runningCount;
+
+  /** Also counts the tasks of earlier rounds, and speculation. */
+  private int taskCount;
+
+  /** The pending slices without and with a cache. */
+  private int pendingRebuildCount;
+
+  private int pendingMapCount;
 
   /** Changes whenever the results of running tasks become useless. */
   private int generation;
 
-  /** {@code onProgress} runs whenever a task ends, and must call {@link #startTasks}. */
+  private @Nullable M provisionalModel;
+  private final Deque<Slice<M>> speculativeSlices = new ArrayDeque<>();
+
+  /** {@code needsBackups} accepts the owners whose slices this worker should compute too. */
   public SliceScheduler(
-      StageServices services,
-      SliceTable<M> table,
-      PartitionLoader loader,
+      Topology topology,
+      OwnershipTable ownership,
+      TaskExecutor executor,
+      StageControl control,
+      SliceStore<M> store,
+      IntPredicate needsBackups,
       RoundState<M> firstState,
-      Consumer<SliceBatch> onBatch,
-      Runnable onProgress) {
-    this.services = services;
-    this.table = table;
-    this.loader = loader;
+      Listener listener) {
+    this.topology = topology;
+    this.ownership = ownership;
+    this.executor = executor;
+    this.control = control;
+    this.store = store;
+    this.needsBackups = needsBackups;
     this.state = firstState;
-    this.onBatch = onBatch;
-    this.onProgress = onProgress;
-    progress = new RoundProgress(services);
-    queue = new SliceQueue<>(services, table, progress);
+    this.listener = listener;
   }
 
-  /** Abandons the current round and queues all slices for {@code next}, which may be the same. */
-  public void startRound(RoundState<M> next) {
+  /**
+   * Abandons the current round and queues all slices for {@code next}, which may be the same.
+   *
+   * @param sums a table of zeros for the first batch
+   */
+  public void startRound(RoundState<M> next, RowTable sums) {
     state = next;
     generation++;
     runningCount = 0;
     hasSealedBatch = false;
-    ownedBatch = new SliceBatch(false);
+    ownedBatch = new SliceBatch(false, sums);
     startedSlices.clear();
-    speculativeStarts.clear();
-    table.evictStaleCaches(next);
-    progress.startRound(next.previousModel() == null);
+    combinedSlices.clear();
+    speculativeSlices.clear();
+    provisionalModel = null;
+    store.evictStaleCaches(this::isComputed);
     updatePendingSlices();
   }
 
-  /** Applies changes of ownership to the queue. */
+  /** Applies changes of ownership and suspicion to the queue. */
   public void updatePendingSlices() {
-    queue.setSlices(state, table.streamSlices().filter(this::isPending).toList());
-  }
-
-  /** Applies a change of the ownership of {@code slice} to the queue. */
-  public void updatePendingSlice(Slice<M> slice) {
-    queue.removeSlice(slice);
-    if (isPending(slice)) {
-      queue.addSlice(state, slice);
+    pendingByPartition.clear();
+    pendingMapCount = 0;
+    pendingRebuildCount = 0;
+    for (Slice<M> slice : store.listSlices()) {
+      if (!startedSlices.get(slice.id) && isComputed(slice.id)) {
+        Deque<Slice<M>> pending =
+            pendingByPartition.computeIfAbsent(
+                ownership.getPartition(slice.id), _ -> new ArrayDeque<>());
+        if (ownership.getHome(slice.id) == topology.getLocalWorker()) {
+          pending.addLast(slice);
+        } else {
+          pending.addFirst(slice);
+        }
+        countPendingSlice(slice, 1);
+      }
     }
-  }
-
-  /** Starts to load {@code partition} if necessary, and returns whether it is loaded. */
-  public boolean prefetchPartition(int partition) {
-    return loader.requestPoints(partition, onProgress);
   }
 
   public void startTasks() {
-    while (canSubmitExactTask()) {
-      Slice<M> slice =
-          queue.removeNextSlice(
-              next -> prefetchPartition(table.getPartition(next)) && !isBusy(next));
-      if (slice == null) {
-        break;
+    while (taskCount < executor.getThreadCount()) {
+      Slice<M> slice = removeNextSlice();
+      if (slice != null) {
+        startExactTask(slice);
+      } else if (provisionalModel != null && isWaiting() && !speculativeSlices.isEmpty()) {
+        startSpeculation(speculativeSlices.remove(), provisionalModel);
+      } else {
+        return;
       }
-      PointPartition points = loader.getPoints(table.getPartition(slice));
-      startExactTask(slice, services.layout().selectRows(slice.getId(), points));
-    }
-    while (services.tasks().canStartMap() && isWaiting() && !speculativeStarts.isEmpty()) {
-      speculativeStarts.remove().run();
     }
   }
 
@@ -118,153 +153,155 @@ public final class SliceScheduler<M> {
     if (isWaiting() && !(hasSealedBatch && ownedBatch.slices().isEmpty())) {
       hasSealedBatch = true;
       SliceBatch sealed = ownedBatch;
-      ownedBatch = new SliceBatch(false);
-      onBatch.accept(sealed);
+      ownedBatch = new SliceBatch(false, new RowTable());
+      listener.onBatch(sealed);
     }
   }
 
   /** Queues maps on a provisional model of the next round, which prepare the slices' caches. */
-  public void queueSpeculation(M provisionalModel) {
-    speculativeStarts.clear();
-    table
-        .streamSlices()
-        .forEach(slice -> speculativeStarts.add(() -> startSpeculation(slice, provisionalModel)));
+  public void queueSpeculation(M model) {
+    provisionalModel = model;
+    store.listSlices().stream()
+        .filter(slice -> isComputed(slice.id))
+        .forEach(speculativeSlices::add);
   }
 
-  /** Returns whether {@code slice}, which must not be busy, has a cache that this round uses. */
-  public boolean canEncodeCache(Slice<M> slice) {
-    return state.previousModel() != null && slice.getMapper().hasCacheOfRound(state.round() - 1);
+  /** Returns whether a slice that now has another owner is inseparable from this round's sums. */
+  public boolean hasRevokedSums() {
+    return !combinedSlices.stream().allMatch(ownership::isOwned);
   }
 
-  /** Encodes the caches of {@code slices}, which must not be busy. */
-  public void encodeCaches(
-      List<Slice<M>> slices, boolean isMinimal, Consumer<List<ByteBuffer>> onEncoded) {
-    slices.forEach(slice -> busySlices.set(slice.getId()));
-    List<SliceMapper<M>> mappers = slices.stream().map(Slice::getMapper).toList();
-    services
-        .tasks()
-        .runUrgent(
-            "encode caches",
-            () -> mappers.stream().map(mapper -> mapper.encodeCache(isMinimal)).toList(),
-            caches -> {
-              slices.forEach(slice -> busySlices.clear(slice.getId()));
-              onEncoded.accept(caches);
-              onProgress.run();
-            });
-  }
-
-  public int getCacheAge(Slice<M> slice) {
-    return slice.getMapper().getCacheAge(state);
-  }
-
-  public int getRound() {
-    return state.round();
-  }
-
-  /** Until a slice has ended in this round, the estimate rests on the previous round. */
-  public long estimateRemainingNanos() {
-    return progress.getMarginNanos()
-        + (isWaiting() ? 0 : progress.estimateRemainingNanos(queue.estimateWorkNanos()));
-  }
-
-  public RoundProgress getProgress() {
-    return progress;
-  }
-
-  public SliceQueue<M> getQueue() {
-    return queue;
-  }
-
-  public boolean hasStarted(Slice<M> slice) {
-    return startedSlices.get(slice.getId());
-  }
-
-  public boolean hasStartedAny(BitSet slices) {
-    return startedSlices.intersects(slices);
-  }
-
-  public boolean isBusy(Slice<M> slice) {
-    return busySlices.get(slice.getId());
+  /** Lists the workers that own a slice which this one could compute. */
+  public IntStream streamRemoteOwners() {
+    return store.streamRemoteSlices().map(ownership::getOwner).distinct();
   }
 
   /** Returns whether no exact work is left in this round. */
   public boolean isWaiting() {
-    return queue.isEmpty() && runningCount == 0;
+    return pendingByPartition.isEmpty() && runningCount == 0;
   }
 
-  /** A queued task saves its thread the wait for the event loop, but cannot be granted. */
-  private boolean canSubmitExactTask() {
-    return queue.getSliceCount()
-            > MIN_GRANTABLE_SLICES_PER_THREAD * services.context().getThreadCount()
-        ? services.tasks().canQueueMap()
-        : services.tasks().canStartMap();
+  public long estimateRemainingNanos() {
+    double threadNanos =
+        (pendingMapCount + runningCount / 2.0) * times.getMapNanos()
+            + pendingRebuildCount * times.getRebuildNanos();
+    return (long) threadNanos / executor.getThreadCount();
   }
 
-  private boolean isPending(Slice<M> slice) {
-    return slice.isComputedIn(state.round()) && !hasStarted(slice);
+  RoundState<M> getState() {
+    return state;
   }
 
-  private void startExactTask(Slice<M> slice, PointPartition points) {
-    int id = slice.getId();
+  SliceTimes getTimes() {
+    return times;
+  }
 
-    SliceMapper<M> mapper = slice.getMapper();
-    SliceBatch batch = slice.isOwnedIn(state.round()) ? ownedBatch : new SliceBatch(true);
-    int cacheAge = getCacheAge(slice);
+  /** Lists the slices that have not started, in each partition the last to run first. */
+  Stream<Slice<M>> streamPendingSlices() {
+    return pendingByPartition.values().stream().flatMap(pending -> pending.reversed().stream());
+  }
+
+  private boolean isComputed(int slice) {
+    int owner = ownership.getOwner(slice);
+    return owner == topology.getLocalWorker() || needsBackups.test(owner);
+  }
+
+  private void countPendingSlice(Slice<M> slice, int increment) {
+    if (slice.needsRebuild(state)) {
+      pendingRebuildCount += increment;
+    } else {
+      pendingMapCount += increment;
+    }
+  }
+
+  /** Takes from the partition that its thief would finish last, which leaves the most to steal. */
+  private @Nullable Slice<M> removeNextSlice() {
+    long remainingNanos = estimateRemainingNanos();
+    Deque<Slice<M>> latest = null;
+    double latestNanos = -1;
+    for (Map.Entry<Integer, Deque<Slice<M>>> entry : pendingByPartition.entrySet()) {
+      Deque<Slice<M>> pending = entry.getValue();
+      double endNanos =
+          (double) listener.findRemainingNanos(store.getPeer(entry.getKey())).orElse(remainingNanos)
+              + pending.size() * times.getRebuildNanos();
+      if (endNanos > latestNanos
+          && !pending.getFirst().isBusy
+          && store.requestPoints(entry.getKey(), listener::onProgress)) {
+        latest = pending;
+        latestNanos = endNanos;
+      }
+    }
+    if (latest == null) {
+      return null;
+    }
+    Slice<M> slice = latest.removeFirst();
+    if (latest.isEmpty()) {
+      pendingByPartition.remove(ownership.getPartition(slice.id));
+    }
+    countPendingSlice(slice, -1);
+    return slice;
+  }
+
+  private void startExactTask(Slice<M> slice) {
+    SliceBatch batch =
+        ownership.isOwned(slice.id) ? ownedBatch : new SliceBatch(true, new RowTable());
+    boolean isRebuild = slice.needsRebuild(state);
     int taskGeneration = generation;
-    startedSlices.set(id);
-    busySlices.set(id);
-    batch.slices().set(id);
+    startedSlices.set(slice.id);
+    combinedSlices.set(slice.id, !batch.isBackup());
+    batch.slices().set(slice.id);
+    slice.isBusy = true;
+    taskCount++;
     runningCount++;
-    progress.recordTaskSubmission(cacheAge);
-    services
-        .tasks()
-        .runMap(
-            cacheAge == 0 ? "map" : "rebuild",
-            mapper.createRoundTask(state, points, batch.sums()),
-            (resultParts, durationNanos) -> {
-              busySlices.clear(id);
-              recordDiscardedWork(id, durationNanos, taskGeneration != generation);
-              if (taskGeneration == generation) {
-                runningCount--;
-                batch.resultParts().addAll(resultParts);
-                progress.recordTaskEnd(cacheAge, durationNanos);
-                if (batch.isBackup()) {
-                  onBatch.accept(batch);
-                }
-              }
-              onProgress.run();
-            });
+    executor.submitTimedTask(
+        Priority.NORMAL,
+        isRebuild ? "rebuild" : "map",
+        slice.createRoundTask(state, store.getPoints(slice.id), batch.sums()),
+        (resultParts, durationNanos) -> {
+          slice.isBusy = false;
+          taskCount--;
+          if (taskGeneration == generation) {
+            runningCount--;
+            recordDuration(isRebuild, durationNanos);
+            batch.resultParts().addAll(resultParts);
+            if (batch.isBackup()) {
+              listener.onBatch(batch);
+            }
+          } else {
+            control.recordDiscardedWork(durationNanos);
+          }
+          listener.onProgress();
+        });
   }
 
-  /** Speculation counts as discarded to the extent that the exact map took time after all. */
-  private void recordDiscardedWork(int id, long durationNanos, boolean isSuperseded) {
-    long speculatedNanos = speculationNanos.remove(id);
-    services
-        .context()
-        .recordDiscardedWork(
-            isSuperseded ? durationNanos : Math.min(speculatedNanos, durationNanos));
+  private void recordDuration(boolean isRebuild, long nanos) {
+    if (!isRebuild) {
+      times.recordMap(nanos);
+    }
+    // No slice has a cache in a round of absolute sums.
+    if (isRebuild || state.previousModel() == null) {
+      times.recordRebuild(nanos);
+    }
   }
 
-  private void startSpeculation(Slice<M> slice, M provisionalModel) {
-    SliceMapper<M> mapper = slice.getMapper();
-    if (isBusy(slice)
-        || !slice.isComputedIn(state.round() + 1)
-        || !mapper.hasCacheOfRound(state.round())) {
+  private void startSpeculation(Slice<M> slice, M model) {
+    IncrementalMapper<M> mapper = slice.findMapperOfRound(state.round());
+    if (mapper == null) {
       return;
     }
-    busySlices.set(slice.getId());
-    services
-        .tasks()
-        .runMap(
-            "speculate",
-            () -> {
-              mapper.mapProvisionalModel(provisionalModel);
-              return slice.getId();
-            },
-            (id, durationNanos) -> {
-              busySlices.clear(id);
-              speculationNanos.put(slice.getId(), durationNanos);
-              onProgress.run();
-            });
+    slice.isBusy = true;
+    taskCount++;
+    executor.submitTask(
+        Priority.BACKGROUND,
+        "speculate",
+        () -> {
+          mapper.mapProvisionalModel(model);
+          return slice;
+        },
+        _ -> {
+          slice.isBusy = false;
+          taskCount--;
+          listener.onProgress();
+        });
   }
 }

@@ -1,5 +1,2 @@
-/**
- * Which slices a member owns, and the order and tasks in which it maps them. Uses {@code member}
- * and {@code state}.
- */
+/** A worker's slices, and the order and tasks in which it maps them. Uses {@code state}. */
 package io.stagger.worker.exact.map;

@@ -1,10 +1,10 @@
 package io.stagger.worker.exact.reduce;
 
 import io.stagger.transport.proto.BlockRef;
-import io.stagger.worker.exact.member.StageServices;
 import io.stagger.worker.exact.proto.Partial;
 import io.stagger.worker.exact.proto.Total;
 import io.stagger.worker.exact.state.TotalSums;
+import io.stagger.worker.runtime.TaskExecutor;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * One member's part in the reduces of all rounds. It takes any role for which a partial arrives,
+ * One worker's part in the reduces of all rounds. It takes any role for which a partial arrives,
  * also in a round whose model it does not have, because a role needs no state from earlier rounds.
  */
 public final class AllReduce {
@@ -21,42 +21,37 @@ public final class AllReduce {
   public interface Listener {
     void onTotal(int round, TotalSums total);
 
-    /** This member is the first root of the last round, and {@code blocks} cover all slices. */
+    /** This worker is the first root of the last round, and {@code blocks} cover all slices. */
     void onResultBlocks(List<BlockRef> blocks);
   }
 
-  /** A member that is further behind than this gets no totals, and needs a snapshot. */
-  public static final int RETAINED_ROUND_COUNT = 2;
+  /** A worker that is further behind than this gets no totals, and needs a snapshot. */
+  private static final int RETAINED_ROUND_COUNT = 2;
 
   private record RoundRoles(
-      ScatterGather ownSums, Map<Integer, TeamReducer> teams, Map<Integer, RootReducer> roots) {}
+      ScatterGather ownSums,
+      Map<Integer, GroupReducer> groupReducers,
+      Map<Integer, RootReducer> roots) {}
 
-  private final StageServices services;
-  private final ReduceTopology topology;
+  private final ReduceRouter router;
+  private final TaskExecutor executor;
+  private final int sliceCount;
   private final Listener listener;
   private final NavigableMap<Integer, RoundRoles> rolesByRound = new TreeMap<>();
   private int currentRound;
   private boolean allowsProvisionalTotal;
 
-  public AllReduce(StageServices services, Listener listener) {
-    this.services = services;
+  public AllReduce(ReduceRouter router, TaskExecutor executor, int sliceCount, Listener listener) {
+    this.router = router;
+    this.executor = executor;
+    this.sliceCount = sliceCount;
     this.listener = listener;
-    topology =
-        new ReduceTopology(
-            services.context().getAssignment().getMembersList(),
-            services.context().getGroups(),
-            services.context().getMemberIndex(),
-            services.options().usesGrid());
-  }
-
-  public Fanout getMemberFanout() {
-    return topology.getMemberFanout();
   }
 
   public void startRound(int round, boolean allowsProvisionalTotal) {
     for (RoundRoles roles : rolesByRound.headMap(round).values()) {
       roles.ownSums().releasePartials();
-      roles.teams().values().forEach(TeamReducer::releasePartials);
+      roles.groupReducers().values().forEach(GroupReducer::releasePartials);
     }
     currentRound = round;
     this.allowsProvisionalTotal = allowsProvisionalTotal;
@@ -64,7 +59,7 @@ public final class AllReduce {
     updateRoutes();
   }
 
-  /** Adds sums of this member to the reduce of the current round. */
+  /** Adds sums of this worker to the reduce of the current round. */
   public void contributeSums(PartialSums partial) {
     getRoles(currentRound).ownSums().sendPartial(partial);
   }
@@ -76,16 +71,16 @@ public final class AllReduce {
     }
     RoundRoles roles = getRoles(round);
     PartialSums partial = PartialSums.fromMessage(header, payload);
-    if (topology.isRoot(header.getRole())) {
+    if (router.isRoot(header.getRole())) {
       roles
           .roots()
           .computeIfAbsent(header.getRole(), role -> createRoot(round, role))
           .onPartial(sender, partial, allowsProvisionalTotal);
     } else {
       roles
-          .teams()
+          .groupReducers()
           .computeIfAbsent(
-              header.getRole(), role -> new TeamReducer(services, topology, round, role))
+              header.getRole(), role -> new GroupReducer(router, executor, round, role))
           .onPartial(sender, partial);
     }
   }
@@ -95,29 +90,29 @@ public final class AllReduce {
     if (roles == null) {
       return;
     }
-    if (topology.isMemberLevel(header.getRole())) {
+    if (!router.isRoot(header.getRole())) {
       roles.ownSums().onShardTotal(header, payload);
       return;
     }
-    TeamReducer reducer = roles.teams().get(topology.getSenderRole(header.getRole()));
+    GroupReducer reducer = roles.groupReducers().get(router.getSenderRole(header.getRole()));
     if (reducer != null) {
       reducer.getUpperLevel().onShardTotal(header, payload);
     }
   }
 
-  /** Moves roles away from newly suspected members, and back to those that answered. */
+  /** Moves roles away from newly suspected workers, and back to those that answered. */
   public void updateRoutes() {
     streamActiveSenders().forEach(ScatterGather::updateRoutes);
   }
 
   public void onWaitTick() {
-    getMemberFanout().candidates().forEach(services.monitor()::probeIfSilent);
+    router.probeWorkers(router.getGroupFanout().candidates().intStream());
     streamActiveSenders().forEach(ScatterGather::onWaitTick);
   }
 
   /**
-   * Forgets all partial sums at a new placement epoch. Those of a lost member may have reached only
-   * some reducers, and would overlap those of the new owners, so all members contribute again.
+   * Forgets all partial sums at a new placement epoch. Those of a lost worker may have reached only
+   * some reducers, and would overlap those of the new owners, so all workers contribute again.
    */
   public void discardPartials() {
     closeRoles(rolesByRound);
@@ -128,7 +123,7 @@ public final class AllReduce {
         .flatMap(roles ->
             Stream.concat(
                 Stream.of(roles.ownSums()),
-                roles.teams().values().stream().map(TeamReducer::getUpperLevel)));
+                roles.groupReducers().values().stream().map(GroupReducer::getUpperLevel)));
   }
 
   private RoundRoles getRoles(int round) {
@@ -137,14 +132,19 @@ public final class AllReduce {
         _ ->
             new RoundRoles(
                 new ScatterGather(
-                    services, getMemberFanout(), round, total -> listener.onTotal(round, total)),
+                    router,
+                    router.getGroupFanout(),
+                    round,
+                    total -> listener.onTotal(round, total)),
                 new TreeMap<>(),
                 new TreeMap<>()));
   }
 
   private RootReducer createRoot(int round, int role) {
     return new RootReducer(
-        services,
+        router,
+        executor,
+        sliceCount,
         round,
         role,
         annotations -> {
@@ -156,7 +156,7 @@ public final class AllReduce {
 
   private static void closeRoles(Map<Integer, RoundRoles> rounds) {
     for (RoundRoles roles : rounds.values()) {
-      roles.teams().values().forEach(TeamReducer::close);
+      roles.groupReducers().values().forEach(GroupReducer::close);
       roles.roots().values().forEach(RootReducer::close);
     }
     rounds.clear();

@@ -9,10 +9,10 @@ import java.util.SequencedMap;
 /**
  * Chooses, among the partial sums that a reducer has received, a subset that covers no slice twice.
  *
- * <p>Owners' partials are disjoint, but after a failover two reducers of one team forward some of
- * the same ones. A series therefore replaces those that it overlaps, if it is more recent and adds
- * a slice: the current reducer eventually forwards every member that answers. Backups cover one
- * slice each, and fill any gap.
+ * <p>Owners' partials are disjoint, but after a failover two reducers of one group forward some of
+ * the same ones. The <em>series</em> of one sender's partials therefore replaces those that it
+ * overlaps, if it is more recent and adds a slice: the current reducer eventually forwards every
+ * worker that answers. Backups cover one slice each, and fill any gap.
  */
 public final class CoverSelector {
   /** Partial sums over disjoint slices. */
@@ -28,7 +28,7 @@ public final class CoverSelector {
   }
 
   /** In the order of their last partials. */
-  private final SequencedMap<Long, Cover> coversBySeries = new LinkedHashMap<>();
+  private final SequencedMap<Integer, Cover> coversBySender = new LinkedHashMap<>();
 
   private final List<PartialSums> backups = new ArrayList<>();
   private final BitSet receivedSlices = new BitSet();
@@ -38,10 +38,9 @@ public final class CoverSelector {
     if (partial.isBackup()) {
       backups.add(partial);
     } else {
-      long key = ((long) sender << Integer.SIZE) + partial.series();
-      Cover series = coversBySeries.getOrDefault(key, new Cover());
+      Cover series = coversBySender.getOrDefault(sender, new Cover());
       series.addPartial(partial);
-      coversBySeries.putLast(key, series);
+      coversBySender.putLast(sender, series);
     }
   }
 
@@ -53,7 +52,7 @@ public final class CoverSelector {
   Cover selectCover() {
     List<Cover> selectedSeries = new ArrayList<>();
     BitSet slices = new BitSet();
-    for (Cover series : coversBySeries.values()) {
+    for (Cover series : coversBySender.values()) {
       if (slices.intersects(series.slices())) {
         if (series.slices().stream().allMatch(slices::get)) {
           continue;

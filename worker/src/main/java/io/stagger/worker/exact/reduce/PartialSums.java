@@ -1,5 +1,6 @@
 package io.stagger.worker.exact.reduce;
 
+import io.stagger.api.exact.RowTable;
 import io.stagger.worker.exact.proto.Annotations;
 import io.stagger.worker.exact.proto.Partial;
 import io.stagger.worker.exact.state.RowCodec;
@@ -11,11 +12,10 @@ import java.util.List;
  * The encoded change of the sums of a set of slices in one round. Immutable.
  *
  * @param isBackup whether another partial may cover the same slice
- * @param series apart from backups, the partials of one sender and series are disjoint
  * @param shards one encoding for each shard of the next level, or the one shard that was received
  */
 public record PartialSums(
-    BitSet slices, boolean isBackup, int series, Annotations annotations, List<ByteBuffer> shards) {
+    BitSet slices, boolean isBackup, Annotations annotations, List<ByteBuffer> shards) {
   static PartialSums fromMessage(Partial header, ByteBuffer payload) {
     BitSet slices = new BitSet();
     int runEnd = 0;
@@ -24,14 +24,12 @@ public record PartialSums(
       runEnd = runStart + header.getSliceRuns(index + 1);
       slices.set(runStart, runEnd);
     }
-    return new PartialSums(
-        slices, header.getBackup(), header.getSeries(), header.getAnnotations(), List.of(payload));
+    return new PartialSums(slices, header.getBackup(), header.getAnnotations(), List.of(payload));
   }
 
   /** Returns the header that all shards have in common. */
   Partial createHeader(int round) {
-    Partial.Builder header =
-        Partial.newBuilder().setRound(round).setBackup(isBackup).setSeries(series);
+    Partial.Builder header = Partial.newBuilder().setRound(round).setBackup(isBackup);
     int runEnd = 0;
     for (int runStart = slices.nextSetBit(0); runStart >= 0; runStart = slices.nextSetBit(runEnd)) {
       header.addSliceRuns(runStart - runEnd);
@@ -46,7 +44,7 @@ public record PartialSums(
    *
    * @throws IllegalStateException if two of them cover the same slice
    */
-  static PartialSums addAll(List<PartialSums> partials, int series, Fanout fanout) {
+  static PartialSums addAll(List<PartialSums> partials, Fanout fanout) {
     BitSet slices = new BitSet();
     Annotations.Builder annotations = Annotations.newBuilder();
     for (PartialSums partial : partials) {
@@ -57,13 +55,14 @@ public record PartialSums(
       slices.or(partial.slices);
       annotations.mergeFrom(partial.annotations);
     }
-    List<Integer> avoided = annotations.getAvoidedMembersList().stream().distinct().toList();
+    List<Integer> avoided = annotations.getAvoidedWorkersList().stream().distinct().toList();
     List<ByteBuffer> encodings = partials.stream().flatMap(sums -> sums.shards.stream()).toList();
+    RowTable sum = new RowTable();
+    RowCodec.addEncodings(encodings, sum);
     return new PartialSums(
         slices,
         partials.stream().anyMatch(PartialSums::isBackup),
-        series,
-        annotations.clearAvoidedMembers().addAllAvoidedMembers(avoided).build(),
-        fanout.encodeShards(RowCodec.decodeSum(encodings)));
+        annotations.clearAvoidedWorkers().addAllAvoidedWorkers(avoided).build(),
+        fanout.encodeShards(sum));
   }
 }

@@ -1,10 +1,11 @@
 package io.stagger.worker.exact.reduce;
 
 import io.stagger.transport.runtime.Cancellable;
-import io.stagger.worker.exact.member.StageServices;
 import io.stagger.worker.exact.proto.Annotations;
 import io.stagger.worker.exact.reduce.CoverSelector.Cover;
 import io.stagger.worker.exact.state.TotalSums;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.TaskExecutor.Priority;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.Consumer;
 
@@ -22,19 +23,29 @@ final class RootReducer {
   /** With fewer slices, a provisional model is too far from the exact one to save work. */
   private static final double MIN_PROVISIONAL_COVERAGE = 0.7;
 
-  private static final Fanout SINGLE_SHARD = new Fanout(0, 1, 1, IntList.of(), IntList.of());
+  private static final Fanout SINGLE_SHARD = new Fanout(0, 1, 1, IntList.of());
 
-  private final StageServices services;
+  private final ReduceRouter router;
+  private final TaskExecutor executor;
+  private final int sliceCount;
   private final TotalPublisher publisher;
   private final Consumer<Annotations> onComplete;
   private CoverSelector selector = new CoverSelector();
   private Cancellable lateTimer = () -> {};
   private State state = State.COLLECTING;
 
-  RootReducer(StageServices services, int round, int role, Consumer<Annotations> onComplete) {
-    this.services = services;
+  RootReducer(
+      ReduceRouter router,
+      TaskExecutor executor,
+      int sliceCount,
+      int round,
+      int role,
+      Consumer<Annotations> onComplete) {
+    this.router = router;
+    this.executor = executor;
+    this.sliceCount = sliceCount;
     this.onComplete = onComplete;
-    publisher = new TotalPublisher(services, round, role);
+    publisher = new TotalPublisher(router, round, role);
   }
 
   void onPartial(int sender, PartialSums partial, boolean allowsProvisionalTotal) {
@@ -43,7 +54,6 @@ final class RootReducer {
       return;
     }
     selector.addPartial(sender, partial);
-    int sliceCount = services.layout().getSliceCount();
     if (selector.getReceivedSliceCount() == sliceCount) {
       Cover cover = selector.selectCover();
       if (cover.slices().cardinality() == sliceCount) {
@@ -56,12 +66,7 @@ final class RootReducer {
         && allowsProvisionalTotal
         && selector.getReceivedSliceCount() >= MIN_PROVISIONAL_COVERAGE * sliceCount) {
       state = State.NEARLY_COMPLETE;
-      lateTimer =
-          services
-              .context()
-              .getEventLoop()
-              .schedule(
-                  services.router().getLateTimeout(), () -> publishSum(selector.selectCover()));
+      lateTimer = router.scheduleLateTimeout(() -> publishSum(selector.selectCover()));
     }
   }
 
@@ -72,22 +77,21 @@ final class RootReducer {
 
   private void publishSum(Cover cover) {
     State expectedState = state;
-    services
-        .tasks()
-        .runUrgent(
-            "reduce root",
-            () -> PartialSums.addAll(cover.partials(), 0, SINGLE_SHARD),
-            sum -> {
-              if (state == expectedState) {
-                onSum(sum);
-              }
-            });
+    executor.submitTask(
+        Priority.URGENT,
+        "reduce root",
+        () -> PartialSums.addAll(cover.partials(), SINGLE_SHARD),
+        sum -> {
+          if (state == expectedState) {
+            onSum(sum);
+          }
+        });
   }
 
   private void onSum(PartialSums sum) {
     boolean isExact = state == State.COMPLETE;
     publisher.publishTotal(
-        new TotalSums(!isExact, sum.annotations().getAvoidedMembersList(), sum.shards()));
+        new TotalSums(!isExact, sum.annotations().getAvoidedWorkersList(), sum.shards()));
     if (isExact) {
       onComplete.accept(sum.annotations());
     }

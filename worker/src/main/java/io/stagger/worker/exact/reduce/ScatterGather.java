@@ -1,6 +1,5 @@
 package io.stagger.worker.exact.reduce;
 
-import io.stagger.worker.exact.member.StageServices;
 import io.stagger.worker.exact.proto.ExactMessage;
 import io.stagger.worker.exact.proto.Partial;
 import io.stagger.worker.exact.proto.Total;
@@ -22,31 +21,31 @@ import java.util.stream.Stream;
  */
 final class ScatterGather {
   /**
-   * After a failover, members can disagree on the avoided members, and so on the reducers. After
+   * After a failover, workers can disagree on the avoided workers, and so on the reducers. After
    * this many ticks without a total, each also sends to the default reducers, on which all agree.
    */
   private static final int DEFAULT_ROUTE_TIMEOUT_TICKS = 30;
 
-  private final StageServices services;
+  private final ReduceRouter router;
   private final Fanout fanout;
   private final int round;
   private final Consumer<TotalSums> onTotal;
   private final List<PartialSums> partials = new ArrayList<>();
   private final List<Partial> headers = new ArrayList<>();
 
-  /** For each shard, how many of the partials each member has been sent. */
+  /** For each shard, how many of the partials each worker has been sent. */
   private final List<Int2IntMap> sentCounts;
 
   private final ByteBuffer[] totals;
   private final BitSet receivedShards = new BitSet();
   private final BitSet exactShards = new BitSet();
-  private List<Integer> avoidedMembers = List.of();
+  private List<Integer> avoidedWorkers = List.of();
   private int[] reducers = {};
   private int waitTicks;
 
   /** {@code onTotal} gets at most one provisional total, and then the exact one. */
-  ScatterGather(StageServices services, Fanout fanout, int round, Consumer<TotalSums> onTotal) {
-    this.services = services;
+  ScatterGather(ReduceRouter router, Fanout fanout, int round, Consumer<TotalSums> onTotal) {
+    this.router = router;
     this.fanout = fanout;
     this.round = round;
     this.onTotal = onTotal;
@@ -63,14 +62,10 @@ final class ScatterGather {
 
   /** Sends each shard's current reducer the partials that it lacks. */
   void updateRoutes() {
-    boolean skipsAvoidedMembers = waitTicks < DEFAULT_ROUTE_TIMEOUT_TICKS;
-    reducers =
-        fanout.assignMembers(
-            services.monitor()::isResponsive,
-            member -> skipsAvoidedMembers && services.router().isAvoided(member));
+    reducers = router.assignRoles(fanout, waitTicks < DEFAULT_ROUTE_TIMEOUT_TICKS);
     for (int offset = 0; offset < reducers.length; offset++) {
-      // Members start at different shards, so that they do not all load one link at a time.
-      int shard = (services.context().getMemberIndex() + offset) % reducers.length;
+      // Workers start at different shards, so that they do not all load one link at a time.
+      int shard = (router.getLocalWorker() + offset) % reducers.length;
       int sentCount = sentCounts.get(shard).put(reducers[shard], partials.size());
       for (int index = sentCount; index < partials.size(); index++) {
         sendShard(index, shard);
@@ -78,9 +73,9 @@ final class ScatterGather {
     }
   }
 
-  /** Called on each tick during which this member has no exact work. */
+  /** Called on each tick during which this worker has no exact work. */
   void onWaitTick() {
-    Arrays.stream(reducers).forEach(services.monitor()::probeIfSilent);
+    router.probeWorkers(Arrays.stream(reducers));
     if (++waitTicks == DEFAULT_ROUTE_TIMEOUT_TICKS) {
       updateRoutes();
     }
@@ -103,11 +98,11 @@ final class ScatterGather {
     receivedShards.set(shard);
     exactShards.set(shard, !header.getProvisional());
     if (shard == 0) {
-      avoidedMembers = header.getAvoidedMembersList();
+      avoidedWorkers = header.getAvoidedWorkersList();
     }
     boolean isExact = exactShards.cardinality() == totals.length;
     if (isExact || (isFirstOfShard && receivedShards.cardinality() == totals.length)) {
-      onTotal.accept(new TotalSums(!isExact, avoidedMembers, List.of(totals)));
+      onTotal.accept(new TotalSums(!isExact, avoidedWorkers, List.of(totals)));
     }
     if (isExact) {
       Arrays.fill(totals, ByteBuffer.allocate(0));
@@ -121,6 +116,6 @@ final class ScatterGather {
       header.setAnnotations(partial.annotations());
     }
     ExactMessage.Builder message = ExactMessage.newBuilder().setPartial(header);
-    services.messenger().send(reducers[shard], message, partial.shards().get(shard));
+    router.sendMessage(reducers[shard], message, partial.shards().get(shard));
   }
 }

@@ -1,6 +1,5 @@
 package io.stagger.worker.exact.reduce;
 
-import io.stagger.worker.exact.member.StageServices;
 import io.stagger.worker.exact.proto.ExactMessage;
 import io.stagger.worker.exact.proto.Total;
 import io.stagger.worker.exact.state.TotalSums;
@@ -10,32 +9,32 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one role's total to the members that sent it a partial. A paused member sends none, so no
+ * Sends one role's total to the workers that sent it a partial. A paused worker sends none, so no
  * totals queue up for it.
  */
 final class TotalPublisher {
   private record Reply(Total header, ByteBuffer payload) {}
 
-  private final StageServices services;
+  private final ReduceRouter router;
   private final int round;
   private final int role;
   private final BitSet subscribers = new BitSet();
   private @Nullable Reply reply;
 
-  TotalPublisher(StageServices services, int round, int role) {
-    this.services = services;
+  TotalPublisher(ReduceRouter router, int round, int role) {
+    this.router = router;
     this.round = round;
     this.role = role;
   }
 
-  boolean hasSubscriber(int member) {
-    return subscribers.get(member);
+  boolean hasSubscriber(int worker) {
+    return subscribers.get(worker);
   }
 
-  void addSubscriber(int member) {
-    if (!subscribers.get(member)) {
-      subscribers.set(member);
-      sendReply(member);
+  void addSubscriber(int worker) {
+    if (!subscribers.get(worker)) {
+      subscribers.set(worker);
+      sendReply(worker);
     }
   }
 
@@ -45,19 +44,19 @@ final class TotalPublisher {
             .setRound(round)
             .setRole(role)
             .setProvisional(total.isProvisional())
-            .addAllAvoidedMembers(total.avoidedMembers())
+            .addAllAvoidedWorkers(total.avoidedWorkers())
             .build();
     reply = new Reply(header, PayloadFragments.concatenateBuffers(total.shards()));
     // Publishers start at different subscribers, so that they do not all load one link at a time.
-    int self = services.context().getMemberIndex();
-    subscribers.stream().filter(member -> member > self).forEach(this::sendReply);
-    subscribers.stream().filter(member -> member <= self).forEach(this::sendReply);
+    int self = router.getLocalWorker();
+    subscribers.stream().filter(worker -> worker > self).forEach(this::sendReply);
+    subscribers.stream().filter(worker -> worker <= self).forEach(this::sendReply);
   }
 
-  private void sendReply(int member) {
+  private void sendReply(int worker) {
     if (reply != null) {
       ExactMessage.Builder message = ExactMessage.newBuilder().setTotal(reply.header());
-      services.messenger().send(member, message, reply.payload());
+      router.sendMessage(worker, message, reply.payload());
     }
   }
 }

@@ -1,2 +1,2 @@
-/** The all-reduce, which covers every slice exactly once. Uses {@code member} and {@code state}. */
+/** The all-reduce, which covers every slice exactly once. Uses {@code state}. */
 package io.stagger.worker.exact.reduce;

@@ -9,40 +9,33 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The input of one round, which every member derives on its own. Immutable.
+ * The input of one round, which every worker derives on its own. Immutable.
  *
  * @param round counts all reduces of the job, initialization included
  * @param previousModel the model of the sums whose change this round reduces, or null if the round
  *     reduces absolute sums
- * @param previousSums the global sums of {@code previousModel}, or an empty table
- * @param avoidedMembers the members that should have no role in this round
+ * @param avoidedWorkers the workers that should have no role in this round
  */
 public record RoundState<M>(
     ExactRoundJob<M> job,
     int round,
     M model,
     @Nullable M previousModel,
-    RowTable previousSums,
-    List<Integer> avoidedMembers) {
+    List<Integer> avoidedWorkers) {
   /** Returns the state with which an attempt starts. */
   public static <M> RoundState<M> createFirst(ExactRoundJob<M> job, int round, M model) {
     if (job.getStatus(model).phase() == Phase.FINISHED) {
       throw createPhaseError("FINISHED for the initial model");
     }
-    return new RoundState<>(job, round, model, null, new RowTable(), List.of());
+    return new RoundState<>(job, round, model, null, List.of());
   }
 
-  /** Returns the state of the next round. Too slow for the event loop. */
-  public RoundState<M> applyTotal(TotalSums total) {
-    RowTable sums = RowCodec.decodeSum(total.shards());
-    sums.addAll(previousSums, 1);
-    // Whether a row of zeros is present would otherwise depend on snapshots and restarts.
-    sums.removeZeroRows();
+  /** Returns the state of the next round, given the global {@code sums} of this one. */
+  RoundState<M> createNext(RowTable sums, List<Integer> nextAvoidedWorkers) {
     M nextModel = job.reduceGlobal(model, sums);
     checkNextPhase(job.getStatus(nextModel).phase());
-    return getPhase() == Phase.INITIALIZATION
-        ? new RoundState<>(job, round + 1, nextModel, null, new RowTable(), total.avoidedMembers())
-        : new RoundState<>(job, round + 1, nextModel, model, sums, total.avoidedMembers());
+    M summedModel = getPhase() == Phase.INITIALIZATION ? null : model;
+    return new RoundState<>(job, round + 1, nextModel, summedModel, nextAvoidedWorkers);
   }
 
   public ModelStatus getStatus() {

@@ -32,7 +32,7 @@ public final class RowCodec {
 
   /** Encodes the rows of each of {@code shardKeys}. */
   public static List<ByteBuffer> encodeShards(RowTable table, List<long[]> shardKeys) {
-    // One buffer serves all shards, because a garbage collection here delays every member.
+    // One buffer serves all shards, because a garbage collection here delays every worker.
     ByteBuffer output =
         allocateBuffer(
             shardKeys.stream().mapToInt(keys -> computeCapacity(table, keys)).max().orElse(0));
@@ -59,9 +59,8 @@ public final class RowCodec {
     return Math.toIntExact(capacity);
   }
 
-  /** Returns the sum of {@code encodings}. */
-  public static RowTable decodeSum(List<ByteBuffer> encodings) {
-    RowTable sum = new RowTable();
+  /** Adds the rows of {@code encodings} to {@code sum}. */
+  public static void addEncodings(List<ByteBuffer> encodings, RowTable sum) {
     for (ByteBuffer encoding : encodings) {
       ByteBuffer input = encoding.slice().order(ByteOrder.LITTLE_ENDIAN);
       for (int position = 0; position < input.limit(); ) {
@@ -78,7 +77,6 @@ public final class RowCodec {
         position = addRow(input, position + ROW_HEADER_BYTES, row);
       }
     }
-    return sum;
   }
 
   private static ByteBuffer allocateBuffer(int capacity) {

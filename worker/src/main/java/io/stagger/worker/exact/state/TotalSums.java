@@ -7,7 +7,7 @@ import java.util.List;
  * The encoded change of the sums over all slices in one round.
  *
  * @param isProvisional whether some slices are missing, so that their previous sums stand in
- * @param avoidedMembers the members that should have no role in the next round
+ * @param avoidedWorkers the workers that should have no role in the next round
  */
 public record TotalSums(
-    boolean isProvisional, List<Integer> avoidedMembers, List<ByteBuffer> shards) {}
+    boolean isProvisional, List<Integer> avoidedWorkers, List<ByteBuffer> shards) {}

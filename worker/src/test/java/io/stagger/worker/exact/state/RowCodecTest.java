@@ -3,7 +3,7 @@ package io.stagger.worker.exact.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.api.exact.RowTable;
-import io.stagger.worker.stage.PayloadFragments;
+import io.stagger.worker.runtime.Messenger;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -25,9 +25,9 @@ class RowCodecTest {
     table.removeZeroRows();
     ByteBuffer encoded = RowCodec.encodeRows(table, table.listKeys());
 
-    RowTable sum =
-        RowCodec.decodeSum(
-            List.of(PayloadFragments.concatenateBuffers(List.of(encoded, encoded)), encoded));
+    RowTable sum = new RowTable();
+    RowCodec.addEncodings(
+        List.of(Messenger.concatenateBuffers(List.of(encoded, encoded)), encoded), sum);
 
     assertThat(sum.listKeys()).isEqualTo(table.listKeys());
     for (long key : table.listKeys()) {

@@ -1,0 +1,138 @@
+package io.stagger.worker.exact.map;
+
+import io.stagger.api.points.PointPartition;
+import io.stagger.worker.pointimport.PointLayout;
+import io.stagger.worker.runtime.OwnershipTable;
+import io.stagger.worker.runtime.PartitionLoader;
+import io.stagger.worker.runtime.Topology;
+import java.lang.foreign.MemorySegment;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** The slices of the partitions that this worker holds, whether it owns them or not. */
+public final class SliceStore<M> {
+  /** Bounds the caches of other homes' slices that it has returned, relative to those it owns. */
+  private static final int MAX_STALE_CACHE_PERCENT = 25;
+
+  /** Keeps the cost of a scan for new replicas constant as the cluster grows. */
+  private static final int SCANNED_PARTITION_COUNT = 128;
+
+  private final Topology topology;
+  private final OwnershipTable ownership;
+  private final SliceLayout layout;
+  private final PartitionLoader<MemorySegment> loader;
+  private final PointLayout points;
+  private final Map<Integer, Slice<M>> slices = new TreeMap<>();
+
+  /** The other holder of each partition that the layout assigns to this worker. */
+  private final Map<Integer, Integer> peersByPartition = new TreeMap<>();
+
+  private int nextScannedPartition;
+
+  public SliceStore(
+      Topology topology,
+      OwnershipTable ownership,
+      SliceLayout layout,
+      PartitionLoader<MemorySegment> loader,
+      PointLayout points,
+      IntStream assignedPartitions) {
+    this.topology = topology;
+    this.ownership = ownership;
+    this.layout = layout;
+    this.loader = loader;
+    this.points = points;
+    int localWorker = topology.getLocalWorker();
+    assignedPartitions.forEach(partition ->
+        peersByPartition.put(
+            partition,
+            IntStream.of(loader.listHolders(partition))
+                .filter(holder -> holder != localWorker)
+                .findFirst()
+                .orElse(localWorker)));
+    addHomePartitions();
+  }
+
+  /** Adds the partitions of which the placement makes this worker the home. */
+  public void addHomePartitions() {
+    IntStream.of(topology.getPlacement().listPartitions(topology.getLocalWorker()))
+        .forEach(this::addPartition);
+  }
+
+  /** Adds replicas that have arrived. Hedged writes and repairs put some outside the layout. */
+  public void discoverReplicas() {
+    for (int partition : peersByPartition.keySet()) {
+      addPartitionIfLocal(partition);
+    }
+    for (int count = Math.min(SCANNED_PARTITION_COUNT, layout.partitionCount());
+        count > 0;
+        count--) {
+      nextScannedPartition = (nextScannedPartition + 1) % layout.partitionCount();
+      addPartitionIfLocal(nextScannedPartition);
+    }
+  }
+
+  Slice<M> getSlice(int id) {
+    return slices.computeIfAbsent(id, Slice::new);
+  }
+
+  Collection<Slice<M>> listSlices() {
+    return slices.values();
+  }
+
+  /** Returns the slices that other workers own. */
+  IntStream streamRemoteSlices() {
+    return slices.values().stream()
+        .mapToInt(slice -> slice.id)
+        .filter(id -> !ownership.isOwned(id));
+  }
+
+  /** Returns the worker that most probably can steal from {@code partition}. */
+  int getPeer(int partition) {
+    return peersByPartition.getOrDefault(partition, topology.getPlacement().getOwner(partition));
+  }
+
+  /** Returns whether {@code partition} is loaded. If not, {@code onLoaded} runs once it is. */
+  boolean requestPoints(int partition, Runnable onLoaded) {
+    boolean isLoaded = loader.findLoaded(partition) != null;
+    if (!isLoaded && !loader.isLoading(partition)) {
+      loader.loadPartition(partition, _ -> onLoaded.run());
+    }
+    return isLoaded;
+  }
+
+  /** Returns the points of {@code slice}, whose partition must be loaded. */
+  PointPartition getPoints(int slice) {
+    int partition = ownership.getPartition(slice);
+    MemorySegment block = Objects.requireNonNull(loader.findLoaded(partition));
+    return layout.selectRows(slice, points.decodePartition(partition, block));
+  }
+
+  /** A home keeps all of its caches, because even a stale one shortens a later map. */
+  void evictStaleCaches(IntPredicate isComputed) {
+    long computedCount = slices.keySet().stream().filter(isComputed::test).count();
+    slices.values().stream()
+        .filter(slice -> slice.getMappedRound() >= 0 && !isComputed.test(slice.id))
+        .filter(slice -> ownership.getHome(slice.id) != topology.getLocalWorker())
+        .sorted(Comparator.comparingInt(slice -> -slice.getMappedRound()))
+        .skip(computedCount * MAX_STALE_CACHE_PERCENT / 100)
+        .toList()
+        .forEach(slice -> slices.put(slice.id, new Slice<>(slice.id)));
+  }
+
+  private void addPartitionIfLocal(int partition) {
+    if (!slices.containsKey(partition * layout.slicesPerPartition()) && loader.isLocal(partition)) {
+      addPartition(partition);
+    }
+  }
+
+  private void addPartition(int partition) {
+    for (int id : layout.listSlices(partition)) {
+      slices.putIfAbsent(id, new Slice<>(id));
+    }
+  }
+}
