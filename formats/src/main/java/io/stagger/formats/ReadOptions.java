@@ -11,14 +11,17 @@ import org.jspecify.annotations.Nullable;
  * What the user states about an input. Readers detect each null component from the file.
  *
  * @param columns names or 1-based indexes of the columns to read; empty for all columns
+ * @param idColumn the name or 1-based index of the column that identifies a point
  */
 public record ReadOptions(
     @Nullable IdType idType,
     @Nullable Boolean hasHeader,
     @Nullable Delimiter delimiter,
     List<String> columns,
-    boolean weighted) {
-  public static final ReadOptions DEFAULT = new ReadOptions(null, null, null, List.of(), false);
+    boolean weighted,
+    @Nullable String idColumn) {
+  public static final ReadOptions DEFAULT =
+      new ReadOptions(null, null, null, List.of(), false, null);
 
   private static final Map<String, Boolean> BOOLEANS = Map.of("true", true, "false", false);
   private static final Map<String, IdType> ID_TYPES =
@@ -48,7 +51,8 @@ public record ReadOptions(
         columns == null
             ? List.of()
             : Arrays.stream(columns.split(",", -1)).map(String::strip).toList(),
-        Boolean.TRUE.equals(findChoice(options, "weighted", BOOLEANS)));
+        Boolean.TRUE.equals(findChoice(options, "weighted", BOOLEANS)),
+        options.get("id-column"));
   }
 
   private static <T> @Nullable T findChoice(

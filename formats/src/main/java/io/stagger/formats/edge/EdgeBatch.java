@@ -1,5 +1,6 @@
 package io.stagger.formats.edge;
 
+import io.stagger.formats.IdSigns;
 import java.util.Arrays;
 
 /** A reusable buffer of rows, small enough to stay in the CPU cache. */
@@ -27,6 +28,9 @@ public final class EdgeBatch {
    * Id {@code j} of row {@code r} starts at offset {@code r * idCount + j} and ends at the next.
    */
   public final int[] textOffsets = new int[2 * CAPACITY + 1];
+
+  /** The signs of all integer ids that this buffer has held. {@link #clear} keeps them. */
+  public IdSigns idSigns = IdSigns.NONE;
 
   private int textIdCount;
 

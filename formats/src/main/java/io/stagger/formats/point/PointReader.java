@@ -1,7 +1,9 @@
 package io.stagger.formats.point;
 
 import io.stagger.api.StaggerException;
+import io.stagger.api.graph.VertexIds;
 import io.stagger.api.points.ExponentRange;
+import io.stagger.formats.IdSigns;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.OpenSplit;
@@ -63,6 +65,16 @@ public final class PointReader implements AutoCloseable {
     }
     exponentRange = exponentRange.union(range);
     return rowCount;
+  }
+
+  /** Returns a copy of the {@link ReadOptions#idColumn} of the rows of the last read. */
+  public VertexIds getIds() {
+    throw split.createError("the file's format has no id column");
+  }
+
+  /** Returns the signs of the integer ids read so far. */
+  public IdSigns getIdSigns() {
+    return IdSigns.NONE;
   }
 
   /** Returns the range of the values read so far. */

@@ -3,6 +3,7 @@ package io.stagger.worker.input;
 import com.google.protobuf.ByteString;
 import io.stagger.api.JobParameters;
 import io.stagger.formats.IdType;
+import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileFormat;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.input.proto.FileRange;
@@ -126,6 +127,11 @@ public final class InputListing {
         ? !FileFormat.isEncoded(name)
             && !listing.getInputs(range.getInputIndex()).getNeedsWholeFiles()
         : !FileFormat.hasCompressionSuffix(name);
+  }
+
+  /** Returns how to read every file of the input at {@code inputIndex}. */
+  public ReadOptions getReadOptions(int inputIndex) {
+    return ReadOptions.parse(rules.specs().get(inputIndex).getOptionsMap());
   }
 
   /** Returns the id type of the first input of a graph import. */

@@ -1,5 +1,6 @@
 package io.stagger.worker.graphimport.rows;
 
+import io.stagger.formats.IdSigns;
 import io.stagger.worker.graphimport.ids.IdSegment;
 import java.util.List;
 
@@ -8,5 +9,6 @@ import java.util.List;
  *
  * @param ids this lane's segment of the id table
  * @param chunksByInput the rows of each input, as indexes into the whole table
+ * @param idSigns the signs of the integer ids that this lane has parsed
  */
-public record LaneRows(IdSegment ids, List<List<RowChunk>> chunksByInput) {}
+public record LaneRows(IdSegment ids, List<List<RowChunk>> chunksByInput, IdSigns idSigns) {}

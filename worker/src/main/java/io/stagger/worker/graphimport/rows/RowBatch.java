@@ -49,7 +49,8 @@ record RowBatch(
     int runCount = 0;
     for (int row = 1; row < rowCount; row++) {
       ends[runCount] = row;
-      runCount += (int) (-(sources[row - 1] ^ sources[row]) >>> 63);
+      long difference = sources[row - 1] ^ sources[row];
+      runCount += (int) ((difference | -difference) >>> 63);
     }
     ends[runCount++] = rowCount;
     if (2 * runCount > rowCount) {

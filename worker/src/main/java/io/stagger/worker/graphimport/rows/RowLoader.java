@@ -76,7 +76,7 @@ public final class RowLoader {
       lane.shareSpeed(rowCount, parseNanos);
       return filled
           .thenCompose(ids -> ids.sortSharedIds(lane))
-          .thenApply(ids -> new LaneRows(ids, chunksByInput));
+          .thenApply(ids -> new LaneRows(ids, chunksByInput, batch.idSigns));
     });
   }
 
