@@ -77,6 +77,17 @@ public final class ConnectedComponents implements FixedPointAlgorithm {
     }
 
     @Override
+    public double measureChange(double value, double nextValue) {
+      return decodeLabel(value) == decodeLabel(nextValue) ? 0 : 1;
+    }
+
+    /** The bits of a 64-bit label can be those of a NaN. */
+    @Override
+    public boolean isValidValue(double value) {
+      return true;
+    }
+
+    @Override
     public ResultValues encodeResult(double[] values) {
       return ResultValues.of(
           Arrays.stream(values).mapToLong(ConnectedComponents::decodeLabel).toArray());

@@ -8,6 +8,7 @@ import io.stagger.api.fixedpoint.RoundTotals;
 import io.stagger.api.fixedpoint.VertexProgram;
 import io.stagger.api.graph.GraphPartition;
 import java.util.Map;
+import java.util.OptionalDouble;
 
 /**
  * Solves {@code y = Gy} for the Google matrix G. The scale of y is free, so stale inputs need not
@@ -28,6 +29,12 @@ record PageRankJob(GraphSummary graph, double damping, double tolerance, int rou
   @Override
   public VertexProgram createProgram(GraphPartition partition, Map<String, double[]> vertexValues) {
     return new PageRankProgram(graph, damping, partition, vertexValues);
+  }
+
+  /** The program chooses the warm start of a new vertex, after it has normalized the others. */
+  @Override
+  public OptionalDouble findDefaultVertexValue(String name) {
+    return OptionalDouble.of(name.equals(PageRank.WARM_START) ? Double.NaN : 0);
   }
 
   @Override

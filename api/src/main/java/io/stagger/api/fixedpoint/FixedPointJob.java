@@ -4,6 +4,7 @@ import io.stagger.api.graph.GraphPartition;
 import io.stagger.api.result.ResultValues;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.OptionalDouble;
 
 /**
  * One run of a {@link FixedPointAlgorithm}. Each vertex sends {@link VertexProgram#map} of its
@@ -19,9 +20,24 @@ public interface FixedPointJob {
    * Returns the program of one partition. It should not retain {@code partition}, whose edges the
    * runtime stores in a smaller form.
    *
-   * @param vertexValues each file of {@code id value} rows by local index; NaN marks an absent row
+   * @param vertexValues each file of {@code id value} rows by local index. A vertex without a row
+   *     has the value of {@link #findDefaultVertexValue}.
    */
   VertexProgram createProgram(GraphPartition partition, Map<String, double[]> vertexValues);
+
+  /**
+   * Returns the value of a vertex that the vertex values {@code name} omit. If it is empty, an
+   * omitted vertex fails the job. A program that treats such vertices itself can ask for NaN, which
+   * no file contains.
+   */
+  default OptionalDouble findDefaultVertexValue(String name) {
+    return OptionalDouble.empty();
+  }
+
+  /** Returns whether a snapshot may contain {@code value}. An invalid value fails the job. */
+  default boolean isValidValue(double value) {
+    return !Double.isNaN(value);
+  }
 
   /** Returns the combination of no contributions. */
   double getIdentity();

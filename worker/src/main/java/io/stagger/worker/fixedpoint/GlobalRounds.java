@@ -1,5 +1,6 @@
 package io.stagger.worker.fixedpoint;
 
+import io.stagger.api.StaggerException;
 import io.stagger.api.fixedpoint.Certificate;
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.fixedpoint.RoundTotals;
@@ -137,6 +138,11 @@ final class GlobalRounds {
 
   private void certifyRound(Round round, Certificate certificate) {
     double bound = certificate.errorBound();
+    if (Double.isNaN(bound) || !Double.isFinite(certificate.resultScale())) {
+      throw StaggerException.invalidInput(
+          "reduceGlobal returned errorBound %s and resultScale %s, expected numbers"
+              .formatted(bound, certificate.resultScale()));
+    }
     round.certified = true;
 
     round.converged = job.getFixedRoundCount() > 0 || bound <= job.getTolerance();

@@ -38,7 +38,11 @@ public final class ActivePartition {
     index = partition.index();
     firstVertex = partition.firstVertex();
     ids = partition.ids();
-    vertices = new VertexState(kernel, job.createProgram(partition, vertexValues), vertexCount);
+    vertices =
+        new VertexState(
+            kernel,
+            job.createProgram(partition, ValueChecks.applyDefaults(job, ids, vertexValues)),
+            vertexCount);
     localBands = BandSet.ofAll(new EdgeMatrix(partition, 0, vertexCount, job.usesWeights()));
     EdgeMatrix remoteEdges =
         new EdgeMatrix(partition, vertexCount, vertexCount + targets.length, job.usesWeights());
@@ -146,6 +150,9 @@ public final class ActivePartition {
     vertices.program.setAggregates(settings.aggregates());
     long work = sweeper.runRound(inputs, settings);
     residual = sweeper.getResidual();
+    if (Double.isNaN(residual)) {
+      ValueChecks.checkValues(kernel.getJob(), ids, vertices.values);
+    }
     return work;
   }
 
@@ -187,6 +194,7 @@ public final class ActivePartition {
   /** The result may share the values, so encode it before they change. */
   public ResultPart toResultPart() {
     FixedPointJob job = kernel.getJob();
+    ValueChecks.checkValues(job, ids, vertices.values);
     return new ResultPart.Table(job.getResultName(), ids, job.encodeResult(vertices.values));
   }
 
