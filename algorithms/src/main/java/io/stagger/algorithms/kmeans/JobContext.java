@@ -1,6 +1,7 @@
 package io.stagger.algorithms.kmeans;
 
 import io.stagger.algorithms.kmeans.centroids.CentroidHistory;
+import io.stagger.algorithms.kmeans.centroids.Metric;
 import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
 import io.stagger.algorithms.kmeans.search.SearchScratch;
 import io.stagger.api.exact.ExactSumFormat;
@@ -38,23 +39,36 @@ final class JobContext {
     this.settings = settings;
     this.dataset = dataset;
     this.kernel = kernel;
-    ExponentRange range = dataset.exponentRange();
+    ExponentRange pointRange =
+        settings.metric() == Metric.COSINE ? computeUnitRange(dataset) : dataset.exponentRange();
+    ExponentRange range = pointRange;
     if (settings.initialCentroids() != null) {
-      float[] values = settings.initialCentroids().getValues();
+      float[] values = settings.initialCentroids().applyMetric(settings.metric()).getValues();
       range = range.union(ExponentRange.of(values, 0, values.length));
     }
     if (range.equals(ExponentRange.EMPTY)) {
       range = new ExponentRange(0, 1);
     }
     scale = Math.scalb(1f, Math.min(Float.MAX_EXPONENT, SCALED_MAX_EXPONENT - range.maxExponent()));
-    clusterFormat =
-        new ExactSumFormat(dataset.dimensionCount(), dataset.exponentRange(), dataset.pointCount());
+    clusterFormat = new ExactSumFormat(dataset.dimensionCount(), pointRange, dataset.pointCount());
     inertiaFormat =
         new ExactSumFormat(
             1,
             new ExponentRange(
                 2 * range.minExponent(), 2 * range.maxExponent() + DISTANCE_HEADROOM_BITS),
             dataset.pointCount());
+  }
+
+  /**
+   * Covers the normalized points. A norm is at most 2^shift, and the dataset's minimum exponent is
+   * that of the last float32 digit of its smallest value.
+   */
+  private static ExponentRange computeUnitRange(PointDataset dataset) {
+    ExponentRange range = dataset.exponentRange();
+    int dimensionBits = Integer.SIZE - Integer.numberOfLeadingZeros(dataset.dimensionCount() - 1);
+    int shift = Math.max(0, range.maxExponent() + Math.ceilDiv(dimensionBits, 2));
+    return new ExponentRange(
+        Math.clamp(range.minExponent() - (long) shift, ExponentRange.FLOAT32.minExponent(), 0), 1);
   }
 
   /** Returns the sum of {@code squaredDistances} in {@link #inertiaFormat}. */

@@ -19,7 +19,8 @@ public final class KMeans implements ExactRoundAlgorithm {
   @Override
   public Optional<ArgumentNames> findArgumentNames() {
     return Optional.of(
-        new ArgumentNames(Set.of("k", "max-rounds", "seed", "pruning"), Set.of("init"), Set.of()));
+        new ArgumentNames(
+            Set.of("k", "max-rounds", "seed", "pruning", "metric"), Set.of("init"), Set.of()));
   }
 
   @Override

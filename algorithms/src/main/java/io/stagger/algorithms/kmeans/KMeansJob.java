@@ -4,6 +4,7 @@ import io.stagger.algorithms.kmeans.KMeansModel.Finished;
 import io.stagger.algorithms.kmeans.KMeansModel.Lloyd;
 import io.stagger.algorithms.kmeans.KMeansModel.Seeding;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.centroids.Metric;
 import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
 import io.stagger.algorithms.kmeans.search.KernelWarmUp;
 import io.stagger.api.exact.ExactRoundJob;
@@ -160,10 +161,28 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
   }
 
   private void computeMean(long[] sums, float[] values, int offset) {
-    double count = (double) sums[sums.length - 1];
+    double[] sum = new double[dimensionCount];
     for (int dimension = 0; dimension < dimensionCount; dimension++) {
-      values[offset + dimension] = (float) (context.clusterFormat.getSum(sums, dimension) / count);
+      sum[dimension] = context.clusterFormat.getSum(sums, dimension);
     }
+    double divisor =
+        context.settings.metric() == Metric.COSINE
+            ? computeNorm(sum)
+            : (double) sums[sums.length - 1];
+    if (divisor == 0) {
+      return;
+    }
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      values[offset + dimension] = (float) (sum[dimension] / divisor);
+    }
+  }
+
+  private static double computeNorm(double[] vector) {
+    double sum = 0;
+    for (double value : vector) {
+      sum += value * value;
+    }
+    return Math.sqrt(sum);
   }
 
   private Finished finishJob(Lloyd lastRound, RowTable total) {

@@ -1,11 +1,14 @@
 package io.stagger.algorithms.kmeans;
 
+import io.stagger.algorithms.kmeans.centroids.Metric;
+import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.encoding.WordBuffer;
 import io.stagger.api.exact.PartitionMapper;
 import io.stagger.api.exact.RowTable;
 import io.stagger.api.points.PointPartition;
 import io.stagger.api.result.ResultPart;
 import io.stagger.api.result.ResultValues;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -27,14 +30,30 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
   /** Set while the last mapped model is one of seeding. */
   private @Nullable SeedSampler seedSampler;
 
+  private final PointPartition points;
+
   KMeansMapper(PointPartition partition, JobContext context) {
     this.partition = partition;
+    points = context.settings.metric() == Metric.COSINE ? normalizeRows(partition) : partition;
     this.context = context;
-    labels = new PartitionLabels(partition, context);
+    labels = new PartitionLabels(points, context);
     combinedLabels = new int[partition.rowCount()];
     Arrays.fill(combinedLabels, ClusterSumUpdater.NO_LABEL);
     combinedInertia = new long[context.inertiaFormat.getRowLength()];
     inertia = new long[combinedInertia.length];
+  }
+
+  private static PointPartition normalizeRows(PointPartition partition) {
+    PointRows rows = new PointRows(partition, Metric.COSINE, "the input");
+    float[] values = new float[partition.rowCount() * partition.dimensionCount()];
+    for (int row = 0; row < partition.rowCount(); row++) {
+      rows.copyRow(row, values, row * partition.dimensionCount());
+    }
+    return new PointPartition(
+        partition.firstRow(),
+        partition.rowCount(),
+        partition.dimensionCount(),
+        MemorySegment.ofArray(values));
   }
 
   @Override
@@ -42,7 +61,7 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
     switch (model) {
       case KMeansModel.Seeding seeding -> {
         if (seedSampler == null) {
-          seedSampler = new SeedSampler(partition, context, labels);
+          seedSampler = new SeedSampler(points, context, labels);
         }
         seedSampler.mapModel(seeding);
       }
@@ -78,7 +97,7 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
       System.arraycopy(inertia, 0, combinedInertia, 0, inertia.length);
     }
     int[] mappedLabels = labels.getLabels();
-    new ClusterSumUpdater(partition, context.clusterFormat, changes)
+    new ClusterSumUpdater(points, context.clusterFormat, changes)
         .moveRows(combinedLabels, mappedLabels);
     System.arraycopy(mappedLabels, 0, combinedLabels, 0, mappedLabels.length);
   }

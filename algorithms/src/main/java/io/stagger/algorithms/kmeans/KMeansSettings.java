@@ -3,6 +3,7 @@ package io.stagger.algorithms.kmeans;
 import static io.stagger.api.StaggerException.invalidInput;
 
 import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.centroids.Metric;
 import io.stagger.api.JobParameters;
 import io.stagger.api.points.PointDataset;
 import java.nio.ByteBuffer;
@@ -14,6 +15,7 @@ record KMeansSettings(
     int maxRounds,
     long seed,
     boolean pruning,
+    Metric metric,
     @Nullable Centroids initialCentroids) {
   private static final int MAX_CLUSTER_COUNT = 1 << 17;
 
@@ -33,10 +35,19 @@ record KMeansSettings(
         maxRounds,
         parameters.getLong("seed", 0),
         parameters.getBoolean("pruning", true),
+        parseMetric(parameters.findString("metric").orElse("euclidean")),
         parameters
             .findAttachment("init")
             .map(content -> parseCentroids(content, clusterCount, dataset.dimensionCount()))
             .orElse(null));
+  }
+
+  private static Metric parseMetric(String name) {
+    return switch (name) {
+      case "euclidean" -> Metric.EUCLIDEAN;
+      case "cosine" -> Metric.COSINE;
+      default -> throw invalidInput("metric must be euclidean or cosine, but is " + name);
+    };
   }
 
   private static int parseClusterCount(JobParameters parameters, PointDataset dataset) {

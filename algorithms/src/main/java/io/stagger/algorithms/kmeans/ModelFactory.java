@@ -31,12 +31,13 @@ final class ModelFactory {
     return new Seeding(createIndex(seeds, CentroidGroups.groupInIndexOrder(seeds)), inertia);
   }
 
-  Lloyd createFirstRound(Centroids initial) {
+  Lloyd createFirstRound(Centroids seeds) {
+    Centroids initial = seeds.applyMetric(context.settings.metric());
     CentroidGroups groups =
         usesPruning(0)
             ? CentroidBisection.groupCentroids(initial, initial, context.scale)
             : CentroidGroups.groupInIndexOrder(initial);
-    return createRound(initial, groups, initial, 0, context.settings.maxRounds() == 0, 0);
+    return createRound(initial, groups, seeds, 0, context.settings.maxRounds() == 0, 0);
   }
 
   Lloyd createNextRound(Lloyd previous, Centroids centroids) {

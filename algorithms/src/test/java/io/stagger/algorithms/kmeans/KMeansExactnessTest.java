@@ -12,8 +12,10 @@ import io.stagger.api.JobParameters;
 import io.stagger.api.result.ResultPart;
 import io.stagger.generator.points.PointShape;
 import io.stagger.reference.kmeans.LloydReference;
+import io.stagger.reference.kmeans.ReferenceMetric;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -114,15 +116,36 @@ class KMeansExactnessTest {
         fixture, createParameters(Arrays.copyOf(fixture.points(), clusterCount), 3), new Random(1));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void matchesCosineReference(Distribution distribution) {
+    Random random = new Random(distribution.name().hashCode());
+    float[][] points = new float[1200][];
+    Arrays.setAll(points, _ -> distribution.samplePoint(19, random));
+    KMeansFixture fixture = new KMeansFixture(points);
+    Map<String, String> values = Map.of("k", "70", "max-rounds", "9", "metric", "cosine");
+
+    assertMatchesReference(fixture, new JobParameters(values, Map.of()), random);
+    assertMatchesReference(
+        fixture,
+        new JobParameters(values, Map.of("init", KMeansFixture.toBytes(Arrays.copyOf(points, 70)))),
+        random);
+  }
+
   private static void assertMatchesReference(
       KMeansFixture fixture, JobParameters parameters, Random random) {
     List<ResultPart> parts = new RandomizedRunner(fixture, parameters, random).runToCompletion();
 
+    ReferenceMetric metric =
+        parameters.findString("metric").isPresent()
+            ? ReferenceMetric.COSINE
+            : ReferenceMetric.EUCLIDEAN;
     LloydReference.Clustering expected =
         LloydReference.computeClustering(
-            fixture.points(),
-            getMatrix(parts, "initial-centroids"),
-            parameters.getInt("max-rounds", 0));
+            metric.prepareRows(fixture.points()),
+            metric.prepareRows(getMatrix(parts, "initial-centroids")),
+            parameters.getInt("max-rounds", 0),
+            metric);
     assertThat(getLabels(parts)).isEqualTo(expected.labels());
     assertThat(getMatrix(parts, "centroids")).isEqualTo(expected.centroids());
   }

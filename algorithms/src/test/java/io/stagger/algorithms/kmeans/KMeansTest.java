@@ -50,6 +50,7 @@ class KMeansTest {
           5 | seed | 1 | k is 5, but the input has only 4 points
           0 | seed | 1 | k must be from 1 to 131072
           2 | max-rounds | -1 | max-rounds must not be negative
+          2 | metric | dot | metric must be euclidean or cosine, but is dot
           2 | pruning | yes | pruning must be true or false
           """)
   void rejectsInvalidParameter(String clusterCount, String name, String value, String message) {
@@ -64,6 +65,25 @@ class KMeansTest {
     var dataset = new PointDataset(200_000, 768, new ExponentRange(-60, 0));
     var job = new KMeans().createJob(createSeededParameters(2000, 30, 0), dataset);
     assertThat(Math.ceilDiv(job.estimateModelMemoryBytes(), 1 << 20)).isEqualTo(513);
+  }
+
+  @Test
+  void cosineRejectsZeroPoint() {
+    var parameters = new JobParameters(Map.of("k", "2", "metric", "cosine"), Map.of());
+    assertThatThrownBy(() -> LINE.createRunner(parameters, 4).runToCompletion())
+        .isInstanceOf(StaggerException.class)
+        .hasMessageContaining("row 0 of the input");
+  }
+
+  @Test
+  void cosineKeepsCentroidOfClusterWhoseSumIsZero() {
+    var parameters =
+        new JobParameters(
+            Map.of("k", "1", "metric", "cosine"),
+            Map.of("init", KMeansFixture.toBytes(new float[][] {{3, 4}})));
+    KMeansFixture opposite = new KMeansFixture(new float[][] {{2, 0}, {-7, 0}});
+    assertThat(getMatrix(opposite.createRunner(parameters, 2).runToCompletion(), "centroids"))
+        .isEqualTo(new float[][] {{0.6f, 0.8f}});
   }
 
   @Test

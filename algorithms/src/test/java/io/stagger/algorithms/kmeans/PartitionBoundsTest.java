@@ -6,6 +6,7 @@ import io.stagger.algorithms.kmeans.centroids.CentroidDrift;
 import io.stagger.algorithms.kmeans.centroids.CentroidGroups;
 import io.stagger.algorithms.kmeans.centroids.CentroidIndex;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.centroids.Metric;
 import io.stagger.algorithms.kmeans.encoding.WordBuffer;
 import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
 import io.stagger.algorithms.kmeans.kernel.ScalarDistanceKernel;
@@ -48,7 +49,11 @@ class PartitionBoundsTest {
     PointPartition partition = fixture.splitPoints(points.length).getFirst();
     DistanceKernel kernel = random.nextInt(4) == 0 ? new ScalarDistanceKernel() : KERNEL;
     float scale =
-        new JobContext(new KMeansSettings(1, 1, 0, true, null), fixture.getDataset(), kernel).scale;
+        new JobContext(
+                new KMeansSettings(1, 1, 0, true, Metric.EUCLIDEAN, null),
+                fixture.getDataset(),
+                kernel)
+            .scale;
     Centroids previous = KMeansFixture.createCentroids(rows);
     CentroidGroups groups = CentroidGroups.groupInIndexOrder(previous);
     PartitionBounds bounds = createBounds(random.nextInt(4) > 0, partition, groups, kernel);

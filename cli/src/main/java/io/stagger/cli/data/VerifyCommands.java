@@ -10,11 +10,13 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.reference.kmeans.KMeansVerifier;
+import io.stagger.reference.kmeans.ReferenceMetric;
 import io.stagger.reference.pagerank.ExpectedRanks;
 import io.stagger.reference.pagerank.PageRankReference;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,10 +44,11 @@ public final class VerifyCommands {
     final double getParameter(@Nullable Number option, String name, double defaultValue) {
       return option != null
           ? option.doubleValue()
-          : JobFile.findJob(result.toString())
-              .map(job -> job.parameters().get(name))
-              .map(Double::valueOf)
-              .orElse(defaultValue);
+          : findParameter(name).map(Double::valueOf).orElse(defaultValue);
+    }
+
+    final Optional<String> findParameter(String name) {
+      return JobFile.findJob(result.toString()).map(job -> job.parameters().get(name));
     }
 
     final int printVerdict(boolean match, Object report, String details) {
@@ -152,6 +155,21 @@ public final class VerifyCommands {
     @Option(names = "--max-rounds", paramLabel = "N", description = "Default: the job's.")
     @Nullable Integer maxRounds;
 
+    @Option(
+        names = "--metric",
+        paramLabel = "euclidean|cosine",
+        description = "Default: the job's.")
+    @Nullable ReferenceMetric metric;
+
+    private ReferenceMetric getMetric() {
+      if (metric != null) {
+        return metric;
+      }
+      return findParameter("metric").orElse("").equals("cosine")
+          ? ReferenceMetric.COSINE
+          : ReferenceMetric.EUCLIDEAN;
+    }
+
     @Override
     public Integer call() throws IOException {
       KMeansVerifier.Report report =
@@ -162,6 +180,7 @@ public final class VerifyCommands {
                   : KMeansVerifier.readPoints(
                       KMeansCommand.listCentroidFiles(init), ReadOptions.DEFAULT),
               (int) getParameter(maxRounds, "max-rounds", 30),
+              getMetric(),
               result);
       return printVerdict(
           report.isMatch(),

@@ -10,6 +10,7 @@ import io.stagger.formats.point.PointMatrix;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,6 +26,11 @@ import picocli.CommandLine.Option;
       "  stagger kmeans --cluster prod --dataset vectors --k 2000 --warm-start yesterday --output today"
     })
 public final class KMeansCommand extends AlgorithmCommand {
+  enum Metric {
+    EUCLIDEAN,
+    COSINE
+  }
+
   @Option(names = "--k", required = true, paramLabel = "K", description = "The number of clusters.")
   int clusterCount;
 
@@ -47,6 +53,12 @@ public final class KMeansCommand extends AlgorithmCommand {
   @Nullable Long seed;
 
   @Option(
+      names = "--metric",
+      paramLabel = "euclidean|cosine",
+      description = "Cosine scales points and centroids to unit length. Default: euclidean.")
+  @Nullable Metric metric;
+
+  @Option(
       names = "--no-pruning",
       description =
           "Compute every distance in every round. Slower, with the same answer; use it as a check.")
@@ -60,6 +72,9 @@ public final class KMeansCommand extends AlgorithmCommand {
             .putParameter("max-rounds", maxRounds);
     if (noPruning) {
       request.putParameter("pruning", false);
+    }
+    if (metric != null) {
+      request.putParameter("metric", metric.name().toLowerCase(Locale.ROOT));
     }
     if (seed != null) {
       request.putParameter("seed", seed);

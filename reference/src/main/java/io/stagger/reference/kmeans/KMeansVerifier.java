@@ -61,14 +61,26 @@ public final class KMeansVerifier {
     return points.toArray(float[][]::new);
   }
 
+  /** Verifies a result of Euclidean k-means. */
+  public static Report verifyResult(
+      float[][] points, float @Nullable [][] initialCentroids, int maxRounds, Path directory)
+      throws IOException {
+    return verifyResult(points, initialCentroids, maxRounds, ReferenceMetric.EUCLIDEAN, directory);
+  }
+
   /**
    * Verifies the {@code .npy} files in {@code resultDirectory}.
    *
    * @param initialCentroids null for a seeded run, whose result includes them
    */
   public static Report verifyResult(
-      float[][] points, float @Nullable [][] initialCentroids, int maxRounds, Path resultDirectory)
+      float[][] inputRows,
+      float @Nullable [][] initialCentroids,
+      int maxRounds,
+      ReferenceMetric metric,
+      Path resultDirectory)
       throws IOException {
+    float[][] points = metric.prepareRows(inputRows);
     float[][] centroids = readMatrix(resultDirectory.resolve("centroids.npy"));
     Path labelFile = resultDirectory.resolve("assignments.npy");
     int[] labels = readArray(labelFile, ElementType.INT32, 1).values().toIntArray();
@@ -81,7 +93,7 @@ public final class KMeansVerifier {
           "the points and the initial centroids must be non-empty and have equal dimension counts");
     }
     LloydReference.Clustering expected =
-        LloydReference.computeClustering(points, initial, maxRounds);
+        LloydReference.computeClustering(points, metric.prepareRows(initial), maxRounds, metric);
     long equalLabelCount =
         IntStream.range(0, Math.min(points.length, labels.length))
             .filter(row -> labels[row] == expected.labels()[row])

@@ -22,13 +22,23 @@ public final class LloydReference {
 
   private LloydReference() {}
 
-  /** Runs until {@code maxRounds} updates are done or the centroids repeat bit for bit. */
+  /** Runs Euclidean k-means. */
   public static Clustering computeClustering(
       float[][] points, float[][] initialCentroids, int maxRounds) {
+    return computeClustering(points, initialCentroids, maxRounds, ReferenceMetric.EUCLIDEAN);
+  }
+
+  /**
+   * Runs until {@code maxRounds} updates are done or the centroids repeat bit for bit. {@code
+   * points} come from {@link ReferenceMetric#prepareRows}, and {@code initialCentroids} from there
+   * or from an earlier round.
+   */
+  public static Clustering computeClustering(
+      float[][] points, float[][] initialCentroids, int maxRounds, ReferenceMetric metric) {
     float[][] centroids = initialCentroids;
     int[] labels = new ExhaustiveSearch(centroids).computeLabels(points);
     for (int round = 1; round <= maxRounds; round++) {
-      float[][] updated = computeCentroids(points, labels, centroids);
+      float[][] updated = computeCentroids(points, labels, centroids, metric);
       if (Arrays.deepEquals(updated, centroids)) {
         return new Clustering(centroids, labels, round);
       }
@@ -38,7 +48,8 @@ public final class LloydReference {
     return new Clustering(centroids, labels, maxRounds);
   }
 
-  private static float[][] computeCentroids(float[][] points, int[] labels, float[][] previous) {
+  private static float[][] computeCentroids(
+      float[][] points, int[] labels, float[][] previous, ReferenceMetric metric) {
     int[] counts = new int[previous.length];
     for (int label : labels) {
       counts[label]++;
@@ -51,27 +62,29 @@ public final class LloydReference {
     return IntStream.range(0, previous.length)
         .parallel()
         .mapToObj(cluster ->
-            members[cluster].length == 0 ? previous[cluster] : computeMean(members[cluster]))
+            members[cluster].length == 0
+                ? previous[cluster]
+                : metric.computeCentroid(
+                    computeSum(members[cluster]), members[cluster].length, previous[cluster]))
         .toArray(float[][]::new);
   }
 
-  private static float[] computeMean(float[][] members) {
-    float[] mean = new float[members[0].length];
-    long[][] digits = new long[mean.length][DIGIT_COUNT];
+  private static double[] computeSum(float[][] members) {
+    double[] sums = new double[members[0].length];
+    long[][] digits = new long[sums.length][DIGIT_COUNT];
     for (float[] member : members) {
-      for (int dimension = 0; dimension < mean.length; dimension++) {
+      for (int dimension = 0; dimension < sums.length; dimension++) {
         addToDigits(digits[dimension], member[dimension]);
       }
     }
-    for (int dimension = 0; dimension < mean.length; dimension++) {
+    for (int dimension = 0; dimension < sums.length; dimension++) {
       BigInteger sum = BigInteger.ZERO;
       for (int digit = DIGIT_COUNT - 1; digit >= 0; digit--) {
         sum = sum.shiftLeft(32).add(BigInteger.valueOf(digits[dimension][digit]));
       }
-      mean[dimension] =
-          (float) (Math.scalb(sum.doubleValue(), FLOAT_UNIT_EXPONENT) / members.length);
+      sums[dimension] = Math.scalb(sum.doubleValue(), FLOAT_UNIT_EXPONENT);
     }
-    return mean;
+    return sums;
   }
 
   /** Adds {@code value} exactly. Fewer than 2^31 additions cannot overflow a digit. */

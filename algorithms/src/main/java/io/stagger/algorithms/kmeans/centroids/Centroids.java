@@ -30,6 +30,16 @@ public final class Centroids {
     return Arrays.copyOfRange(values, centroid * dimensionCount, (centroid + 1) * dimensionCount);
   }
 
+  /** Returns the centroids of the first round, if these are a job's initial centroids. */
+  public Centroids applyMetric(Metric metric) {
+    PointRows rows = PointRows.of(values, dimensionCount, metric, "init");
+    float[] prepared = new float[values.length];
+    for (int row = 0; row < getCount(); row++) {
+      rows.copyRow(row, prepared, row * dimensionCount);
+    }
+    return new Centroids(prepared, dimensionCount);
+  }
+
   public int getCount() {
     return canonicalCentroids.length;
   }

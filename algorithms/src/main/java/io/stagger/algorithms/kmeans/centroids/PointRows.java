@@ -1,0 +1,69 @@
+package io.stagger.algorithms.kmeans.centroids;
+
+import static io.stagger.api.StaggerException.invalidInput;
+
+import io.stagger.api.points.PointPartition;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * The rows of a partition under a {@link Metric}. Cosine rows are normalized whenever they are
+ * read, which needs no second copy of the points. Not thread-safe.
+ */
+public final class PointRows {
+  private final PointPartition partition;
+  private final String sourceName;
+
+  /** The norm of each cosine row, or 0 before its first read. Empty for Euclidean rows. */
+  private final double[] norms;
+
+  /** {@code sourceName} names the rows in the error message for a zero vector. */
+  public PointRows(PointPartition partition, Metric metric, String sourceName) {
+    this.partition = partition;
+    this.sourceName = sourceName;
+    norms = new double[metric == Metric.COSINE ? partition.rowCount() : 0];
+  }
+
+  /** Wraps the row-major {@code values}. */
+  public static PointRows of(float[] values, int dimensionCount, Metric metric, String sourceName) {
+    return new PointRows(
+        new PointPartition(
+            0, values.length / dimensionCount, dimensionCount, MemorySegment.ofArray(values)),
+        metric,
+        sourceName);
+  }
+
+  public int getRowCount() {
+    return partition.rowCount();
+  }
+
+  /** Copies {@code row} to {@code target[offset...]}. */
+  public void copyRow(int row, float[] target, int offset) {
+    partition.copyRow(row, target, offset);
+    if (norms.length > 0) {
+      normalizeRow(row, target, offset, offset + partition.dimensionCount());
+    }
+  }
+
+  private void normalizeRow(int row, float[] values, int fromIndex, int toIndex) {
+    if (norms[row] == 0) {
+      norms[row] = computeNorm(row, values, fromIndex, toIndex);
+    }
+    double norm = norms[row];
+    for (int index = fromIndex; index < toIndex; index++) {
+      values[index] = (float) (values[index] / norm);
+    }
+  }
+
+  private double computeNorm(int row, float[] values, int fromIndex, int toIndex) {
+    double sum = 0;
+    for (int index = fromIndex; index < toIndex; index++) {
+      sum += (double) values[index] * values[index];
+    }
+    if (sum == 0) {
+      throw invalidInput(
+          "row %d of %s (counted from 0) is a zero vector, which has no direction for metric cosine"
+              .formatted(partition.firstRow() + row, sourceName));
+    }
+    return Math.sqrt(sum);
+  }
+}
