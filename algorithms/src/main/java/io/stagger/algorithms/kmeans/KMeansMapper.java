@@ -7,7 +7,6 @@ import io.stagger.api.exact.PartitionMapper;
 import io.stagger.api.exact.RowTable;
 import io.stagger.api.points.PointPartition;
 import io.stagger.api.result.ResultPart;
-import io.stagger.api.result.ResultValues;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -148,8 +147,6 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
 
   @Override
   public List<ResultPart> listResultParts() {
-    return List.of(
-        new ResultPart.ArraySlice(
-            "assignments", partition.firstRow(), 0, ResultValues.of(labels.getLabels().clone())));
+    return List.of(partition.createResultPart("assignments", labels.getLabels()));
   }
 }

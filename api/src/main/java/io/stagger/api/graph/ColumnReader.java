@@ -107,8 +107,9 @@ public final class ColumnReader {
   }
 
   public VertexIds readIds() {
-    if (!readBoolean()) {
-      return new VertexIds.Numeric(readLongs());
+    byte kind = buffer.get();
+    if (kind != ColumnWriter.TEXT_IDS) {
+      return new VertexIds.Numeric(readLongs(), kind == ColumnWriter.UNSIGNED_IDS);
     }
     int[] offsets = readInts();
     byte[] utf8 = new byte[offsets[offsets.length - 1]];

@@ -13,6 +13,9 @@ import java.nio.ByteOrder;
  * so neither direction has a data-dependent branch.
  */
 public final class ColumnWriter {
+  static final byte SIGNED_IDS = 0;
+  static final byte TEXT_IDS = 1;
+  static final byte UNSIGNED_IDS = 2;
   static final int FRAME_VALUE_COUNT = 1024;
   static final int MAX_FRAME_BYTES = FRAME_VALUE_COUNT / 4 * 17;
   static final VarHandle UNALIGNED_INT =
@@ -100,11 +103,14 @@ public final class ColumnWriter {
 
   public ColumnWriter writeIds(VertexIds ids) {
     if (ids instanceof VertexIds.Text text) {
-      writeBoolean(true).writeInts(text.offsets());
+      reserveBytes(1).put(TEXT_IDS);
+      writeInts(text.offsets());
       reserveBytes(text.utf8().length).put(text.utf8());
       return this;
     }
-    return writeBoolean(false).writeLongs(((VertexIds.Numeric) ids).values());
+    VertexIds.Numeric numeric = (VertexIds.Numeric) ids;
+    reserveBytes(1).put(numeric.isUnsigned() ? UNSIGNED_IDS : SIGNED_IDS);
+    return writeLongs(numeric.values());
   }
 
   /** Returns a little-endian view of the bytes written so far. */

@@ -2,7 +2,11 @@ package io.stagger.api.graph;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /** A sequence of vertex ids as the user gave them. Callers must not modify the arrays. */
 public sealed interface VertexIds {
@@ -20,8 +24,37 @@ public sealed interface VertexIds {
   /** Returns the ids from index {@code from} inclusive to {@code to} exclusive. */
   VertexIds copyRange(int from, int to);
 
-  /** Non-negative 64-bit ids. */
-  record Numeric(long[] values) implements VertexIds {
+  /** Returns the ids of {@code parts}, which are at least one and all of one kind, in order. */
+  static VertexIds concatenate(List<VertexIds> parts) {
+    int count = parts.stream().mapToInt(VertexIds::getCount).sum();
+    if (parts.getFirst() instanceof Numeric first) {
+      LongBuffer values = LongBuffer.allocate(count);
+      parts.forEach(part -> values.put(((Numeric) part).values()));
+      return new Numeric(values.array(), first.isUnsigned());
+    }
+    ByteArrayOutputStream utf8 = new ByteArrayOutputStream();
+    IntBuffer offsets = IntBuffer.allocate(count + 1).put(0);
+    for (VertexIds part : parts) {
+      Text text = (Text) part;
+      int start = utf8.size();
+      Arrays.stream(text.offsets()).skip(1).forEach(end -> offsets.put(start + end));
+      utf8.writeBytes(text.utf8());
+    }
+    return new Text(utf8.toByteArray(), offsets.array());
+  }
+
+  /**
+   * 64-bit ids.
+   *
+   * @param isUnsigned whether a negative value stands for an id of 2^63 or more. All ids of a
+   *     dataset agree on it.
+   */
+  record Numeric(long[] values, boolean isUnsigned) implements VertexIds {
+    /** Creates signed ids. */
+    public Numeric(long[] values) {
+      this(values, false);
+    }
+
     @Override
     public int getCount() {
       return values.length;
@@ -29,14 +62,14 @@ public sealed interface VertexIds {
 
     @Override
     public String formatId(int index) {
-      return Long.toString(values[index]);
+      return isUnsigned ? Long.toUnsignedString(values[index]) : Long.toString(values[index]);
     }
 
     @Override
     public int findIndex(String id) {
       long value;
       try {
-        value = Long.parseLong(id);
+        value = isUnsigned ? Long.parseUnsignedLong(id) : Long.parseLong(id);
       } catch (NumberFormatException e) {
         return -1;
       }
@@ -54,12 +87,12 @@ public sealed interface VertexIds {
       for (int i = 0; i < indexes.length; i++) {
         selected[i] = values[indexes[i]];
       }
-      return new Numeric(selected);
+      return new Numeric(selected, isUnsigned);
     }
 
     @Override
     public Numeric copyRange(int from, int to) {
-      return new Numeric(Arrays.copyOfRange(values, from, to));
+      return new Numeric(Arrays.copyOfRange(values, from, to), isUnsigned);
     }
   }
 

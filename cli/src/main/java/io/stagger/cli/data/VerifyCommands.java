@@ -15,6 +15,7 @@ import io.stagger.reference.pagerank.ExpectedRanks;
 import io.stagger.reference.pagerank.PageRankReference;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -172,9 +173,12 @@ public final class VerifyCommands {
 
     @Override
     public Integer call() throws IOException {
+      List<String> ids = new ArrayList<>();
       KMeansVerifier.Report report =
           KMeansVerifier.verifyResult(
-              KMeansVerifier.readPoints(listFiles(input), ReadOptions.parse(formatOptions.toMap())),
+              KMeansVerifier.readPoints(
+                  listFiles(input), ReadOptions.parse(formatOptions.toMap()), ids),
+              ids,
               init == null
                   ? null
                   : KMeansVerifier.readPoints(

@@ -31,6 +31,12 @@ public final class InputFormatOptions extends NamedOptions {
       description = "The columns to read, by name or 1-based index, such as src,dst.")
   @Nullable String columns;
 
+  @Option(
+      names = "--id-column",
+      paramLabel = "NAME",
+      description = "The column that identifies a point. Results then list each point's id.")
+  @Nullable String idColumn;
+
   @Option(names = "--weighted", description = "The third column of an edge is its weight.")
   @Nullable Boolean weighted;
 }

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.math.BigInteger;
 
 /**
- * Writes numbers as ASCII that parses to the same value. Non-negative integers and the small
- * positive doubles that ranks are take a path without allocation; the JDK formats the rest.
+ * Writes numbers as ASCII that parses to the same value. Integers and the small positive doubles
+ * that ranks are take a path without allocation; the JDK formats the rest.
  */
 final class DecimalEncoder {
   /** The length of the longest encoding. */
@@ -37,7 +37,18 @@ final class DecimalEncoder {
   /** Writes {@code value} at {@code position}, and returns the index after it. */
   static int encodeLong(long value, byte[] target, int position) {
     if (value < 0) {
-      return copyText(Long.toString(value), target, position);
+      target[position] = '-';
+      return encodeUnsignedLong(-value, target, position + 1);
+    }
+    return encodeUnsignedLong(value, target, position);
+  }
+
+  /** Writes the unsigned {@code value} at {@code position}, and returns the index after it. */
+  static int encodeUnsignedLong(long value, byte[] target, int position) {
+    if (value < 0) {
+      long quotient = (value >>> 1) / 5;
+      return encodeDigits(
+          value - 10 * quotient, 1, target, encodeUnsignedLong(quotient, target, position));
     }
     int digitCount = 1;
     for (long limit = 10; digitCount < 19 && value >= limit; limit *= 10) {

@@ -43,14 +43,20 @@ final class ParquetTableWriter {
     return id;
   }
 
+  private static String describeIdColumn(VertexIds ids) {
+    return switch (ids) {
+      case VertexIds.Numeric numeric ->
+          numeric.isUnsigned() ? "int64 id (INTEGER(64,false))" : "int64 id";
+      case VertexIds.Text _ -> "binary id (STRING)";
+    };
+  }
+
   static void writeTable(Path path, List<TableRows> batches) throws IOException {
     TableRows first = batches.getFirst();
     MessageType schema =
         MessageTypeParser.parseMessageType(
             "message result { required %s; required %s value; }"
-                .formatted(
-                    first.ids() instanceof VertexIds.Numeric ? "int64 id" : "binary id (STRING)",
-                    first.isFloat() ? "double" : "int64"));
+                .formatted(describeIdColumn(first.ids()), first.isFloat() ? "double" : "int64"));
     try (ParquetWriter<Row> writer =
         ParquetWriter.writeFile(schema, path.toFile(), Row::writeFields)) {
       for (TableRows rows : batches) {

@@ -36,9 +36,11 @@ final class TsvWriter {
       if (rows.ids() instanceof VertexIds.Text ids) {
         appendTextId(ids.utf8(), ids.offsets()[row], ids.offsets()[row + 1]);
       } else {
+        VertexIds.Numeric ids = (VertexIds.Numeric) rows.ids();
         length =
-            DecimalEncoder.encodeLong(
-                ((VertexIds.Numeric) rows.ids()).values()[row], buffer, length);
+            ids.isUnsigned()
+                ? DecimalEncoder.encodeUnsignedLong(ids.values()[row], buffer, length)
+                : DecimalEncoder.encodeLong(ids.values()[row], buffer, length);
       }
       buffer[length++] = '\t';
       long value = rows.values()[row];

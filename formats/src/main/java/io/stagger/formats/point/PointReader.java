@@ -68,6 +68,7 @@ public final class PointReader implements AutoCloseable {
   }
 
   /** Returns a copy of the {@link ReadOptions#idColumn} of the rows of the last read. */
+  @SuppressWarnings("DoNotCallSuggester")
   public VertexIds getIds() {
     throw split.createError("the file's format has no id column");
   }

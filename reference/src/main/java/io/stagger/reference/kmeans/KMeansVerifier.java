@@ -12,12 +12,14 @@ import io.stagger.formats.point.PointReader;
 import io.stagger.formats.point.PointSchema;
 import java.io.IOException;
 import java.nio.FloatBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,11 @@ public final class KMeansVerifier {
 
   /** Loads all rows of {@code files} into the heap. */
   public static float[][] readPoints(List<InputFile> files, ReadOptions options) {
+    return readPoints(files, options, new ArrayList<>());
+  }
+
+  /** Also appends each row's id to {@code ids}, if {@code options} name an id column. */
+  public static float[][] readPoints(List<InputFile> files, ReadOptions options, List<String> ids) {
     List<float[]> points = new ArrayList<>();
     PointSchema schema = PointSchema.EMPTY;
     float[] batch = new float[4 * PointDataset.MAX_DIMENSION_COUNT];
@@ -55,6 +62,9 @@ public final class KMeansVerifier {
           schema = points.isEmpty() ? reader.getSchema() : schema;
           reader.getSchema().checkCompatible(file.name(), schema, "an earlier file");
           points.addAll(Arrays.asList(splitRows(batch, rowCount, length)));
+          if (options.idColumn() != null) {
+            IntStream.range(0, rowCount).mapToObj(reader.getIds()::formatId).forEach(ids::add);
+          }
         }
       }
     }
@@ -80,10 +90,24 @@ public final class KMeansVerifier {
       ReferenceMetric metric,
       Path resultDirectory)
       throws IOException {
+    return verifyResult(inputRows, List.of(), initialCentroids, maxRounds, metric, resultDirectory);
+  }
+
+  /** Matches labels to points by {@code ids}, or by row if that list is empty. */
+  public static Report verifyResult(
+      float[][] inputRows,
+      List<String> ids,
+      float @Nullable [][] initialCentroids,
+      int maxRounds,
+      ReferenceMetric metric,
+      Path resultDirectory)
+      throws IOException {
     float[][] points = metric.prepareRows(inputRows);
     float[][] centroids = readMatrix(resultDirectory.resolve("centroids.npy"));
-    Path labelFile = resultDirectory.resolve("assignments.npy");
-    int[] labels = readArray(labelFile, ElementType.INT32, 1).values().toIntArray();
+    ToLongFunction<int[]> wrongLabelCounter =
+        ids.isEmpty()
+            ? readLabelArray(resultDirectory)
+            : new AssignmentTable(resultDirectory.resolve("assignments"), ids)::countWrongLabels;
     float[][] initial =
         initialCentroids == null
             ? readMatrix(resultDirectory.resolve("initial-centroids.npy"))
@@ -94,10 +118,6 @@ public final class KMeansVerifier {
     }
     LloydReference.Clustering expected =
         LloydReference.computeClustering(points, metric.prepareRows(initial), maxRounds, metric);
-    long equalLabelCount =
-        IntStream.range(0, Math.min(points.length, labels.length))
-            .filter(row -> labels[row] == expected.labels()[row])
-            .count();
     long equalCentroidCount =
         IntStream.range(0, Math.min(initial.length, centroids.length))
             .filter(row -> Arrays.equals(centroids[row], expected.centroids()[row]))
@@ -106,9 +126,23 @@ public final class KMeansVerifier {
         points.length,
         initial.length,
         expected.roundCount(),
-        Math.max(points.length, labels.length) - equalLabelCount,
+        wrongLabelCounter.applyAsLong(expected.labels()),
         Math.max(initial.length, centroids.length) - equalCentroidCount,
         initialCentroids == null ? countForeignSeeds(initial, points) : 0);
+  }
+
+  /** Returns a function that counts the differences from the expected labels. */
+  private static ToLongFunction<int[]> readLabelArray(Path resultDirectory) throws IOException {
+    Path file = resultDirectory.resolve("assignments.npy");
+    if (!Files.exists(file)) {
+      throw invalidInput(file + " does not exist; if the job had --id-column, pass it here too");
+    }
+    int[] labels = readArray(file, ElementType.INT32, 1).values().toIntArray();
+    return expected ->
+        Math.max(expected.length, labels.length)
+            - IntStream.range(0, Math.min(expected.length, labels.length))
+                .filter(row -> labels[row] == expected[row])
+                .count();
   }
 
   private static int countForeignSeeds(float[][] seeds, float[][] points) {

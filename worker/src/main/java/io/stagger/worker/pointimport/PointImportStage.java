@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.StaggerException;
 import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
+import io.stagger.formats.IdSigns;
 import io.stagger.formats.point.PointSchema;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
@@ -242,6 +243,7 @@ public final class PointImportStage implements Stage {
     ImportedPartition first = ordered.getFirst();
     ExponentRange range = ExponentRange.EMPTY;
     long pointCount = 0;
+    IdSigns idSigns = IdSigns.NONE;
     for (ImportedPartition partition : ordered) {
       getSchema(partition)
           .checkCompatible(
@@ -251,9 +253,11 @@ public final class PointImportStage implements Stage {
       range =
           range.union(new ExponentRange(partition.getMinExponent(), partition.getMaxExponent()));
       pointCount += partition.getRowCount();
+      idSigns = idSigns.merge(IdSigns.valueOf(partition.getIdSigns()));
     }
     return PointLayout.createManifest(
             new PointDataset(pointCount, first.getDimensionCount(), range),
+            idSigns,
             ordered.stream().map(ImportedPartition::getRowCount).toList(),
             ordered.stream().map(ImportedPartition::getBlock).toList())
         .toBuilder()

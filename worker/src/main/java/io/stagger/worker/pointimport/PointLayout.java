@@ -2,9 +2,11 @@ package io.stagger.worker.pointimport;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.StaggerException;
+import io.stagger.api.graph.VertexIds;
 import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
 import io.stagger.api.points.PointPartition;
+import io.stagger.formats.IdSigns;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
@@ -27,6 +29,7 @@ public final class PointLayout {
 
   private final Manifest manifest;
   private final PointDataset dataset;
+  private final boolean hasUnsignedIds;
 
   /** The first row of each partition, followed by the point count. */
   private final long[] firstRows;
@@ -38,6 +41,7 @@ public final class PointLayout {
               .formatted(metadata.getVersion(), VERSION));
     }
     this.manifest = manifest;
+    hasUnsignedIds = metadata.getHasUnsignedIds();
     firstRows = new long[metadata.getRowCountsCount() + 1];
     for (int partition = 0; partition < metadata.getRowCountsCount(); partition++) {
       firstRows[partition + 1] = firstRows[partition] + metadata.getRowCounts(partition);
@@ -59,7 +63,7 @@ public final class PointLayout {
 
   /** Returns the manifest, without a sequence, of partitions with {@code rowCounts} rows. */
   public static Manifest createManifest(
-      PointDataset dataset, List<Integer> rowCounts, List<BlockRef> blocks) {
+      PointDataset dataset, IdSigns idSigns, List<Integer> rowCounts, List<BlockRef> blocks) {
     PointMetadata metadata =
         PointMetadata.newBuilder()
             .setVersion(VERSION)
@@ -67,6 +71,7 @@ public final class PointLayout {
             .setMinExponent(dataset.exponentRange().minExponent())
             .setMaxExponent(dataset.exponentRange().maxExponent())
             .addAllRowCounts(rowCounts)
+            .setHasUnsignedIds(idSigns == IdSigns.UNSIGNED)
             .build();
     Manifest.Builder manifest = Manifest.newBuilder();
     for (int index = 0; index < blocks.size(); index++) {
@@ -122,12 +127,23 @@ public final class PointLayout {
     return manifest.getEntries(partition).getBlock();
   }
 
-  /** Returns a view of {@code block}, without copying its values. */
-  public PointPartition decodePartition(int partition, MemorySegment block) {
+  /** Returns a view of {@code content}, without copying its values. */
+  public PointPartition decodePartition(int partition, MemorySegment content) {
+    PointBlock block = PointBlock.parse(content);
     return new PointPartition(
         getFirstRow(partition),
         getRowCount(partition),
         dataset.dimensionCount(),
-        PointBlock.getValues(block));
+        block.getValueType(),
+        block.getValues(),
+        block.hasIds() ? () -> decodeIds(block) : null);
+  }
+
+  /** A block's writer cannot know whether another block has an id of 2^63 or more. */
+  private VertexIds decodeIds(PointBlock block) {
+    VertexIds ids = block.decodeIds();
+    return ids instanceof VertexIds.Numeric numeric
+        ? new VertexIds.Numeric(numeric.values(), hasUnsignedIds)
+        : ids;
   }
 }

@@ -1,9 +1,11 @@
 package io.stagger.worker.pointimport;
 
 import io.stagger.api.StaggerException;
+import io.stagger.api.graph.VertexIds;
 import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
 import io.stagger.api.points.PointPartition;
+import io.stagger.formats.IdSigns;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.point.PointReader;
@@ -22,6 +24,8 @@ final class RunReader implements AutoCloseable {
   /** A partition whose description has no block reference yet. */
   record Partition(ImportedPartition description, MemorySegment block) {}
 
+  private record Rows(int rowCount, MemorySegment block) {}
+
   private final FileRange firstRange;
   private final List<FileSplit> splits;
   private final ReadOptions options;
@@ -35,10 +39,14 @@ final class RunReader implements AutoCloseable {
   /** The rows of {@link #batch} that are in no partition yet. */
   private int batchRowCount;
 
+  /** The ids of those rows, if the input has an id column. */
+  private @Nullable VertexIds batchIds;
+
   /** The rows that are in no partition yet; negative if the format does not tell. */
   private long remainingRowCount;
 
   private ExponentRange exponentRange = ExponentRange.EMPTY;
+  private IdSigns idSigns = IdSigns.NONE;
 
   /** {@code splits} are of consecutive files, and start at {@code firstRange}. */
   RunReader(FileRange firstRange, List<FileSplit> splits, ReadOptions options) {
@@ -58,22 +66,31 @@ final class RunReader implements AutoCloseable {
     int dimensionCount = schema.dimensionCount();
     int maxRowCount =
         Math.clamp(maxBytes / dimensionCount / Float.BYTES, 1, PointPartition.MAX_ROW_COUNT);
-    MemorySegment block =
-        remainingRowCount < 0 ? readUncountedRows(maxRowCount) : readCountedRows(maxRowCount);
-    long valueCount = PointBlock.getValues(block).byteSize() / Float.BYTES;
+    int rowCount = maxRowCount;
+    boolean isCounted = remainingRowCount >= 0;
+    if (isCounted) {
+      rowCount =
+          (int) Math.ceilDiv(remainingRowCount, Math.ceilDiv(remainingRowCount, maxRowCount));
+    }
+    Rows rows =
+        isCounted && batchIds == null
+            ? readCountedRows(rowCount)
+            : readBufferedRows(rowCount, maxBytes);
+    remainingRowCount -= rows.rowCount();
     ImportedPartition description =
         ImportedPartition.newBuilder()
             .setRunStart(firstRange)
             .setOrdinal(partitionCount++)
             .setFileIndex(firstRange.getFileIndex() + firstSplitWithRows)
-            .setRowCount((int) (valueCount / dimensionCount))
+            .setRowCount(rows.rowCount())
             .setDimensionCount(dimensionCount)
             .setNameSetHash(schema.nameSetHash())
             .setNameOrderHash(schema.nameOrderHash())
             .setMinExponent(exponentRange.minExponent())
             .setMaxExponent(exponentRange.maxExponent())
+            .setIdSigns(idSigns.name())
             .build();
-    return Optional.of(new Partition(description, block));
+    return Optional.of(new Partition(description, rows.block()));
   }
 
   /**
@@ -106,40 +123,41 @@ final class RunReader implements AutoCloseable {
   }
 
   /** Copies rows straight into a block of their final size. */
-  private MemorySegment readCountedRows(int maxRowCount) {
+  private Rows readCountedRows(int rowCount) {
     int dimensionCount = schema.dimensionCount();
-    int rowCount =
-        (int) Math.ceilDiv(remainingRowCount, Math.ceilDiv(remainingRowCount, maxRowCount));
-    remainingRowCount -= rowCount;
-    MemorySegment block = PointBlock.allocateBlock((long) rowCount * dimensionCount);
+    PointBlockBuilder block = new PointBlockBuilder((long) rowCount * dimensionCount, null);
     int row = 0;
     do {
-      PointBlock.putValues(
-          block, (long) row * dimensionCount, batch, batchRowCount * dimensionCount);
+      block.addValues(batch, batchRowCount * dimensionCount);
       row += batchRowCount;
     } while (row < rowCount && readBatch(rowCount - row));
     if (row < rowCount) {
       throw StaggerException.invalidInput(
           splits.getLast().file().name() + " has fewer rows than its metadata stated");
     }
-    return block;
+    return new Rows(rowCount, block.getContent());
   }
 
-  private MemorySegment readUncountedRows(int maxRowCount) {
+  /** Collects rows on the heap until the block's size is known. Ids get {@code maxIdBytes}. */
+  private Rows readBufferedRows(int maxRowCount, long maxIdBytes) {
     int dimensionCount = schema.dimensionCount();
     List<float[]> batches = new ArrayList<>();
+    List<VertexIds> ids = new ArrayList<>();
     int rowCount = 0;
+    long idBytes = 0;
     do {
       batches.add(Arrays.copyOf(batch, batchRowCount * dimensionCount));
       rowCount += batchRowCount;
-    } while (rowCount < maxRowCount && readBatch(maxRowCount - rowCount));
-    MemorySegment block = PointBlock.allocateBlock((long) rowCount * dimensionCount);
-    long index = 0;
-    for (float[] values : batches) {
-      PointBlock.putValues(block, index, values, values.length);
-      index += values.length;
-    }
-    return block;
+      if (batchIds != null) {
+        ids.add(batchIds);
+        idBytes += batchIds instanceof VertexIds.Text text ? text.utf8().length : 0;
+      }
+    } while (rowCount < maxRowCount && idBytes < maxIdBytes && readBatch(maxRowCount - rowCount));
+    PointBlockBuilder block =
+        new PointBlockBuilder(
+            (long) rowCount * dimensionCount, ids.isEmpty() ? null : VertexIds.concatenate(ids));
+    batches.forEach(values -> block.addValues(values, values.length));
+    return new Rows(rowCount, block.getContent());
   }
 
   private boolean readBatch(int maxRowCount) {
@@ -153,6 +171,10 @@ final class RunReader implements AutoCloseable {
       if (batchRowCount > 0) {
         exponentRange = exponentRange.union(reader.getExponentRange());
         checkSchema(reader.getSchema());
+        if (options.idColumn() != null) {
+          batchIds = reader.getIds();
+          idSigns = idSigns.merge(reader.getIdSigns());
+        }
         return true;
       }
       closeReader();

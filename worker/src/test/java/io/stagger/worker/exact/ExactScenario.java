@@ -11,6 +11,7 @@ import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
 import io.stagger.api.result.ResultCodec;
 import io.stagger.api.result.ResultPart.ArraySlice;
+import io.stagger.formats.IdSigns;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
@@ -167,15 +168,14 @@ final class ExactScenario {
       for (int row = 0; row < values.length; row++) {
         values[row] = nextRow++;
       }
-      MemorySegment block = PointBlock.allocateBlock(values.length);
-      PointBlock.putValues(block, 0, values, values.length);
+      MemorySegment block = PointBlock.encodeValues(values);
       int owner = partition / partitionsPerWorker;
       int replica = (owner + 1 + partition % partitionsPerWorker % (workerCount - 1)) % workerCount;
       rowCounts.add(values.length);
       blocks.add(harness.storeBlock(block, owner, replica));
     }
     return PointLayout.createManifest(
-        new PointDataset(nextRow, 1, ExponentRange.FLOAT32), rowCounts, blocks);
+        new PointDataset(nextRow, 1, ExponentRange.FLOAT32), IdSigns.NONE, rowCounts, blocks);
   }
 
   private final class ObservedStage implements Stage {

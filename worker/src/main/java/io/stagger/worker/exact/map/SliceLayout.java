@@ -45,11 +45,6 @@ public record SliceLayout(int partitionCount, int slicesPerPartition) {
     long index = slice % slicesPerPartition;
     long startRow = points.rowCount() * index / slicesPerPartition;
     long rowCount = points.rowCount() * (index + 1) / slicesPerPartition - startRow;
-    long rowBytes = (long) points.dimensionCount() * Float.BYTES;
-    return new PointPartition(
-        points.firstRow() + startRow,
-        (int) rowCount,
-        points.dimensionCount(),
-        points.values().asSlice(startRow * rowBytes, rowCount * rowBytes));
+    return points.selectRows((int) startRow, (int) rowCount);
   }
 }
