@@ -2,8 +2,7 @@ package io.stagger.benchmarks;
 
 import io.stagger.benchmarks.kmeans.KernelRooflineCommand;
 import io.stagger.benchmarks.kmeans.LocalRoundsCommand;
-import io.stagger.benchmarks.machines.DigestCommands;
-import io.stagger.benchmarks.machines.StragglersCommand;
+import io.stagger.benchmarks.machines.MachinesCommand;
 import io.stagger.benchmarks.nightly.NightlyCommand;
 import io.stagger.benchmarks.peers.PeersCommand;
 import io.stagger.benchmarks.peers.ShapesCommand;
@@ -11,6 +10,7 @@ import io.stagger.benchmarks.scale.ScaleCommand;
 import io.stagger.benchmarks.scale.SoakCommand;
 import io.stagger.benchmarks.sweep.SweepRooflineCommand;
 import io.stagger.benchmarks.timeline.TimelineCommand;
+import io.stagger.benchmarks.timeline.TraceCommand;
 import io.stagger.cli.console.CommandRunner;
 import java.util.Locale;
 import picocli.CommandLine;
@@ -23,9 +23,8 @@ public final class BenchmarkMain {
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     CommandLine parser =
         new CommandLine(new NightlyCommand())
-            .addSubcommand(new StragglersCommand())
-            .addSubcommand(new DigestCommands.Digest())
-            .addSubcommand(new DigestCommands.Compare())
+            .addSubcommand(new MachinesCommand())
+            .addSubcommand(new TraceCommand())
             .addSubcommand(new PeersCommand())
             .addSubcommand(new ShapesCommand())
             .addSubcommand(new KernelRooflineCommand())

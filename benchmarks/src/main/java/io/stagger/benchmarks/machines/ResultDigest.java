@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -20,6 +21,9 @@ import java.util.stream.Collectors;
  * machines have written therefore counts once.
  */
 record ResultDigest(Map<String, RankSketch> rankParts, Map<String, ArrayPart> arrayParts) {
+  static final ResultDigest EMPTY = new ResultDigest(Map.of(), Map.of());
+
+  private static final double RANK_TOLERANCE = 1e-6;
   private static final Pattern ARRAY_FILE = Pattern.compile("([^/]+)(?:/part-(\\d+))?\\.npy");
 
   /** The {@code checksum} is a sum over elements and their indexes in the whole array. */
@@ -48,6 +52,38 @@ record ResultDigest(Map<String, RankSketch> rankParts, Map<String, ArrayPart> ar
             .collect(
                 Collectors.toMap(Map.Entry::getKey, file -> RankSketch.readFile(file.getValue()))),
         arrayParts);
+  }
+
+  static ResultDigest mergeDigests(List<ResultDigest> digests) {
+    var merged = new ResultDigest(new TreeMap<>(), new TreeMap<>());
+    for (ResultDigest digest : digests) {
+      merged.rankParts.putAll(digest.rankParts);
+      merged.arrayParts.putAll(digest.arrayParts);
+    }
+    return merged;
+  }
+
+  /** Compares arrays and vertex ids by checksum, and ranks by their estimated L1 distance. */
+  Optional<String> findMismatch(ResultDigest expected) {
+    RankSketch ranks = sumRanks();
+    RankSketch expectedRanks = expected.sumRanks();
+    if (equals(EMPTY)) {
+      return Optional.of("there is no result file");
+    }
+    if (!sumArrays().equals(expected.sumArrays())) {
+      return Optional.of(
+          "expected %s, but found %s"
+              .formatted(expected.sumArrays().values(), sumArrays().values()));
+    }
+    if (ranks.idChecksum() != expectedRanks.idChecksum()) {
+      return Optional.of(
+          "its %d ids differ from the %d expected"
+              .formatted(ranks.rowCount(), expectedRanks.rowCount()));
+    }
+    double distance = ranks.estimateL1Distance(expectedRanks);
+    return distance <= RANK_TOLERANCE
+        ? Optional.empty()
+        : Optional.of("the estimated L1 distance is %.2e".formatted(distance));
   }
 
   RankSketch sumRanks() {

@@ -129,7 +129,11 @@ final class ClusterExecutor implements JobExecutor {
         };
     try (var _ =
         new StragglerInjector(
-            cluster.getDirectory(), client, configuration.schedule(), random.nextLong(), 1)) {
+            cluster.getDirectory(),
+            client.getCluster().listWorkerIds(),
+            configuration.schedule(),
+            random.nextLong(),
+            1)) {
       for (Map.Entry<String, Path> input : inputs.entrySet()) {
         long startNanos = System.nanoTime();
         JobStatus job =

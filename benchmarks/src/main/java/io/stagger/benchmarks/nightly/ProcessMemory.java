@@ -16,7 +16,7 @@ public record ProcessMemory(double residentMib, double anonymousMib, double peak
   static final ProcessMemory ZERO = new ProcessMemory(0, 0, 0);
 
   /** Returns zeros if the process has ended. */
-  static ProcessMemory readMemory(ProcessHandle process) {
+  public static ProcessMemory readMemory(ProcessHandle process) {
     try {
       String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
       return new ProcessMemory(

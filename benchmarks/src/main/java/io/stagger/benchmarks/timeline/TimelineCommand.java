@@ -122,14 +122,18 @@ public final class TimelineCommand extends BaseCommand {
     double[] coverage = new double[PLOT_WIDTH];
     for (JsonNode span : spans) {
       double start = (double) (span.path("ts").asLong() - startMicros) * pixelsPerMicro;
-      double end = Math.min(PLOT_WIDTH, start + span.path("dur").asDouble() * pixelsPerMicro);
-      for (int column = (int) start; column < end; column++) {
-        coverage[column] += Math.min(end, column + 1) - Math.max(start, column);
-      }
+      addCoverage(coverage, start, start + span.path("dur").asDouble() * pixelsPerMicro);
     }
     return Arrays.stream(coverage)
         .mapToInt(share -> (int) Math.round(Math.min(1, share) * SHADE_COUNT))
         .toArray();
+  }
+
+  /** Adds to each element i the overlap of [i, i + 1) with [start, end). */
+  static void addCoverage(double[] coverage, double start, double end) {
+    for (int index = (int) start; index < Math.min(end, coverage.length); index++) {
+      coverage[index] += Math.min(end, index + 1) - Math.max(start, index);
+    }
   }
 
   private void drawRuns(int[] shades, int shade, double y) {

@@ -56,7 +56,11 @@ public final class DemoCommand extends BaseCommand {
 
         try (var _ =
             new StragglerInjector(
-                cluster.getDirectory(), client, StragglerSchedule.FIFTH_SLOW, 1, workersPerCore)) {
+                cluster.getDirectory(),
+                client.getCluster().listWorkerIds(),
+                StragglerSchedule.FIFTH_SLOW,
+                1,
+                workersPerCore)) {
           System.err.println("Running both modes untimed, so that the JVMs compile the code");
           SYNC_MODES.forEach(sync -> nightly.runJobs(client, sync));
           for (int index = 0; index < RUNS_PER_MODE * SYNC_MODES.size(); index++) {

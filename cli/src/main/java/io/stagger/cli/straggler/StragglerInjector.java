@@ -4,8 +4,6 @@ import io.stagger.cli.launcher.ClusterDirectory;
 import io.stagger.cli.launcher.Node;
 import io.stagger.cli.launcher.ShutdownHook;
 import io.stagger.cli.launcher.SystemCalls;
-import io.stagger.client.StaggerClient;
-import io.stagger.client.model.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,12 +33,13 @@ public final class StragglerInjector implements AutoCloseable {
   /**
    * Starts the schedule.
    *
+   * @param workerIds the workers of all machines
    * @param workersPerCore if above 1, every worker is limited to its share of a core, so that one
    *     worker's wait is not another's gain
    */
   public StragglerInjector(
       ClusterDirectory cluster,
-      StaggerClient client,
+      List<String> workerIds,
       StragglerSchedule schedule,
       long seed,
       int workersPerCore)
@@ -48,7 +47,7 @@ public final class StragglerInjector implements AutoCloseable {
     this.schedule = schedule;
     this.seed = seed;
     this.workersPerCore = workersPerCore;
-    workerIds = client.getCluster().workers().stream().map(ClusterStatus.Worker::id).toList();
+    this.workerIds = List.copyOf(workerIds);
     for (Node node : cluster.listNodes()) {
       if (node.role() == Node.Role.WORKER) {
         node.findProcess().ifPresent(process -> processes.put(node, process));

@@ -16,6 +16,10 @@ public record ClusterStatus(
     long underReplicatedBlockCount,
     long unavailableBlockCount) {
 
+  public List<String> listWorkerIds() {
+    return workers.stream().map(Worker::id).toList();
+  }
+
   /**
    * A registered worker.
    *

@@ -66,7 +66,7 @@ public record FaultInjector(ProcessCluster cluster, Recorder recorder, RandomGen
       case STRAGGLERS ->
           new StragglerInjector(
               cluster.getDirectory(),
-              cluster.getClient(),
+              cluster.getClient().getCluster().listWorkerIds(),
               random.nextBoolean() ? StragglerSchedule.ROTATING : StragglerSchedule.ONE_10X,
               random.nextLong(),
               1);
