@@ -16,7 +16,7 @@ import java.util.Optional;
 
 /**
  * Weakly connected components. The label of a component is its least vertex id, or its least global
- * index if the ids are strings.
+ * index if the ids are strings or exceed the range of a signed label.
  */
 public final class ConnectedComponents implements FixedPointAlgorithm {
   @Override
@@ -105,7 +105,7 @@ public final class ConnectedComponents implements FixedPointAlgorithm {
     @Override
     public double getInitialValue(int vertex) {
       return encodeLabel(
-          ids instanceof VertexIds.Numeric numeric
+          ids instanceof VertexIds.Numeric numeric && !numeric.isUnsigned()
               ? numeric.values()[vertex]
               : firstVertex + vertex);
     }

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.stagger.api.StaggerException;
 import io.stagger.api.graph.GraphMetadata;
 import io.stagger.api.graph.GraphPartition;
+import io.stagger.api.graph.VertexIds;
+import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
@@ -39,7 +41,26 @@ public final class GraphImportStage extends LaneStage {
   private static final String GRAPH_ROLE = "graph";
   private static final int MEMORY_PER_INPUT_BYTE = 2;
 
-  private record LanePartitions(PartitionLayout layout, List<GraphPartition> partitions) {}
+  private record LanePartitions(PartitionLayout layout, List<GraphPartition> partitions) {
+    LanePartitions applySigns(IdSigns signs) {
+      return signs == IdSigns.UNSIGNED
+          ? new LanePartitions(
+              layout, partitions.stream().map(LanePartitions::markUnsigned).toList())
+          : this;
+    }
+
+    private static GraphPartition markUnsigned(GraphPartition partition) {
+      return new GraphPartition(
+          partition.index(),
+          partition.firstVertex(),
+          new VertexIds.Numeric(((VertexIds.Numeric) partition.ids()).values(), true),
+          partition.outDegrees(),
+          partition.remoteTargets(),
+          partition.rowOffsets(),
+          partition.sources(),
+          partition.weights());
+    }
+  }
 
   private final JobSpec spec;
   private final Partitioner partitioner;
@@ -84,8 +105,12 @@ public final class GraphImportStage extends LaneStage {
             new RowFormat(edgeShape, idType, edgeOptions),
             new RowFormat(RowShape.VERTEX, idType, vertexOptions));
     return loadRows(lane, listing, formats, IdDictionary.create(options.textIds()))
-        .thenCompose(rows -> IndexedGraph.build(lane, rows, options.undirected()))
-        .thenCompose(graph -> partitionGraph(graph, options))
+        .thenCompose(rows -> {
+          CompletableFuture<IdSigns> signs = mergeSigns(lane, rows.idSigns());
+          return IndexedGraph.build(lane, rows, options.undirected())
+              .thenCompose(graph -> partitionGraph(graph, options))
+              .thenCombine(signs, LanePartitions::applySigns);
+        })
         .thenCompose(result -> commitPartitions(lane, result, listing.getEstimate()));
   }
 

@@ -1,6 +1,9 @@
 package io.stagger.worker.graphimport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.formats.IdSigns;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.graphimport.exchange.Lane;
@@ -66,5 +69,15 @@ abstract class LaneStage implements Stage {
     CancellableReader reader = new CancellableReader();
     context.closeAfterAttempt(reader::cancel);
     return new RowLoader(lane, input, listing, formats, dictionary, reader).loadRows();
+  }
+
+  /** Merges the signs of all lanes, which must not conflict. This is a collective operation. */
+  static CompletableFuture<IdSigns> mergeSigns(Lane lane, IdSigns signs) {
+    return lane.allGather(ByteBuffer.wrap(signs.name().getBytes(UTF_8)))
+        .thenApply(packets ->
+            packets.stream()
+                .map(packet ->
+                    IdSigns.valueOf(UTF_8.decode(packet.content().duplicate()).toString()))
+                .reduce(IdSigns.NONE, IdSigns::merge));
   }
 }

@@ -3,6 +3,8 @@ package io.stagger.worker.graphimport;
 import io.stagger.api.graph.GraphBlockCodec;
 import io.stagger.api.graph.GraphMetadata;
 import io.stagger.api.graph.GraphPartition;
+import io.stagger.api.graph.VertexIds;
+import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
@@ -19,10 +21,12 @@ import io.stagger.worker.graphimport.rows.RowLoader.RowFormat;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.stage.StageContext;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /**
  * Joins files of {@code id value} rows to the partitions of a graph. Its manifest has one block for
@@ -59,22 +63,37 @@ public final class VertexJoinStage extends LaneStage {
     // By position in memberPartitions: the index of each vertex among this lane's ids.
     SortedMap<Integer, int[]> vertexColumns = new TreeMap<>();
     List<Lane> localLanes = lane.getGroup().getLocalLanes();
+    List<IdSigns> vertexSigns = new ArrayList<>();
     CompletableFuture<?> loaded = CompletableFuture.completedFuture(null);
     for (int i = localLanes.indexOf(lane); i < memberPartitions.length; i += localLanes.size()) {
       int ordinal = i;
       loaded =
           loaded
               .thenCompose(_ -> loadPartition(lane, memberPartitions[ordinal]))
-              .thenCompose(
-                  partition -> lane.compute("index ids", () -> dictionary.addIds(partition.ids())))
+              .thenCompose(partition ->
+                  lane.compute(
+                      "index ids",
+                      () -> {
+                        vertexSigns.add(findSigns(partition.ids()));
+                        return dictionary.addIds(partition.ids());
+                      }))
               .thenAccept(column -> vertexColumns.put(ordinal, column));
     }
     return loaded
         .thenCompose(_ -> loadRows(lane, listing, formats, dictionary))
         .thenCompose(rows ->
-            IdRange.sortIds(lane, rows.ids())
+            mergeSigns(lane, vertexSigns.stream().reduce(rows.idSigns(), IdSigns::merge))
+                .thenCompose(_ -> IdRange.sortIds(lane, rows.ids()))
                 .thenCompose(IdDirectory::build)
                 .thenCompose(directory -> joinInputs(directory, rows, vertexColumns)));
+  }
+
+  private static IdSigns findSigns(VertexIds ids) {
+    if (ids instanceof VertexIds.Numeric numeric
+        && LongStream.of(numeric.values()).anyMatch(id -> id < 0)) {
+      return numeric.isUnsigned() ? IdSigns.UNSIGNED : IdSigns.NEGATIVE;
+    }
+    return IdSigns.NONE;
   }
 
   private CompletableFuture<GraphPartition> loadPartition(Lane lane, int index) {

@@ -29,7 +29,7 @@ final class BucketIndexer implements Indexer {
     this.columnsByPart = columnsByPart;
     this.minId = minId;
     int maxBucketCount = Math.clamp(idCount / MIN_BUCKET_SIZE, 1, MAX_BUCKET_COUNT);
-    shift = Long.SIZE - Long.numberOfLeadingZeros((maxId - minId) / maxBucketCount);
+    shift = BucketTable.computeShift(minId, maxId, maxBucketCount);
     bucketCount = getBucket(maxId) + 1;
     bucketStartsByPart = new int[columnsByPart.size()][bucketCount + 1];
     entriesByPart = new long[columnsByPart.size()][];

@@ -21,6 +21,15 @@ final class BucketTable {
   /** The index of each of {@link #ids}, after {@link #sortIds}. */
   private int[] indexes = IntArrays.EMPTY_ARRAY;
 
+  /**
+   * Returns the shift that maps unsigned distances from {@code minId} to {@code groupCount} groups,
+   * or 2.
+   */
+  static int computeShift(long minId, long maxId, int groupCount) {
+    long groupWidth = Long.divideUnsigned(maxId - minId, groupCount);
+    return Math.min(Long.SIZE - 1, Long.SIZE - Long.numberOfLeadingZeros(groupWidth));
+  }
+
   /** Starts the next bucket. */
   void clear() {
     if (idCount > 0) {
@@ -90,13 +99,13 @@ final class BucketTable {
   /** A counting sort on the high bits, which leaves groups of about one id if ids are uniform. */
   private int[] computeOrder() {
     long minId = Long.MAX_VALUE;
-    long maxId = 0;
+    long maxId = Long.MIN_VALUE;
     for (int i = 0; i < idCount; i++) {
       minId = Math.min(minId, ids[i]);
       maxId = Math.max(maxId, ids[i]);
     }
     int[] groupEnds = new int[2 * idCount];
-    int shift = Long.SIZE - Long.numberOfLeadingZeros((maxId - minId) / groupEnds.length);
+    int shift = computeShift(minId, maxId, groupEnds.length);
     int[] groups = new int[idCount];
     for (int i = 0; i < idCount; i++) {
       groups[i] = (int) ((ids[i] - minId) >>> shift);

@@ -1,7 +1,7 @@
 package io.stagger.worker.graphimport.ids;
 
 /**
- * Non-negative 64-bit ids in two halves. Indexing overwrites the low halves with the indexes.
+ * 64-bit ids in two halves. Indexing overwrites the low halves with the indexes.
  *
  * @param highHalves empty if all high halves are zero
  */

@@ -15,7 +15,7 @@ public final class NumericDictionary extends IdDictionary {
   private final List<IdColumn> columns = new ArrayList<>();
   private long idCount;
   private long lowerBound = Long.MAX_VALUE;
-  private long upperBound;
+  private long upperBound = Long.MIN_VALUE;
 
   @Override
   public int[] addIds(VertexIds ids, int count) {
@@ -29,7 +29,7 @@ public final class NumericDictionary extends IdDictionary {
       max = Math.max(max, values[i]);
     }
     int[] highHalves =
-        max >>> Integer.SIZE == 0 ? IntArrays.EMPTY_ARRAY : copyHighHalves(values, count);
+        (min | max) >>> Integer.SIZE == 0 ? IntArrays.EMPTY_ARRAY : copyHighHalves(values, count);
     addColumn(new IdColumn(lowHalves, highHalves), min, max);
     return lowHalves;
   }
@@ -59,7 +59,7 @@ public final class NumericDictionary extends IdDictionary {
     List<List<IdColumn>> columnsByPart = new ArrayList<>();
     long totalCount = 0;
     long minId = Long.MAX_VALUE;
-    long maxId = 0;
+    long maxId = Long.MIN_VALUE;
     for (IdDictionary part : parts) {
       NumericDictionary numeric = (NumericDictionary) part;
       columnsByPart.add(numeric.columns);
@@ -69,7 +69,8 @@ public final class NumericDictionary extends IdDictionary {
     }
     minId = Math.min(minId, maxId);
     // Each part has a bitmap of its own.
-    return maxId - minId <= Math.min(MAX_BIT_COUNT, MAX_BITS_PER_ID * totalCount / parts.size())
+    long maxBitCount = Math.min(MAX_BIT_COUNT, MAX_BITS_PER_ID * totalCount / parts.size());
+    return Long.compareUnsigned(maxId - minId, maxBitCount) <= 0
         ? new BitmapIndexer(columnsByPart, minId, maxId)
         : new BucketIndexer(columnsByPart, minId, maxId, totalCount);
   }

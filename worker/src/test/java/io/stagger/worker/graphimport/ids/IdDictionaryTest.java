@@ -20,6 +20,10 @@ class IdDictionaryTest {
   @ParameterizedTest
   @CsvSource({
     "0, 0, 3",
+    "-5000, 5000, 20000",
+    "-9000, -5000, 20000",
+    "-9223372036854775807, 9223372036854775807, 1",
+    "-9223372036854775807, 9223372036854775807, 20000",
     "0, 5000, 20000",
     "4294960000, 4294970000, 20000",
     "9223372036854770000, 9223372036854775807, 20000",
@@ -31,7 +35,7 @@ class IdDictionaryTest {
     SplittableRandom random = new SplittableRandom(count);
     long[] uniform = random.longs(count, minId - 1, maxId).map(id -> id + 1).toArray();
     long[] skewed =
-        LongStream.of(uniform).map(id -> minId + ((id - minId) >> random.nextInt(63))).toArray();
+        LongStream.of(uniform).map(id -> minId + ((id - minId) >>> random.nextInt(63))).toArray();
     List<long[]> columns =
         List.of(new long[] {minId}, uniform, skewed, uniform, new long[] {maxId});
     IdDictionary dictionary = IdDictionary.create(false);
