@@ -94,12 +94,19 @@ public final class GenerateCommands {
         names = "--shape",
         paramLabel = "SHAPE",
         description =
-            "web (30 edges a vertex), hashed (the same with 63-bit ids, shuffled), sparse (6 edges a vertex) or random (no locality). Default: web.")
+            "web (30 edges a vertex), hashed (the same with 63-bit ids, shuffled), url (the same with URL ids), sparse (6 edges a vertex) or random (no locality). Default: web.")
     GraphShape shape = GraphShape.WEB;
+
+    @Option(
+        names = "--night",
+        paramLabel = "N",
+        description =
+            "The same crawl N nights later. Each night changes 2%% of the links and replaces 0.2%% of the pages. Default: 0.")
+    int night;
 
     @Override
     void writeShard(int partCount, int shardIndex, int shardCount) throws IOException {
-      new GraphGenerator(shape, edgeCount, seed)
+      new GraphGenerator(shape, edgeCount, seed, night)
           .writeShard(output, partCount, shardIndex, shardCount);
     }
   }

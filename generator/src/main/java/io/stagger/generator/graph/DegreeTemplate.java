@@ -2,53 +2,56 @@ package io.stagger.generator.graph;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The out-degrees of one block of consecutive vertices. All templates of a graph have the same edge
  * count, so an edge index determines its block by division.
  *
  * @param edgeOffsets index of each vertex's first edge, followed by the edge count
- * @param cycleTargets the only target of a vertex on a closed cycle inside the block, or -1
+ * @param setPages for each vertex, its role in a slow set, or null
  */
-record DegreeTemplate(int[] edgeOffsets, int[] cycleTargets) {
+record DegreeTemplate(int[] edgeOffsets, @Nullable SetPage[] setPages) {
   // Sets how many rounds power iteration needs; calibrated in journal/graph-generator.md.
-  private static final double CYCLE_START_PROBABILITY = 0.006;
+  private static final double SET_START_PROBABILITY = 0.003;
   private static final double LOG_DEGREE_DEVIATION = 0.9;
 
-  /** Draws a template. Vertex 0 has one edge, which is reserved for a cycle across blocks. */
+  /** Page {@code index} of {@code set}. A set has consecutive vertices of the template. */
+  record SetPage(SlowSet set, int index) {}
+
   static DegreeTemplate drawTemplate(GraphShape shape, int vertexCount, SplittableRandom random) {
-    int[] cycleTargets = new int[vertexCount];
-    Arrays.fill(cycleTargets, -1);
+    @Nullable SetPage[] setPages = new @Nullable SetPage[vertexCount];
+    int[] minDegrees = new int[vertexCount];
     double[] weights = new double[vertexCount];
-    int linkingVertexCount = 1;
-    int vertex = 1;
+    int spareEdgeCount = vertexCount * shape.edgesPerVertex;
+    int vertex = 0;
     while (vertex < vertexCount) {
-      int cycleLength = random.nextInt(2, 5);
-      if (random.nextDouble() < CYCLE_START_PROBABILITY && vertex + cycleLength < vertexCount) {
-        for (int step = 0; step < cycleLength; step++) {
-          cycleTargets[vertex + step] = vertex + (step + 1) % cycleLength;
+      SlowSet set = random.nextDouble() < SET_START_PROBABILITY ? SlowSet.drawSet(random) : null;
+      if (set != null
+          && vertex + set.getPageCount() < vertexCount
+          && set.countEdges() + vertexCount < spareEdgeCount) {
+        for (int page = 0; page < set.getPageCount(); page++, vertex++) {
+          setPages[vertex] = new SetPage(set, page);
+          minDegrees[vertex] = set.targets()[page].length;
         }
-        linkingVertexCount += cycleLength;
-        vertex += cycleLength;
+        spareEdgeCount -= set.countEdges();
         continue;
       }
       if (random.nextDouble() >= shape.danglingFraction || vertex == vertexCount - 1) {
         weights[vertex] = StrictMath.exp(LOG_DEGREE_DEVIATION * random.nextGaussian());
-        linkingVertexCount++;
+        minDegrees[vertex] = 1;
+        spareEdgeCount--;
       }
       vertex++;
     }
-    int edgeCount = vertexCount * shape.edgesPerVertex;
-    double scale = (edgeCount - linkingVertexCount) / Arrays.stream(weights).sum();
+    double scale = spareEdgeCount / Arrays.stream(weights).sum();
     int[] edgeOffsets = new int[vertexCount + 1];
     double offset = 0;
     for (int index = 0; index < vertexCount; index++) {
-      if (index == 0 || cycleTargets[index] >= 0 || weights[index] > 0) {
-        offset += 1 + weights[index] * scale;
-      }
+      offset += minDegrees[index] + weights[index] * scale;
       edgeOffsets[index + 1] = (int) Math.round(offset);
     }
-    return new DegreeTemplate(edgeOffsets, cycleTargets);
+    return new DegreeTemplate(edgeOffsets, setPages);
   }
 
   /** Returns the vertex whose edges include {@code edgeIndex}. */

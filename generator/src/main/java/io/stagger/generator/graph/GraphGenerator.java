@@ -9,21 +9,36 @@ import java.nio.file.Path;
 
 /**
  * Writes a graph as {@code source<TAB>target} lines. The concatenated part files depend only on the
- * shape, the edge count and the seed.
+ * shape, the edge count, the seed and the night.
  */
 public final class GraphGenerator {
   private static final int CHUNK_EDGE_COUNT = 1 << 15;
+  private static final int MAX_NIGHT = 100;
 
   private final WebGraph graph;
   private final boolean hashed;
+  private final boolean hasUrlIds;
   private final long edgeCount;
   private final long hashKey;
 
   public GraphGenerator(GraphShape shape, long edgeCount, long seed) {
+    this(shape, edgeCount, seed, 0);
+  }
+
+  /**
+   * Creates the generator of the crawl {@code night} nights after the first. Each night changes 2%
+   * of the links, and replaces 0.2% of the pages by new ones.
+   */
+  public GraphGenerator(GraphShape shape, long edgeCount, long seed, int night) {
+    if (night < 0 || night > MAX_NIGHT) {
+      throw StaggerException.invalidInput(
+          "the night must be from 0 to %d, but is %d".formatted(MAX_NIGHT, night));
+    }
     if (edgeCount < 1) {
       throw StaggerException.invalidInput("the edge count must be positive, but is " + edgeCount);
     }
-    this.graph = new WebGraph(shape, edgeCount, seed);
+    this.graph = new WebGraph(shape, edgeCount, seed, night);
+    this.hasUrlIds = shape == GraphShape.URL;
     this.hashed = shape == GraphShape.HASHED;
     this.edgeCount = edgeCount;
     this.hashKey = Hashing.hashPair(seed, 1);
@@ -47,8 +62,22 @@ public final class GraphGenerator {
     visitEdges(
         firstLine,
         endLine,
-        (source, target) -> text.append(source).append('\t').append(target).append('\n'));
+        (source, target) -> {
+          appendId(text, source).append('\t');
+          appendId(text, target).append('\n');
+        });
     return text.toString().getBytes(ISO_8859_1);
+  }
+
+  private StringBuilder appendId(StringBuilder text, long id) {
+    if (!hasUrlIds) {
+      return text.append(id);
+    }
+    return text.append("https://www.")
+        .append(Long.toHexString(Hashing.permuteBits(graph.findHost(id), 32, hashKey)))
+        .append(".example/pages/")
+        .append(Long.toHexString(Hashing.permuteBits(id, 48, hashKey)))
+        .append(".html");
   }
 
   /**
@@ -61,7 +90,7 @@ public final class GraphGenerator {
       if (edge < page.firstEdge || edge >= page.endEdge) {
         page = graph.findPage(edge);
       }
-      visitor.visitEdge(toId(page.vertex), toId(page.computeTarget(edge)));
+      visitor.visitEdge(toId(page.id), toId(page.computeTargetId(edge)));
     }
   }
 

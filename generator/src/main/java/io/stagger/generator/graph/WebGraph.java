@@ -6,14 +6,17 @@ import static io.stagger.generator.graph.Hashing.hashToUnit;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A web graph as a function from edge index to edge. Hosts are contiguous id ranges with power-law
- * sizes. A page links to its host's first pages, to pages near itself, and to other hosts.
+ * sizes. A page links to its host's first pages, to pages near itself, and to other hosts. Blocks
+ * use the templates in turn, so a {@link SlowSet} can spread over the blocks of one template.
  */
 final class WebGraph {
   private static final int MAX_BLOCK_VERTEX_COUNT = 4096;
-  private static final int TEMPLATE_COUNT = 64;
+  private static final int MAX_TEMPLATE_COUNT = 256;
+  private static final int MIN_BLOCKS_PER_TEMPLATE = 6;
   private static final int MIN_HOST_SIZE = 40;
   private static final double HOST_SIZE_EXPONENT = 1.1;
   private static final double INTERNAL_LINK_FRACTION = 0.88;
@@ -22,23 +25,30 @@ final class WebGraph {
   private static final double PARTNER_LINK_FRACTION = 0.5;
   private static final int HOT_PAGE_COUNT = 16;
   private static final int PARTNER_COUNT = 32;
+  // A replaced page changes its in-links and its out-links, so 2% of the links change in a night.
+  private static final double REPLACED_PAGE_FRACTION = 0.002;
+  private static final double RETARGETED_LINK_FRACTION = 0.017;
 
   private final GraphShape shape;
   private final long key;
+  private final int night;
   private final int blockVertexCount;
   private final long blockCount;
   private final long vertexCount;
-  private final DegreeTemplate[] templates = new DegreeTemplate[TEMPLATE_COUNT];
+  private final DegreeTemplate[] templates;
   private final long[] hostStarts;
 
-  WebGraph(GraphShape shape, long edgeCount, long seed) {
+  WebGraph(GraphShape shape, long edgeCount, long seed, int night) {
     SplittableRandom random = new SplittableRandom(seed);
     long minVertexCount = Math.max(2, Math.ceilDiv(edgeCount, shape.edgesPerVertex));
     this.shape = shape;
+    this.night = night;
     this.key = random.nextLong();
     this.blockCount = Math.ceilDiv(minVertexCount, MAX_BLOCK_VERTEX_COUNT);
     this.blockVertexCount = (int) Math.ceilDiv(minVertexCount, blockCount);
     this.vertexCount = blockCount * blockVertexCount;
+    this.templates =
+        new DegreeTemplate[Math.clamp(blockCount / MIN_BLOCKS_PER_TEMPLATE, 1, MAX_TEMPLATE_COUNT)];
     Arrays.setAll(templates, _ -> DegreeTemplate.drawTemplate(shape, blockVertexCount, random));
     LongStream.Builder starts = LongStream.builder();
     long maxHostSize = Math.max(MIN_HOST_SIZE, vertexCount / 25);
@@ -51,8 +61,8 @@ final class WebGraph {
     this.hostStarts = starts.add(vertexCount).build().toArray();
   }
 
-  int findHost(long vertex) {
-    int position = Arrays.binarySearch(hostStarts, vertex);
+  int findHost(long id) {
+    int position = Arrays.binarySearch(hostStarts, id % vertexCount);
     return position >= 0 ? position : -position - 2;
   }
 
@@ -60,22 +70,32 @@ final class WebGraph {
   Page findPage(long edgeIndex) {
     int blockEdgeCount = blockVertexCount * shape.edgesPerVertex;
     long block = edgeIndex / blockEdgeCount;
-    DegreeTemplate template = templates[Math.floorMod(hashPair(key + 1, block), TEMPLATE_COUNT)];
+    DegreeTemplate template = templates[(int) (block % templates.length)];
     return new Page(block, template, template.findSource((int) (edgeIndex % blockEdgeCount)));
   }
 
+  /** Returns the block {@code shift} positions after {@code block} among those of its template. */
+  private long shiftBlock(long block, int shift) {
+    long template = block % templates.length;
+    long templateBlockCount = Math.ceilDiv(blockCount - template, templates.length);
+    return Math.floorMod(block / templates.length + shift, templateBlockCount) * templates.length
+        + template;
+  }
+
   /**
-   * Pairs blocks, whose first vertices form a closed cycle across hosts. One pair in eight is far
-   * apart, so that a partitioning by id range cuts it.
+   * Returns the last night on which an item with that nightly {@code probability} changed, or 0.
    */
-  private long findPairedBlock(long block) {
-    long lastBlock = blockCount - 1;
-    long distanceToEnd = Math.min(block, lastBlock - block);
-    if (distanceToEnd / 2 % 8 == 3) {
-      return lastBlock - block;
+  private int findLastChange(long itemKey, long item, double probability) {
+    int changeNight = night;
+    while (changeNight > 0 && hashToUnit(hashPair(itemKey, item), changeNight) >= probability) {
+      changeNight--;
     }
-    long adjacent = Math.min(distanceToEnd ^ 1, lastBlock);
-    return block == distanceToEnd ? adjacent : lastBlock - adjacent;
+    return changeNight;
+  }
+
+  /** A page that replaces a deleted one gets an id above those of all earlier nights. */
+  private long computeId(long vertex) {
+    return vertex + vertexCount * findLastChange(key + 4, vertex, REPLACED_PAGE_FRACTION);
   }
 
   /** Maps a uniform value to [0, count), with most of the probability on the first indexes. */
@@ -86,11 +106,12 @@ final class WebGraph {
 
   /** One source vertex, with the edges [firstEdge, endEdge). */
   final class Page {
-    final long vertex;
+    final long id;
     final long firstEdge;
     final long endEdge;
     private final long pageKey;
-    private final long cycleTarget;
+    private final long vertex;
+    private final DegreeTemplate.@Nullable SetPage setPage;
     private final int host;
     private final long hostSize;
     private final int internalCount;
@@ -101,13 +122,9 @@ final class WebGraph {
       vertex = blockStart + index;
       firstEdge = blockStart * shape.edgesPerVertex + template.edgeOffsets()[index];
       endEdge = blockStart * shape.edgesPerVertex + template.edgeOffsets()[index + 1];
-      pageKey = hashPair(key, vertex);
-      if (index == 0) {
-        cycleTarget = findPairedBlock(block) * blockVertexCount;
-      } else {
-        int target = template.cycleTargets()[index];
-        cycleTarget = target < 0 ? -1 : blockStart + target;
-      }
+      id = computeId(vertex);
+      pageKey = hashPair(key, id);
+      setPage = template.setPages()[index];
       host = findHost(vertex);
       hostSize = hostStarts[host + 1] - hostStarts[host];
       double expectedCount = (endEdge - firstEdge) * INTERNAL_LINK_FRACTION;
@@ -115,18 +132,35 @@ final class WebGraph {
       navigationCount = (int) (internalCount * NAVIGATION_LINK_FRACTION);
     }
 
-    long computeTarget(long edgeIndex) {
-      int link = (int) (edgeIndex - firstEdge);
-      double uniform = hashToUnit(pageKey, link);
-      if (cycleTarget >= 0) {
-        return cycleTarget;
+    long computeTargetId(long edgeIndex) {
+      return computeId(computeTarget((int) (edgeIndex - firstEdge)));
+    }
+
+    private long computeTarget(int link) {
+      if (setPage != null) {
+        int targetPage = setPage.set().targets()[setPage.index()][link];
+        if (targetPage != SlowSet.LEAK) {
+          int[] shifts = setPage.set().blockShifts();
+          long targetBlock =
+              shiftBlock(vertex / blockVertexCount, shifts[targetPage] - shifts[setPage.index()]);
+          return targetBlock * blockVertexCount
+              + vertex % blockVertexCount
+              + targetPage
+              - setPage.index();
+        }
       }
+      int changeNight = findLastChange(pageKey + 2, link, RETARGETED_LINK_FRACTION);
+      long versionKey = changeNight == 0 ? pageKey : hashPair(pageKey + 3, changeNight);
+      double uniform = hashToUnit(versionKey, link);
       if (shape == GraphShape.RANDOM) {
         return (long) (uniform * vertexCount);
       }
-      return link < internalCount
-          ? hostStarts[host] + computeInternalTarget(link, uniform)
-          : computeExternalTarget(hashPair(pageKey + 1, link), uniform);
+      if (link >= internalCount) {
+        return computeExternalTarget(hashPair(versionKey + 1, link), uniform);
+      }
+      // A narrow stratum would give a retargeted link its old target again.
+      return hostStarts[host]
+          + (changeNight == 0 ? computeInternalTarget(link, uniform) : (long) (uniform * hostSize));
     }
 
     // Each link draws from its own stratum and adds its index, so a page repeats no internal link.

@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,23 +62,28 @@ class PartitionerTest {
         countCutCycleEdges(fixture.readPartitions(manifest)));
   }
 
-  /** Counts the edges between partitions whose source and target have no other out-edge. */
+  /** Counts the edges between partitions that lie on a closed cycle of two pages. */
   private static long countCutCycleEdges(List<GraphPartition> partitions) {
     int[] outDegrees =
         partitions.stream()
             .flatMapToInt(partition -> Arrays.stream(partition.outDegrees()))
             .toArray();
-    long edgeCount = 0;
+    Map<Integer, Integer> onlyTargets = new HashMap<>();
+    int firstVertex = 0;
     for (GraphPartition partition : partitions) {
       int row = partition.getVertexCount();
       for (int target : partition.remoteTargets()) {
-        edgeCount +=
-            Arrays.stream(
-                    partition.sources(), partition.rowOffsets()[row], partition.rowOffsets()[++row])
-                .filter(source -> partition.outDegrees()[source] == 1 && outDegrees[target] == 1)
-                .count();
+        for (int edge = partition.rowOffsets()[row++]; edge < partition.rowOffsets()[row]; edge++) {
+          int source = firstVertex + partition.sources()[edge];
+          if (outDegrees[source] == 1) {
+            onlyTargets.put(source, target);
+          }
+        }
       }
+      firstVertex += partition.getVertexCount();
     }
-    return edgeCount;
+    return onlyTargets.keySet().stream()
+        .filter(source -> source.equals(onlyTargets.get(onlyTargets.get(source))))
+        .count();
   }
 }
