@@ -5,14 +5,17 @@ import io.stagger.api.StaggerException;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
+import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
@@ -87,12 +90,23 @@ final class JobSubmitter {
 
   private JobSubmission.Input resolveInput(JobInput input, Upload upload) {
     String location = resolveLocation(input.location());
+    Map<String, String> options = new TreeMap<>(input.options());
+    if (!request.getAcceptedLostHosts().isEmpty()) {
+      options.put("accept-lost-shards", String.join(",", request.getAcceptedLostHosts()));
+    }
     return new JobSubmission.Input(
         location,
-        input.options(),
+        options,
         uploadedLocations.contains(location)
-            ? upload.uploadFiles(FileAccess.createUnrestricted().listFiles(location))
+            ? upload.uploadFiles(listCompleteInput(location))
             : List.of());
+  }
+
+  private static List<InputFile> listCompleteInput(String location) {
+    FileAccess access = FileAccess.createUnrestricted();
+    List<InputFile> files = access.listFiles(location);
+    access.findManifest(location).ifPresent(manifest -> manifest.checkFiles(files));
+    return files;
   }
 
   private List<String> listLocations() {

@@ -3,6 +3,8 @@ package io.stagger.cli.job;
 import io.stagger.client.JobRequest;
 import io.stagger.client.UploadMode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,13 @@ final class SubmissionOptions {
           "An engine switch, such as max-staleness=0, reassignment=false or partitioner=range. Repeatable.")
   Map<String, String> tuning = new TreeMap<>();
 
+  @Option(
+      names = "--accept-lost-shards",
+      paramLabel = "HOST",
+      split = ",",
+      description = "Run without any input shards that these lost or absent machines held.")
+  List<String> acceptedLostHosts = new ArrayList<>();
+
   JobRequest applyOptions(JobRequest request) {
     if (idempotencyKey != null) {
       request.setIdempotencyKey(idempotencyKey);
@@ -44,6 +53,6 @@ final class SubmissionOptions {
       request.setDeadline(deadline);
     }
     tuning.forEach(request::putTuning);
-    return request.setUploadMode(uploadMode);
+    return request.setUploadMode(uploadMode).setAcceptedLostHosts(acceptedLostHosts);
   }
 }

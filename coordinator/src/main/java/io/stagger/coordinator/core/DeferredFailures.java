@@ -24,8 +24,8 @@ final class DeferredFailures {
   /** Covers a long pause or a reboot, counted from when the host's last worker went down. */
   private static final Duration HOST_TIMEOUT = Duration.ofMinutes(2);
 
-  /** Without {@code needsAllHosts}, the job waits only for workers that are not yet down. */
-  private record Deferred(Failure failure, boolean needsAllHosts) {}
+  /** Without {@code absentHosts}, the job waits only for workers that are not yet down. */
+  private record Deferred(Failure failure, List<String> absentHosts) {}
 
   private final WorkerTable workers;
   private final WorkerSessions sessions;
@@ -49,17 +49,21 @@ final class DeferredFailures {
             || (dependsOnMembers
                 && !Set.copyOf(stage.listLiveWorkers()).containsAll(workers.listSchedulable()));
     if (isDeferred) {
-      deferredByJob.put(stage.job().getId(), new Deferred(failure, needsAllHosts));
+      deferredByJob.put(
+          stage.job().getId(),
+          new Deferred(
+              failure, needsAllHosts ? stage.getAssignment().getAbsentHostsList() : List.of()));
     }
     return isDeferred;
   }
 
-  /** Returns the job's deferred failure if a host that it needs is not expected to return. */
+  /** Returns the job's deferred failure if none of its absent hosts is expected to return. */
   @Nullable Failure findExpiredFailure(String jobId) {
     Deferred deferred = deferredByJob.get(jobId);
     return deferred != null
-            && deferred.needsAllHosts()
-            && listHosts().stream().anyMatch(host -> host.stream().noneMatch(this::mayReturn))
+            && !deferred.absentHosts().isEmpty()
+            && listAbsentHosts(deferred).stream()
+                .allMatch(host -> !host.isEmpty() && host.stream().noneMatch(this::mayReturn))
         ? deferred.failure()
         : null;
   }
@@ -78,9 +82,11 @@ final class DeferredFailures {
     deferredByJob.keySet().retainAll(jobIds);
   }
 
+  /** Any one host that returns or is removed may change the outcome. */
   private boolean lacksWorkers(Deferred deferred) {
-    return deferred.needsAllHosts()
-        ? listHosts().stream().anyMatch(host -> host.stream().noneMatch(this::isAvailable))
+    return !deferred.absentHosts().isEmpty()
+        ? listAbsentHosts(deferred).stream()
+            .allMatch(host -> !host.isEmpty() && host.stream().noneMatch(this::isAvailable))
         : !workers.listSchedulable().stream().allMatch(this::isAnswering);
   }
 
@@ -97,9 +103,11 @@ final class DeferredFailures {
         && (worker.getUp() || sessions.getDowntime(worker.getInfo()).compareTo(HOST_TIMEOUT) < 0);
   }
 
-  private Collection<List<WorkerRecord>> listHosts() {
-    return workers.listWorkers().stream()
-        .collect(groupingBy(worker -> worker.getInfo().getHost()))
-        .values();
+  private List<List<WorkerRecord>> listAbsentHosts(Deferred deferred) {
+    Map<String, List<WorkerRecord>> workersByHost =
+        workers.listWorkers().stream().collect(groupingBy(worker -> worker.getInfo().getHost()));
+    return deferred.absentHosts().stream()
+        .map(host -> workersByHost.getOrDefault(host, List.of()))
+        .toList();
   }
 }

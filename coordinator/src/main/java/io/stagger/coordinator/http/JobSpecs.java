@@ -32,7 +32,15 @@ final class JobSpecs {
   private static final long MAX_DEADLINE_SECONDS = 1_000_000_000;
 
   private static final Set<String> INPUT_OPTIONS =
-      Set.of("columns", "delimiter", "header", "id-column", "ids", "undirected", "weighted");
+      Set.of(
+          "accept-lost-shards",
+          "columns",
+          "delimiter",
+          "header",
+          "id-column",
+          "ids",
+          "undirected",
+          "weighted");
   private static final Set<String> EXPORT_OPTIONS =
       Set.of(
           ExportOptions.FORMAT,

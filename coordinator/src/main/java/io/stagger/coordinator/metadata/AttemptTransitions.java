@@ -73,7 +73,12 @@ final class AttemptTransitions {
             .setKind(stage.getKind())
             .setSpec(job.getSpec())
             .addAllMembers(members)
+            .setStartMillis(state.getEntryMillis())
             .addAllAbsentHosts(absentHosts);
+    if (stage.getKind() == StageKind.STAGE_KIND_IMPORT
+        || stage.getKind() == StageKind.STAGE_KIND_JOIN) {
+      state.getShards().addToAssignment(assignment);
+    }
     if (stage.getKind() != StageKind.STAGE_KIND_IMPORT) {
       assignment.setSource(stage.getSource());
     }

@@ -26,6 +26,7 @@ public final class ClusterState {
   private final Map<String, DatasetRecord> datasets = new TreeMap<>();
   private final Map<Long, LeaseRecord> leases = new TreeMap<>();
   private final Set<Long> outputPathHashes = new TreeSet<>();
+  private final ShardHistory shards = new ShardHistory();
   private long version;
   private long nextScope;
   private long entryMillis;
@@ -41,6 +42,7 @@ public final class ClusterState {
     snapshot.getLeasesList().forEach(state::putLease);
     snapshot.getBlocksList().forEach(state.blocks::restoreHolders);
     state.outputPathHashes.addAll(snapshot.getOutputPathHashesList());
+    state.shards.restoreSnapshot(snapshot);
     return state;
   }
 
@@ -53,7 +55,8 @@ public final class ClusterState {
   }
 
   public Snapshot toSnapshot() {
-    return Snapshot.newBuilder()
+    return shards
+        .createSnapshot()
         .setFormatVersion(FORMAT_VERSION)
         .setStateVersion(version)
         .setNextScope(nextScope)
@@ -132,6 +135,10 @@ public final class ClusterState {
       nextScope = timeMillis;
     }
     entryMillis = timeMillis;
+  }
+
+  ShardHistory getShards() {
+    return shards;
   }
 
   long getEntryMillis() {

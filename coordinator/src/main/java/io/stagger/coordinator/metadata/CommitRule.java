@@ -6,7 +6,9 @@ import io.stagger.coordinator.proto.StageCommit;
 import io.stagger.coordinator.proto.StageRecord;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
+import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ShardListing;
 import io.stagger.transport.proto.StageKind;
 import java.util.List;
 import java.util.Objects;
@@ -57,8 +59,8 @@ public final class CommitRule {
       return;
     }
     CommitRequest request = commit.getRequest();
-    Manifest manifest = request.getManifest();
     JobStage stage = Objects.requireNonNull(state.getJobs().findAttempt(request.getAttemptId()));
+    Manifest manifest = addListingSummary(stage, request.getManifest());
     List<Long> requestIds = stage.getAttempt().getCommittedRequestIdsList();
     AttemptRecord.Builder attempt =
         stage.getAttempt().toBuilder()
@@ -92,6 +94,12 @@ public final class CommitRule {
     if (manifest.hasOutputPathHash()) {
       state.addOutputPathHash(manifest.getOutputPathHash());
     }
+    for (ShardListing listing : manifest.getShardListingsList()) {
+      state
+          .getShards()
+          .recordListing(listing.toBuilder().setListMillis(state.getEntryMillis()).build());
+      state.getShards().recordPresentDisks(stage.getAssignment().getMembersList());
+    }
     boolean accepted =
         job.getAccepted() || job.getStagesList().stream().noneMatch(CommitRule::needsInputFiles);
     state.getJobs().putJob(job.setAccepted(accepted));
@@ -102,5 +110,17 @@ public final class CommitRule {
     StageKind kind = stage.getView().getKind();
     return (kind == StageKind.STAGE_KIND_IMPORT || kind == StageKind.STAGE_KIND_JOIN)
         && !stage.hasResult();
+  }
+
+  /** Carries the file and byte counts of an import's listing into its dataset. */
+  private static Manifest addListingSummary(JobStage stage, Manifest manifest) {
+    if (stage.getKind() != StageKind.STAGE_KIND_IMPORT
+        || !stage.getRecord().getCheckpoint().hasSummary()) {
+      return manifest;
+    }
+    JobSummary listed = stage.getRecord().getCheckpoint().getSummary();
+    return manifest.toBuilder()
+        .setSummary(listed.toBuilder().mergeFrom(manifest.getSummary()))
+        .build();
   }
 }

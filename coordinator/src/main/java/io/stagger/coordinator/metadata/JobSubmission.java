@@ -164,7 +164,7 @@ final class JobSubmission {
     return blocks;
   }
 
-  private static List<InputSpec> listInputs(JobSpec spec) {
+  static List<InputSpec> listInputs(JobSpec spec) {
     List<InputSpec> inputs = new ArrayList<>(List.of(spec.getInput(), spec.getVertexList()));
     inputs.addAll(new TreeMap<>(spec.getVertexValuesMap()).values());
     return inputs;

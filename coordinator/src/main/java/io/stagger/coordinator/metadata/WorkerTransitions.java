@@ -18,11 +18,13 @@ import java.util.Set;
 final class WorkerTransitions {
   private static final int MAX_RETIRED_INCARNATIONS = 8;
 
+  private final ClusterState state;
   private final WorkerTable workers;
   private final BlockTable blocks;
   private final AttemptTransitions attempts;
 
   WorkerTransitions(ClusterState state, AttemptTransitions attempts) {
+    this.state = state;
     workers = state.getWorkers();
     blocks = state.getBlocks();
     this.attempts = attempts;
@@ -45,6 +47,10 @@ final class WorkerTransitions {
           .limit(MAX_RETIRED_INCARNATIONS)
           .forEach(worker::addRetiredIncarnations);
     }
+    if (found != null && previous.getInfo().getDiskId() != info.getDiskId()) {
+      state.getShards().recordLostDisk(previous.getInfo(), workers, state.getEntryMillis());
+    }
+    state.getShards().recordPresentDisks(List.of(info));
     workers.putWorker(worker.build());
     blocks.replaceInventory(info.getNodeId(), Set.copyOf(registration.getInventoryList()));
   }
@@ -72,6 +78,7 @@ final class WorkerTransitions {
     }
     markDown(List.of(worker.getInfo().getIncarnation()));
     blocks.replaceInventory(nodeId, Set.of());
+    state.getShards().recordLostDisk(worker.getInfo(), workers, state.getEntryMillis());
     workers.removeWorker(nodeId);
   }
 

@@ -1,7 +1,11 @@
 package io.stagger.formats.location;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stagger.api.StaggerException;
+import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.InputFile;
+import io.stagger.formats.file.SourceInputStream;
 import io.stagger.formats.s3.S3FileStore;
 import io.stagger.formats.s3.S3Location;
 import io.stagger.formats.store.FileStore;
@@ -16,7 +20,11 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -122,12 +130,20 @@ public final class FileAccess {
     }
     try {
       FileStore store = getStore(location);
-      int globStart = findGlobStart(location);
+      String root = findListingRoot(location);
+      Set<Path> uncommittedDirectories = new TreeSet<>();
+      Consumer<Path> onHiddenPath =
+          path -> {
+            TransactionLogs.checkNotLog(path);
+            if (path.endsWith(NameFilter.UNCOMMITTED_DIRECTORY)) {
+              uncommittedDirectories.add(path);
+            }
+          };
       List<InputFile> files =
-          globStart < 0 || store.isVisible(location)
-              ? store.listFiles(location, createFilter(""))
-              : store.listFiles(
-                  location.substring(0, globStart), createFilter(location.substring(globStart)));
+          store.listFiles(root, new NameFilter(location.substring(root.length()), onHiddenPath));
+      for (Path directory : uncommittedDirectories) {
+        checkNoUncommittedPart(resolveName(root, directory.toString()));
+      }
       List<InputFile> sorted =
           files.stream().sorted(Comparator.comparing(InputFile::name)).toList();
       if (!sorted.isEmpty() && !sorted.getFirst().name().equals(location)) {
@@ -137,6 +153,57 @@ public final class FileAccess {
     } catch (IOException | IllegalArgumentException e) {
       throw InputFile.createReadError(location, e);
     }
+  }
+
+  /** Returns what the manifest in the directory of {@code location} says of its files. */
+  public Optional<InputManifest> findManifest(String location) {
+    try {
+      String root = findListingRoot(location);
+      String name = resolveName(root, InputManifest.FILE_NAME);
+      FileStore store = getStore(name);
+      if (!store.isVisible(name)) {
+        return Optional.empty();
+      }
+      var filter = new NameFilter(location.substring(root.length()), _ -> {});
+      InputFile file =
+          store.listFiles(name, filter).stream()
+              .filter(found -> found.name().equals(name))
+              .findAny()
+              .orElseThrow(() -> StaggerException.invalidInput(name + " is not a regular file"));
+      try (ByteSource source = file.opener().open()) {
+        String text = new String(new SourceInputStream(source).readAllBytes(), UTF_8);
+        return Optional.of(
+            InputManifest.parse(name, text)
+                .selectFiles(filter, relativeName -> resolveName(root, relativeName)));
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      throw InputFile.createReadError(location, e);
+    }
+  }
+
+  private void checkNoUncommittedPart(String directory) throws IOException {
+    for (InputFile file : getStore(directory).listFiles(directory, NameFilter.UNCOMMITTED_PARTS)) {
+      if (file.size() > 0) {
+        throw StaggerException.invalidInput(
+            ("the writer of the input has not finished, since %s is not committed; wait for it, or"
+                    + " delete %s if the other files are complete")
+                .formatted(file.name(), directory));
+      }
+    }
+  }
+
+  /** Removes the glob, if any, from the end of {@code location}. */
+  private String findListingRoot(String location) throws IOException {
+    int globStart = findGlobStart(location);
+    return globStart < 0 || getStore(location).isVisible(location)
+        ? location
+        : location.substring(0, globStart);
+  }
+
+  private static String resolveName(String directory, String relativeName) {
+    return isS3Location(directory)
+        ? directory.replaceFirst("/*$", "/") + relativeName
+        : Path.of(directory, relativeName).toString();
   }
 
   /** Returns 0 for an S3 object, whose fingerprint covers all of its content. */
@@ -171,10 +238,6 @@ public final class FileAccess {
    */
   public StagingArea getStagingArea(String targetLocation, String token) throws IOException {
     return getStore(targetLocation).getStagingArea(targetLocation, token);
-  }
-
-  private static NameFilter createFilter(String relativeGlob) {
-    return new NameFilter(relativeGlob, TransactionLogs::checkNotLog);
   }
 
   private static int findGlobStart(String location) {

@@ -9,11 +9,26 @@ import java.util.function.Consumer;
 
 /** Selects the files below a directory: those that match a glob and are not hidden. */
 public final class NameFilter {
+  /** The directory in which Hadoop and Spark keep the parts that they have not committed. */
+  public static final String UNCOMMITTED_DIRECTORY = "_temporary";
+
+  /** Selects the parts below an {@link #UNCOMMITTED_DIRECTORY}, which nests others of its name. */
+  public static final NameFilter UNCOMMITTED_PARTS = new NameFilter("", _ -> {}, true);
+
+  private final boolean acceptsUncommitted;
   private final List<PathMatcher> matchersByDepth;
   private final Consumer<Path> onHiddenPath;
 
-  /** {@code onHiddenPath} gets each hidden entry of a directory that is selected as a whole. */
+  /**
+   * {@code onHiddenPath} gets each hidden entry of a directory that is selected as a whole, and
+   * each {@link #UNCOMMITTED_DIRECTORY}.
+   */
   public NameFilter(String relativeGlob, Consumer<Path> onHiddenPath) {
+    this(relativeGlob, onHiddenPath, false);
+  }
+
+  private NameFilter(String relativeGlob, Consumer<Path> onHiddenPath, boolean acceptsUncommitted) {
+    this.acceptsUncommitted = acceptsUncommitted;
     this.onHiddenPath = onHiddenPath;
     matchersByDepth =
         Arrays.stream(relativeGlob.split("/", -1))
@@ -29,9 +44,10 @@ public final class NameFilter {
   boolean acceptsDirectory(Path relativePath) {
     for (int depth = 0; depth < relativePath.getNameCount(); depth++) {
       Path name = relativePath.getName(depth);
-      boolean isHidden = isHidden(name.toString());
+      boolean isUncommitted = name.endsWith(UNCOMMITTED_DIRECTORY);
+      boolean isHidden = isUncommitted ? !acceptsUncommitted : isHidden(name.toString());
       boolean isInGlob = depth < matchersByDepth.size();
-      if (isHidden && !isInGlob) {
+      if (isHidden && (isUncommitted || !isInGlob)) {
         onHiddenPath.accept(relativePath.subpath(0, depth + 1));
       }
       if (isHidden || (isInGlob && !matchersByDepth.get(depth).matches(name))) {

@@ -37,7 +37,7 @@ class FileAccessTest {
             "in/a.csv",
             "in/_SUCCESS",
             "in/.a.crc",
-            "in/_temporary/c.txt",
+            "in/_logs/c.txt",
             "in/day=1/d.txt",
             "node/key",
             "odd[1].txt",
@@ -55,6 +55,38 @@ class FileAccessTest {
     assertThat(listNames("i?/day={1,2}")).containsExactly("in/day=1/d.txt");
     assertThat(listNames("odd[1].txt")).containsExactly("odd[1].txt");
     assertThat(listNames("in/*.npy")).isEmpty();
+  }
+
+  @Test
+  void refusesADirectoryWithUncommittedParts() throws IOException {
+    Path attempt = Files.createDirectories(root.resolve("in/_temporary/0/_temporary/attempt"));
+    assertThat(listNames("in")).hasSize(3);
+    Files.writeString(attempt.resolve("part-7"), "1 2");
+
+    for (String location : List.of("in", "in/", "in/*.txt")) {
+      assertThatThrownBy(() -> listNames(location)).hasMessageContaining("part-7 is not committed");
+    }
+  }
+
+  @Test
+  void aManifestMustMatchTheSelectedFiles() throws IOException {
+    Path manifest =
+        Files.writeString(
+            root.resolve("in/_MANIFEST"), "./a.csv\t8\r\nb.txt\nday=1/d.txt\n_MANIFEST\t0\n");
+    List.of("in", "in/", "in/*.txt").forEach(this::checkManifest);
+
+    Files.writeString(manifest, "a.csv\t9\nb.txt\nc.txt\n");
+    assertThatThrownBy(() -> checkManifest("in/*.csv")).hasMessageContaining("a.csv has 8 bytes");
+    assertThatThrownBy(() -> checkManifest("in/*.txt"))
+        .hasMessageContaining("lacks 1 of the 2 files");
+    assertThatThrownBy(() -> checkManifest("in/day*")).hasMessageContaining("d.txt is not in");
+  }
+
+  private void checkManifest(String name) {
+    files
+        .findManifest(root + "/" + name)
+        .orElseThrow()
+        .checkFiles(files.listFiles(root + "/" + name));
   }
 
   @Test

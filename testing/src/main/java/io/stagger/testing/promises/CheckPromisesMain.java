@@ -38,7 +38,8 @@ public final class CheckPromisesMain implements Callable<Integer> {
   @Option(
       names = "--seed",
       scope = ScopeType.INHERIT,
-      description = "Seeds the inputs, jobs and faults. Use each seed once on a cluster.")
+      description =
+          "Seeds the inputs, jobs and faults. Use each seed once on a cluster. reread takes it from the history.")
   long seed = ThreadLocalRandom.current().nextInt(1_000_000);
 
   @Option(
@@ -127,7 +128,8 @@ public final class CheckPromisesMain implements Callable<Integer> {
   int rereadResults(
       @Option(names = "--cluster", required = true, paramLabel = "DIR") Path clusterDirectory)
       throws Exception {
-    return finishRecording(new Recorder(clusterDirectory, directory, seed, CENTROID_COUNT));
+    long recordedSeed = History.inDirectory(directory).readSeed();
+    return finishRecording(new Recorder(clusterDirectory, directory, recordedSeed, CENTROID_COUNT));
   }
 
   @Command(name = "check", description = "Check a finished history, without a cluster.")

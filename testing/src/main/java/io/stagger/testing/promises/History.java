@@ -2,6 +2,7 @@ package io.stagger.testing.promises;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stagger.api.StaggerException;
 import io.stagger.client.model.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,10 +11,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A file with one JSON {@link Event} a line. Thread-safe. */
 public record History(Path file) {
+  private static final Pattern SEEDED_KEY = Pattern.compile("seed(-?\\d+)-.*");
+
   static History inDirectory(Path directory) {
     return new History(directory.resolve("history.jsonl"));
   }
@@ -42,5 +47,16 @@ public record History(Path file) {
       events.add(Json.parseStrictly(line.getBytes(UTF_8), Event.class));
     }
     return events;
+  }
+
+  /** Returns the seed of the recording, with which its idempotency keys start. */
+  long readSeed() throws IOException {
+    return selectEvents(readEvents(), Event.Call.class)
+        .map(call -> SEEDED_KEY.matcher(call.plan().key()))
+        .filter(Matcher::matches)
+        .mapToLong(key -> Long.parseLong(key.group(1)))
+        .findFirst()
+        .orElseThrow(
+            () -> StaggerException.invalidInput(file + " has no recorded job; run 'record' first"));
   }
 }

@@ -14,6 +14,7 @@ import io.stagger.storage.replication.ReplicatedBlockStore;
 import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
+import io.stagger.transport.runtime.TaskPool;
 import io.stagger.worker.StageFactory;
 import io.stagger.worker.node.WorkerEnvironment;
 import io.stagger.worker.node.WorkerNode;
@@ -27,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -44,6 +46,8 @@ final class SimulatedCluster {
   private final Shape shape;
   private final List<CoordinatorSlot> coordinators = new ArrayList<>();
   private final List<WorkerSlot> workers = new ArrayList<>();
+
+  private Consumer<String> beforeTask = _ -> {};
 
   /** Workers are spread over the failure domains in turn. */
   record Shape(
@@ -82,6 +86,11 @@ final class SimulatedCluster {
     for (int index = 0; index < shape.workerCount(); index++) {
       workers.add(new WorkerSlot("host-" + index % shape.domainCount(), index));
     }
+  }
+
+  /** {@code listener} gets a worker's host before each task that may use the host's files. */
+  void setTaskListener(Consumer<String> listener) {
+    beforeTask = listener;
   }
 
   SimulatedNetwork getNetwork() {
@@ -252,8 +261,9 @@ final class SimulatedCluster {
       WorkerEnvironment environment =
           new WorkerEnvironment(
               loop,
-              loop.createTaskPool(random.nextInt(1, 3)),
-              loop.createTaskPool(2),
+              new HostTaskPool(
+                  loop.createTaskPool(random.nextInt(1, 3)), () -> beforeTask.accept(getHost())),
+              new HostTaskPool(loop.createTaskPool(2), () -> beforeTask.accept(getHost())),
               endpoint,
               new ReplicatedBlockStore(
                   loop, loop.createTaskPool(4), endpoint, disk, simulator.createRandom()),
@@ -271,6 +281,33 @@ final class SimulatedCluster {
               StageFactory::createStage,
               _ -> loop.kill())
           .start();
+    }
+  }
+
+  private record HostTaskPool(TaskPool pool, Runnable beforeTask) implements TaskPool {
+    @Override
+    public int getThreadCount() {
+      return pool.getThreadCount();
+    }
+
+    @Override
+    public <T> void submit(Callable<T> task, Consumer<T> onResult, Consumer<Throwable> onFailure) {
+      pool.submit(
+          new Callable<T>() {
+            @Override
+            public T call() throws Exception {
+              beforeTask.run();
+              return task.call();
+            }
+
+            // The simulator derives a task's duration from its name.
+            @Override
+            public String toString() {
+              return task.toString();
+            }
+          },
+          onResult,
+          onFailure);
     }
   }
 }

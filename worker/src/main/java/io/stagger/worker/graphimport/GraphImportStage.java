@@ -156,6 +156,8 @@ public final class GraphImportStage extends LaneStage {
             .setSummary(
                 JobSummary.newBuilder()
                     .putMetrics("vertexCount", metadata.getVertexCount())
+                    .putMetrics(
+                        "inputRowCount", metadata.edgeCount() / (metadata.undirected() ? 2.0 : 1.0))
                     .putMetrics("edgeCount", (double) metadata.edgeCount()))
             .build();
     ManifestCommitter committer = new ManifestCommitter(context, lane, template);

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -54,9 +55,12 @@ final class HostLister {
   }
 
   void listInputs(Consumer<Listing> onListed) {
+    long nowMillis = context.getEventLoop().currentTimeMillis();
     context.runBlocking(
         () ->
-            Listing.newBuilder().addAllInputs(specs.stream().map(this::listInput).toList()).build(),
+            Listing.newBuilder()
+                .addAllInputs(specs.stream().map(spec -> listInput(spec, nowMillis)).toList())
+                .build(),
         listing -> {
           if (context.getAssignment().getKind() == StageKind.STAGE_KIND_IMPORT
               && !context.getAssignment().getSpec().getListingOnly()) {
@@ -86,7 +90,7 @@ final class HostLister {
     return listing.build();
   }
 
-  private ListedInput listInput(InputSpec spec) {
+  private ListedInput listInput(InputSpec spec, long nowMillis) {
     ListedInput.Builder input = ListedInput.newBuilder();
     if (!isLocalPath(spec) && member != MemberTree.ROOT) {
       return input.build();
@@ -103,7 +107,7 @@ final class HostLister {
       found = files.listFiles(spec.getLocation());
     } else {
       return input
-          .setMissingHost(hosts.getFirstName(hostSet))
+          .addMissingHosts(hosts.getFirstName(hostSet))
           .setForbiddingHost(
               files.isForbidden(spec.getLocation()) ? hosts.getFirstName(hostSet) : "")
           .build();
@@ -119,6 +123,17 @@ final class HostLister {
     }
     if (isLocalPath(spec) && !found.isEmpty()) {
       input.setFirstFileIdentity(computeIdentity(spec.getLocation(), found.getFirst()));
+      long oldestNanos =
+          input.getFilesList().stream().mapToLong(ListedFile::getModifiedNanos).min().orElseThrow();
+      input.setMaxAgeMillis(nowMillis - TimeUnit.NANOSECONDS.toMillis(oldestNanos));
+    }
+    if (spec.getUploadedFilesCount() == 0) {
+      files
+          .findManifest(spec.getLocation())
+          .ifPresent(manifest ->
+              input
+                  .setManifest(manifest.formatText())
+                  .setManifestHost(hosts.getFirstName(hostSet)));
     }
     return input.setVisible(true).build();
   }

@@ -1,29 +1,41 @@
 package io.stagger.worker.input;
 
 import com.google.protobuf.ByteString;
+import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
-/** The hosts of an attempt. Members on one host see the same files, and the first lists them. */
+/** The hosts of an attempt. Members on one host see the same files, and one lists them. */
 final class Hosts {
   private final List<WorkerInfo> members;
   private final int[] hostIndexes;
   private final BitSet listers = new BitSet();
 
-  Hosts(List<WorkerInfo> members) {
-    this.members = members;
+  private final int hostCount;
+
+  Hosts(StageAssignment assignment) {
+    members = assignment.getMembersList();
+    // A member whose disk outlived a loss on its host lists too, which proves that it still runs.
+    Set<Long> survivingDiskIds = new HashSet<>();
+    assignment
+        .getLostDisksList()
+        .forEach(disk -> survivingDiskIds.addAll(disk.getHostDiskIdsList()));
     hostIndexes = new int[members.size()];
     Map<String, Integer> indexesByName = new HashMap<>();
     for (int member = 0; member < hostIndexes.length; member++) {
       Integer known =
           indexesByName.putIfAbsent(members.get(member).getHost(), indexesByName.size());
-      listers.set(member, known == null);
+      listers.set(
+          member, known == null || survivingDiskIds.contains(members.get(member).getDiskId()));
       hostIndexes[member] = known == null ? indexesByName.size() - 1 : known;
     }
+    hostCount = indexesByName.size();
   }
 
   boolean isLister(int member) {
@@ -36,7 +48,7 @@ final class Hosts {
   }
 
   int getHostCount() {
-    return listers.cardinality();
+    return hostCount;
   }
 
   ByteString getAllHostsSet() {
@@ -48,6 +60,14 @@ final class Hosts {
     return IntStream.range(0, hostIndexes.length)
         .filter(member -> hosts.get(hostIndexes[member]))
         .toArray();
+  }
+
+  List<String> listNames(BitSet hostSet) {
+    return IntStream.range(0, hostIndexes.length)
+        .filter(member -> hostSet.get(hostIndexes[member]))
+        .mapToObj(member -> members.get(member).getHost())
+        .distinct()
+        .toList();
   }
 
   String getFirstName(ByteString hostSet) {

@@ -2,23 +2,24 @@ package io.stagger.worker.input;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.formats.location.InputManifest;
 import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.StageKind;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.input.proto.ListingCheckpoint;
-import io.stagger.worker.stage.AbsentHostsException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Merges the listings of hosts, and rejects a listing that may be only a part of the input. */
 record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hosts) {
@@ -41,6 +42,14 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
     if (!first.getVisible() || !second.getVisible()) {
       return first.toBuilder().mergeFrom(second).build();
     }
+    if (first.hasManifest()
+        && second.hasManifest()
+        && !first.getManifest().equals(second.getManifest())) {
+      throw StaggerException.invalidInput(
+          "the input's %s differs between hosts %s and %s; each copy must list the files of all machines"
+              .formatted(
+                  InputManifest.FILE_NAME, first.getManifestHost(), second.getManifestHost()));
+    }
     Map<String, ListedFile> files = new TreeMap<>();
     first.getFilesList().forEach(file -> files.put(file.getName(), file));
     second.getFilesList().forEach(file -> files.merge(file.getName(), file, this::mergeFiles));
@@ -48,6 +57,7 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
         .mergeFrom(second)
         .clearFiles()
         .addAllFiles(files.values())
+        .setMaxAgeMillis(Math.max(first.getMaxAgeMillis(), second.getMaxAgeMillis()))
         .setHasSeparateDirectories(
             first.getHasSeparateDirectories()
                 || second.getHasSeparateDirectories()
@@ -95,71 +105,39 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
   }
 
   /** Returns the checkpoint of the merged listing of all hosts, or throws if it is unusable. */
-  ListingCheckpoint validateListing(Listing listing)
+  Manifest.Builder validateListing(Listing listing)
       throws InvalidProtocolBufferException, NoSuchAlgorithmException {
-    ListingCheckpoint checkpoint = createCheckpoint(listing);
+    ListingCheckpoint checkpoint = createCheckpoint(listing.getInputsList());
+    Manifest.Builder manifest = Manifest.newBuilder().setMetadata(checkpoint.toByteString());
+    Set<String> lostHosts = new TreeSet<>();
+    for (int index = 0; index < specs.size(); index++) {
+      ListedInput input = listing.getInputs(index);
+      ListingCheckpoint totals = createCheckpoint(List.of(input));
+      var completeness =
+          new InputCompleteness(assignment, hosts, specs.get(index), input, totals.getDigest());
+      if (!assignment.hasCheckpoint()) {
+        completeness.checkComplete();
+      }
+      completeness.addToCheckpoint(manifest);
+      lostHosts.addAll(completeness.listLostHosts());
+      if (index == 0 && assignment.getKind() != StageKind.STAGE_KIND_JOIN) {
+        manifest
+            .getSummaryBuilder()
+            .putMetrics("inputFileCount", (double) totals.getFileCount())
+            .putMetrics("inputBytes", (double) totals.getTotalBytes());
+      }
+    }
     if (assignment.hasCheckpoint()) {
       checkUnchanged(
-          ListingCheckpoint.parseFrom(assignment.getCheckpoint().getMetadata()), checkpoint);
-      return checkpoint;
+          ListingCheckpoint.parseFrom(assignment.getCheckpoint().getMetadata()),
+          checkpoint,
+          lostHosts);
     }
-    for (int index = 0; index < specs.size(); index++) {
-      checkComplete(specs.get(index), listing.getInputs(index));
-    }
-    return checkpoint;
+    return manifest;
   }
 
-  /** Returns whether a host may have files of the input that no other host has. */
-  boolean hasLocalShards(Listing listing) {
-    return IntStream.range(0, specs.size())
-        .anyMatch(index -> hasLocalShards(specs.get(index), listing.getInputs(index)));
-  }
-
-  /** A directory counts as shared only if at least two hosts list it, all with the same inodes. */
-  private boolean hasLocalShards(InputSpec spec, ListedInput input) {
-    ByteString allHosts = hosts.getAllHostsSet();
-    return HostLister.isLocalPath(spec)
-        && !isSingleFile(spec, input)
-        && (hosts.getHostCount() == 1
-            || input.getHasSeparateDirectories()
-            || input.getFilesCount() == 0
-            || input.getFilesList().stream().anyMatch(file -> !file.getHosts().equals(allHosts)));
-  }
-
-  private static boolean isSingleFile(InputSpec spec, ListedInput input) {
-    return input.getFilesCount() == 1 && spec.getLocation().endsWith(input.getFiles(0).getName());
-  }
-
-  private void checkComplete(InputSpec spec, ListedInput input) {
-    String location = spec.getLocation();
-    if (!input.getVisible()) {
-      throw new StaggerException(
-          ErrorCode.PATH_NOT_VISIBLE,
-          location + " does not exist on any worker, or is outside the workers' allowed roots");
-    }
-    if (!input.getForbiddingHost().isEmpty()) {
-      throw StaggerException.invalidInput(
-          "%s is unreadable or outside the allowed roots on host %s, so shards may be missing"
-              .formatted(location, input.getForbiddingHost()));
-    }
-    if (!input.getMissingHost().isEmpty() && !isSingleFile(spec, input)) {
-      throw StaggerException.invalidInput(
-          ("%s does not exist on host %s, so shards may be missing; mount it there, create it empty if"
-                  + " that host has no shard, or pass --upload always")
-              .formatted(location, input.getMissingHost()));
-    }
-    if (assignment.getAbsentHostsCount() > 0 && hasLocalShards(spec, input)) {
-      throw new AbsentHostsException(
-          location + " is on the machines' own disks, and shards may be missing", assignment);
-    }
-    if (input.getFilesCount() == 0) {
-      throw StaggerException.invalidInput(
-          "the input %s is empty: it has no files, apart from names that start with '.' or '_'"
-              .formatted(location));
-    }
-  }
-
-  private void checkUnchanged(ListingCheckpoint previous, ListingCheckpoint current) {
+  private void checkUnchanged(
+      ListingCheckpoint previous, ListingCheckpoint current, Set<String> lostHosts) {
     if (!previous.equals(current)) {
       String message =
           "the files of %s changed during the import, from %d files of %d bytes to %d of %d"
@@ -169,17 +147,15 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
                   previous.getTotalBytes(),
                   current.getFileCount(),
                   current.getTotalBytes());
-      throw assignment.getAbsentHostsCount() > 0
-          ? new AbsentHostsException(message, assignment)
-          : StaggerException.invalidInput(message);
+      throw InputCompleteness.createMissingFilesError(message, assignment, lostHosts);
     }
   }
 
-  private static ListingCheckpoint createCheckpoint(Listing listing)
+  private static ListingCheckpoint createCheckpoint(List<ListedInput> inputs)
       throws NoSuchAlgorithmException {
     MessageDigest digest = MessageDigest.getInstance("SHA-256");
     ListingCheckpoint.Builder checkpoint = ListingCheckpoint.newBuilder();
-    for (ListedInput input : listing.getInputsList()) {
+    for (ListedInput input : inputs) {
       for (ListedFile file : input.getFilesList()) {
         digest.update(copyStableFields(file).build().toByteArray());
         checkpoint.setFileCount(checkpoint.getFileCount() + 1);

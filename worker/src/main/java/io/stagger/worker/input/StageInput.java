@@ -4,7 +4,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.InputSpec;
-import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.InputMessage;
@@ -61,7 +60,7 @@ public final class StageInput {
     this.wrapper = wrapper;
     member = context.getMemberIndex();
     tree = new MemberTree(context.getGroups());
-    hosts = new Hosts(context.getAssignment().getMembersList());
+    hosts = new Hosts(context.getAssignment());
     rules = new ListingRules(context.getAssignment(), List.copyOf(specs), hosts);
     resolver = new SplitResolver(context, rules.specs());
     lister = new HostLister(context, rules.specs(), hosts, resolver);
@@ -187,10 +186,9 @@ public final class StageInput {
         "validate listing",
         () -> {
           Committed planned = planSplits(encoded);
-          return Manifest.newBuilder()
-              .setMetadata(rules.validateListing(planned.listing()).toByteString())
+          return rules
+              .validateListing(planned.listing())
               .setEstimate(planned.plan().getEstimate())
-              .setNeedsAllHosts(rules.hasLocalShards(planned.listing()))
               .build();
         },
         manifest -> context.commit(CommitKind.COMMIT_KIND_CHECKPOINT, manifest, onOutcome));

@@ -86,6 +86,7 @@ public final class PointLayout {
         .setPartitionCount(blocks.size())
         .setSummary(
             JobSummary.newBuilder()
+                .putMetrics("inputRowCount", (double) dataset.pointCount())
                 .putMetrics("pointCount", (double) dataset.pointCount())
                 .putMetrics("dimensionCount", dataset.dimensionCount()))
         .setEstimate(

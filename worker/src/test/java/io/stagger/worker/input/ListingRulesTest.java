@@ -58,7 +58,8 @@ class ListingRulesTest {
 
     assertThatThrownBy(() -> rules.validateListing(local))
         .hasMessageContaining("shards may be missing: no worker answers in [host-2]");
-    assertThat(rules.validateListing(shared).getTotalBytes()).isEqualTo(FILE_BYTES);
+    assertThat(rules.validateListing(shared).getSummary().getMetricsOrThrow("inputBytes"))
+        .isEqualTo((double) FILE_BYTES);
   }
 
   @Test
@@ -68,11 +69,16 @@ class ListingRulesTest {
         new ListingRules(
             all.assignment(),
             all.specs(),
-            new Hosts(all.assignment().getMembersList().subList(0, 2)));
+            new Hosts(all.assignment().toBuilder().removeMembers(3).removeMembers(2).build()));
 
     assertThatThrownBy(() -> rules.validateListing(createListing(rules, 0, "/data/a", 1)))
         .hasMessageContaining("no worker answers in [host-1]");
-    assertThat(rules.validateListing(createListing(rules, 0, "/data", 1)).getFileCount()).isOne();
+    assertThat(
+            rules
+                .validateListing(createListing(rules, 0, "/data", 1))
+                .getSummary()
+                .getMetricsOrThrow("inputFileCount"))
+        .isOne();
   }
 
   @Test
@@ -104,14 +110,15 @@ class ListingRulesTest {
   void rejectsADirectoryThatOneHostLacksButNotASingleFile() throws Exception {
     ListingRules rules = createRules();
     Listing missing =
-        Listing.newBuilder().addInputs(ListedInput.newBuilder().setMissingHost("host-1")).build();
+        Listing.newBuilder().addInputs(ListedInput.newBuilder().addMissingHosts("host-1")).build();
     Listing directory =
         rules.mergeListings(List.of(missing, createListing(rules, 0, "/data/a", 1)));
     Listing file = rules.mergeListings(List.of(missing, createListing(rules, 0, "/data", 1)));
 
     assertThatThrownBy(() -> rules.validateListing(directory))
         .hasMessageContaining("does not exist on host host-1");
-    assertThat(rules.validateListing(file).getTotalBytes()).isEqualTo(FILE_BYTES);
+    assertThat(rules.validateListing(file).getSummary().getMetricsOrThrow("inputBytes"))
+        .isEqualTo((double) FILE_BYTES);
   }
 
   private static ListingRules createRules(String... absentHosts) {
@@ -123,7 +130,7 @@ class ListingRulesTest {
     return new ListingRules(
         assignment.build(),
         List.of(InputSpec.newBuilder().setLocation("/data").build()),
-        new Hosts(assignment.getMembersList()));
+        new Hosts(assignment.build()));
   }
 
   private static Listing createListing(

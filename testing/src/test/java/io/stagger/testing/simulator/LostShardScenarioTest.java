@@ -1,0 +1,200 @@
+package io.stagger.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.coordinator.metadata.ClusterState;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.JobView;
+import io.stagger.testing.disk.SimulatedDisk;
+import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.JobSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LostShardScenarioTest extends CoordinatorScenario {
+  private MachineLocalDirectory shards;
+  private SimulatedCluster.WorkerSlot victim;
+
+  @BeforeEach
+  void startClusterWithShards(@TempDir Path directory) throws IOException {
+    startCluster(8, 4, 1L << 32);
+    victim = cluster.listWorkers().get(3);
+    shards = new MachineLocalDirectory(directory, cluster);
+    for (int shard = 0; shard < 4; shard++) {
+      writeShard(shard, "host-" + shard);
+    }
+    simulator.runFor(Duration.ofSeconds(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobFailsAndNamesARemovedMachine(boolean wasListed) {
+    if (wasListed) {
+      assertCompletesCorrectly(submitJob(createSpec()));
+    }
+    killMachine();
+    removeMachine();
+
+    assertNamesLostMachine(submitJob(createSpec()));
+    ClusterState state = cluster.findLeader().getState();
+    assertThat(ClusterState.fromSnapshot(state.toSnapshot()).toSnapshot())
+        .isEqualTo(state.toSnapshot());
+  }
+
+  @Test
+  void aWaitingJobFailsWhenTheMachineReturnsWiped() throws IOException {
+    killMachine();
+    String jobId = submitJob(createSpec());
+    simulator.runFor(Duration.ofSeconds(5));
+    deleteLastShard();
+    for (var worker : listMachineWorkers()) {
+      worker.replaceDisk(new SimulatedDisk());
+      worker.startIfStopped();
+    }
+
+    assertNamesLostMachine(jobId);
+    assertNamesLostMachine(submitJob(createSpec()));
+  }
+
+  @Test
+  void aJobFailsWhenAMachineHasLostOnlyItsInputDisk() throws IOException {
+    assertCompletesCorrectly(submitJob(createSpec()));
+    deleteLastShard();
+
+    assertNamesLostMachine(submitJob(createSpec()));
+  }
+
+  @Test
+  void aMachineKeepsItsShardsWhileItsWorkersAreWipedInTurn() {
+    for (var worker : listMachineWorkers()) {
+      worker.losePower();
+      worker.replaceDisk(new SimulatedDisk());
+      worker.startIfStopped();
+      simulator.runFor(Duration.ofSeconds(1));
+
+      assertCompletesCorrectly(submitJob(createSpec()));
+    }
+  }
+
+  @Test
+  void aUserAcceptsTheLossOfANamedMachine() {
+    killMachine();
+    removeMachine();
+
+    assertNamesLostMachine(submitAcceptingLoss("host-2"));
+    JobView job = awaitEnd(submitAcceptingLoss("host-3"));
+    assertThat(job.getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    assertThat(job.getSummary().getMetricsOrThrow("inputFileCount")).isEqualTo(3);
+  }
+
+  @Test
+  void inputThatIsWrittenAfterTheLossNeedsNoProof() throws IOException {
+    assertCompletesCorrectly(submitJob(createSpec()));
+    killMachine();
+    removeMachine();
+    simulator.runFor(Duration.ofSeconds(5));
+    for (int shard = 0; shard < 4; shard++) {
+      writeShard(shard, "host-" + shard % 3);
+    }
+
+    String jobId = submitJob(createSpec());
+
+    assertCompletesCorrectly(jobId);
+    assertThat(awaitEnd(jobId).getSummary().getMetricsMap())
+        .containsEntry("inputFileCount", 4.0)
+        .containsEntry("inputBytes", (double) Files.size(getEdgeFile()))
+        .containsEntry("inputRowCount", (double) Files.readAllLines(getEdgeFile()).size());
+  }
+
+  @Test
+  void aManifestProvesTheInputCompleteWithoutTheMachine() throws IOException {
+    writeManifest();
+    writeShard(3, "host-1");
+    killMachine();
+    assertCompletesCorrectly(submitJob(createSpec().setDeadlineMillis(5_000)));
+    removeMachine();
+    assertCompletesCorrectly(submitJob(createSpec()));
+
+    Files.delete(shards.mountHost("host-1").resolve("part-3"));
+    assertNamesLostMachine(submitJob(createSpec()));
+  }
+
+  @Test
+  void aJobWithAManifestWaitsOnlyForTheMachineThatItNeeds() throws IOException {
+    writeManifest();
+    writeShard(3, "host-1");
+    killMachine();
+    simulator.runFor(Duration.ofMinutes(3));
+    var neededWorkers = List.of(cluster.listWorkers().get(2), cluster.listWorkers().get(6));
+    neededWorkers.forEach(worker -> worker.getProcess().pause());
+    String jobId = submitJob(createSpec());
+    simulator.runFor(Duration.ofSeconds(30));
+    neededWorkers.forEach(worker -> worker.getProcess().resume());
+
+    assertCompletesCorrectly(jobId);
+  }
+
+  private void assertNamesLostMachine(String jobId) {
+    Failure failure = awaitEnd(jobId).getFailure();
+    assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_DATA_LOST);
+    assertThat(failure.getMessage()).contains("[host-3]");
+  }
+
+  private List<SimulatedCluster.WorkerSlot> listMachineWorkers() {
+    return List.of(victim, cluster.listWorkers().get(7));
+  }
+
+  private void killMachine() {
+    listMachineWorkers().forEach(SimulatedCluster.WorkerSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(11));
+  }
+
+  private void removeMachine() {
+    for (String nodeId : List.of("worker-3", "worker-7")) {
+      client.call(service -> service.removeWorker(nodeId).thenApply(_ -> nodeId));
+    }
+  }
+
+  private void deleteLastShard() throws IOException {
+    Files.delete(shards.mountHost("host-3").resolve("part-3"));
+  }
+
+  private void writeManifest() throws IOException {
+    Files.writeString(
+        shards.mountHost("host-0").resolve("_MANIFEST"), "part-0\npart-1\npart-2\npart-3\n");
+  }
+
+  private void writeShard(int shard, String host) throws IOException {
+    List<String> lines = Files.readAllLines(getEdgeFile());
+    Path file = shards.mountHost(host).resolve("part-" + shard);
+    Files.write(file, lines.subList(shard * lines.size() / 4, (shard + 1) * lines.size() / 4));
+    Files.setLastModifiedTime(file, FileTime.fromMillis(victim.getProcess().currentTimeMillis()));
+  }
+
+  private Path getEdgeFile() {
+    return Path.of(workload.createSpec().getInput().getLocation());
+  }
+
+  private String submitAcceptingLoss(String host) {
+    JobSpec.Builder spec = createSpec();
+    spec.getInputBuilder().putOptions("accept-lost-shards", host);
+    return submitJob(spec);
+  }
+
+  private JobSpec.Builder createSpec() {
+    return workload
+        .createSpec()
+        .setInput(InputSpec.newBuilder().setLocation(shards.getPath().toString()));
+  }
+}

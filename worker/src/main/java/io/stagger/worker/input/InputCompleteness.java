@@ -1,0 +1,213 @@
+package io.stagger.worker.input;
+
+import com.google.protobuf.ByteString;
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.formats.location.InputManifest;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.LostDisk;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ShardListing;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.worker.input.proto.ListedFile;
+import io.stagger.worker.input.proto.ListedInput;
+import io.stagger.worker.stage.AbsentHostsException;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Decides whether the merged listing of one input has all of its files. See journal/lost-shards.md.
+ *
+ * @param digest covers the name, size and fingerprint of each file of {@code input}
+ */
+record InputCompleteness(
+    StageAssignment assignment, Hosts hosts, InputSpec spec, ListedInput input, ByteString digest) {
+  /** The input option that names the hosts whose shards the user does without. */
+  static final String ACCEPT_LOST_SHARDS = "accept-lost-shards";
+
+  void checkComplete() {
+    if (!input.getVisible()) {
+      throw new StaggerException(
+          ErrorCode.PATH_NOT_VISIBLE,
+          spec.getLocation()
+              + " does not exist on any worker, or is outside the workers' allowed roots");
+    }
+    if (input.hasManifest()) {
+      checkManifest();
+    } else {
+      checkHosts();
+    }
+    if (input.getFilesCount() == 0) {
+      throw StaggerException.invalidInput(
+          "the input %s is empty: it has no files, apart from names that start with '.' or '_'"
+              .formatted(spec.getLocation()));
+    }
+  }
+
+  /** Tells the leader whether a restart needs every host, and what later jobs should find. */
+  void addToCheckpoint(Manifest.Builder checkpoint) {
+    if (!hasLocalShards()) {
+      return;
+    }
+    if (!input.hasManifest()
+        || input.getFilesList().stream().anyMatch(file -> decodeHosts(file).cardinality() == 1)) {
+      checkpoint.setNeedsAllHosts(true);
+    }
+    if (!assignment.getSpec().getListingOnly()) {
+      checkpoint.addShardListings(
+          ShardListing.newBuilder()
+              .setLocation(spec.getLocation())
+              .addAllHosts(listHostsWithFiles())
+              .setFileCount(input.getFilesCount())
+              .setDigest(digest)
+              .setIdempotencyKey(assignment.getSpec().getIdempotencyKey()));
+    }
+  }
+
+  /** Lists the hosts that may have held shards of this input on a disk that is gone. */
+  Set<String> listLostHosts() {
+    Set<String> lostHosts = new TreeSet<>();
+    if (!hasLocalShards()) {
+      return lostHosts;
+    }
+    Set<Long> diskIds =
+        assignment.getMembersList().stream().map(WorkerInfo::getDiskId).collect(Collectors.toSet());
+    for (LostDisk disk : assignment.getLostDisksList()) {
+      if (mayHaveExistedAt(disk.getLossMillis())
+          && disk.getHostDiskIdsList().stream().noneMatch(diskIds::contains)) {
+        lostHosts.add(disk.getHost());
+      }
+    }
+    for (ShardListing earlier : assignment.getEarlierListingsList()) {
+      if (!earlier.getLocation().equals(spec.getLocation())) {
+        continue;
+      }
+      if (earlier.getDigest().equals(digest)
+          && earlier.getIdempotencyKey().equals(assignment.getSpec().getIdempotencyKey())) {
+        // An earlier submission of this same job listed exactly these files.
+        lostHosts.clear();
+        break;
+      }
+      if (earlier.getFileCount() > input.getFilesCount()
+          && input.getFilesCount() > 0
+          && mayHaveExistedAt(earlier.getListMillis())) {
+        // The input may be on another disk than the worker's blocks.
+        Set<String> emptiedHosts = new HashSet<>(earlier.getHostsList());
+        listHostsWithFiles().forEach(emptiedHosts::remove);
+        assignment.getAbsentHostsList().forEach(emptiedHosts::remove);
+        lostHosts.addAll(emptiedHosts);
+      }
+    }
+    return lostHosts;
+  }
+
+  /** Returns the error for files that are known to be missing. An absent host may bring them. */
+  static RuntimeException createMissingFilesError(
+      String message, StageAssignment assignment, Set<String> lostHosts) {
+    String explained =
+        lostHosts.isEmpty()
+            ? message
+            : "%s, and the disks of %s are gone".formatted(message, lostHosts);
+    return assignment.getAbsentHostsCount() > 0
+        ? new AbsentHostsException(explained, assignment)
+        : new StaggerException(
+            lostHosts.isEmpty() ? ErrorCode.INVALID_INPUT : ErrorCode.DATA_LOST, explained);
+  }
+
+  private void checkManifest() {
+    Optional<String> missing =
+        InputManifest.parse(spec.getLocation(), input.getManifest())
+            .describeMissingFiles(
+                input.getFilesList().stream()
+                    .collect(Collectors.toMap(ListedFile::getName, ListedFile::getSize)));
+    if (missing.isEmpty()) {
+      return;
+    }
+    if (!hasLocalShards()) {
+      throw StaggerException.invalidInput(missing.get());
+    }
+    Set<String> suspectHosts = new HashSet<>(listLostHosts());
+    suspectHosts.addAll(assignment.getAbsentHostsList());
+    if (suspectHosts.isEmpty() || !listAcceptedHosts().containsAll(suspectHosts)) {
+      throw createMissingFilesError(missing.get(), assignment, listLostHosts());
+    }
+    checkHosts();
+  }
+
+  private void checkHosts() {
+    String location = spec.getLocation();
+    Set<String> lostHosts = listLostHosts();
+    // A job that only lists computes nothing, and the job that follows it is checked.
+    if (!listAcceptedHosts().containsAll(lostHosts) && !assignment.getSpec().getListingOnly()) {
+      throw new StaggerException(
+          ErrorCode.DATA_LOST,
+          ("%s is on the machines' own disks, and shards may have been lost with the disks of %s; restore"
+                  + " them and list all files in a %s, or pass --%s %s to run on the %d files that are there")
+              .formatted(
+                  location,
+                  lostHosts,
+                  InputManifest.FILE_NAME,
+                  ACCEPT_LOST_SHARDS,
+                  String.join(",", lostHosts),
+                  input.getFilesCount()));
+    }
+    if (!input.getForbiddingHost().isEmpty()) {
+      throw StaggerException.invalidInput(
+          "%s is unreadable or outside the allowed roots on host %s, so shards may be missing"
+              .formatted(location, input.getForbiddingHost()));
+    }
+    for (String host : input.getMissingHostsList()) {
+      if (!isSingleFile() && !listAcceptedHosts().contains(host)) {
+        throw StaggerException.invalidInput(
+            ("%s does not exist on host %s, so shards may be missing; mount it there, create it empty if"
+                    + " that host has no shard, or pass --upload always")
+                .formatted(location, host));
+      }
+    }
+    if (!listAcceptedHosts().containsAll(assignment.getAbsentHostsList()) && hasLocalShards()) {
+      throw new AbsentHostsException(
+          location + " is on the machines' own disks, and shards may be missing", assignment);
+    }
+  }
+
+  /** Compares two ages, so the clocks of the leader and of the hosts need not agree. */
+  private boolean mayHaveExistedAt(long leaderMillis) {
+    return input.getFilesCount() == 0
+        || input.getMaxAgeMillis() >= assignment.getStartMillis() - leaderMillis;
+  }
+
+  /** A directory counts as shared only if at least two hosts list it, all with the same inodes. */
+  private boolean hasLocalShards() {
+    ByteString allHosts = hosts.getAllHostsSet();
+    return HostLister.isLocalPath(spec)
+        && !isSingleFile()
+        && (hosts.getHostCount() == 1
+            || input.getHasSeparateDirectories()
+            || input.getFilesCount() == 0
+            || input.getFilesList().stream().anyMatch(file -> !file.getHosts().equals(allHosts)));
+  }
+
+  private boolean isSingleFile() {
+    return input.getFilesCount() == 1 && spec.getLocation().endsWith(input.getFiles(0).getName());
+  }
+
+  private List<String> listAcceptedHosts() {
+    return List.of(spec.getOptionsOrDefault(ACCEPT_LOST_SHARDS, "").split(",", -1));
+  }
+
+  private List<String> listHostsWithFiles() {
+    BitSet hostSet = new BitSet();
+    input.getFilesList().forEach(file -> hostSet.or(decodeHosts(file)));
+    return hosts.listNames(hostSet);
+  }
+
+  private static BitSet decodeHosts(ListedFile file) {
+    return BitSet.valueOf(file.getHosts().toByteArray());
+  }
+}
