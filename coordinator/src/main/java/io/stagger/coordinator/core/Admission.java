@@ -3,41 +3,50 @@ package io.stagger.coordinator.core;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.proto.DatasetRecord;
 import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.WorkerInfo;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether the workers have the memory and disk for a job, beside the other jobs. */
+/**
+ * Decides whether the workers have the memory and disk for a job. Only a job that is not accepted
+ * can be refused. Jobs that do not fit together run in submission order: the earliest never waits
+ * for memory, on however few workers, and a later one yields to it.
+ */
 final class Admission {
   private final Term term;
   private final WorkerSessions sessions;
 
-  /** Includes the reservations whose log entries are still in flight. */
-  private final Map<String, Long> reservedBytesByJob = new HashMap<>();
-
-  /** The memory of a job's model on each worker, known once its iteration has started. */
-  private final Map<String, Long> modelBytesByJob = new HashMap<>();
+  /** The newest reservations, whose log entries may still be in flight. */
+  private final Map<String, ResourceEstimate> reservationsByJob = new HashMap<>();
 
   Admission(Term term, WorkerSessions sessions) {
     this.term = term;
     this.sessions = sessions;
   }
 
+  void retainJobs(Collection<String> jobIds) {
+    reservationsByJob.keySet().retainAll(jobIds);
+  }
+
   /** Refuses a job on a stored dataset that the current workers cannot hold in memory. */
   void checkDatasetFits(JobSpec spec) {
     if (!spec.hasInput() && !spec.hasExport()) {
-      ResourceEstimate estimate =
-          term.getState().getDataset(spec.getDatasetName()).getManifest().getEstimate();
+      DatasetRecord dataset = term.getState().getDataset(spec.getDatasetName());
       String shortage =
           findMemoryShortage(
-              estimate.getMemoryBytes(), term.getState().getWorkers().listSchedulable());
+              dataset.getManifest().getEstimate().getMemoryBytes(),
+              term.getState().getWorkers().listSchedulable());
       if (shortage != null) {
         throw new StaggerException(ErrorCode.REFUSED, shortage);
       }
@@ -66,68 +75,92 @@ final class Admission {
     return null;
   }
 
-  /** Reserves memory for {@code job} and returns null, or returns why the job must wait. */
+  /** Returns why the partitions of {@code estimate} leave no room for a lost domain's, or null. */
+  @Nullable String findRecoveryShortage(ResourceEstimate estimate, List<WorkerInfo> workers) {
+    Map<String, List<WorkerInfo>> workersByDomain =
+        workers.stream().collect(Collectors.groupingBy(WorkerInfo::getFailureDomain));
+    // With the least number of domains, a job waits for a lost one and takes over nothing.
+    if (workersByDomain.size() <= BlockClient.DURABLE_COPY_COUNT) {
+      return null;
+    }
+    int survivorCount =
+        workers.size() - workersByDomain.values().stream().mapToInt(List::size).max().orElseThrow();
+    long capacityBytes = getMemoryCapacity(workers) / workers.size() * survivorCount;
+    return estimate.getMemoryBytes() <= capacityBytes
+        ? null
+        : "the job needs about %s of memory, but its %d workers have %s after the loss of one failure domain"
+            .formatted(
+                formatBytes(estimate.getMemoryBytes()), workers.size(), formatBytes(capacityBytes));
+  }
+
+  /** Returns why the data of {@code job} and a model on each worker do not fit, or null. */
+  @Nullable String findModelShortage(JobRecord job, long modelBytes, List<WorkerInfo> workers) {
+    return findMemoryShortage(
+        job.getReservation().getMemoryBytes() + workers.size() * modelBytes, workers);
+  }
+
+  /**
+   * Reserves {@code estimate} for {@code job} and returns null, or returns why the job must wait.
+   */
   @Nullable String reserveMemory(
       JobRecord job, ResourceEstimate estimate, List<WorkerInfo> workers) {
-    List<JobRecord> activeJobs = term.getState().getJobs().listActiveJobs();
-    reservedBytesByJob.keySet().retainAll(activeJobs.stream().map(JobRecord::getId).toList());
-    modelBytesByJob.keySet().retainAll(activeJobs.stream().map(JobRecord::getId).toList());
-    activeJobs.stream()
-        .filter(JobRecord::hasReservation)
-        .forEach(active ->
-            reservedBytesByJob.put(active.getId(), active.getReservation().getMemoryBytes()));
-    if (reservedBytesByJob.containsKey(job.getId())) {
-      // After an outage, the job waits until enough workers have returned to hold it.
-      return findMemoryShortage(estimate.getMemoryBytes(), workers);
-    }
-    long reservedBytes =
-        reservedBytesByJob.values().stream().mapToLong(bytes -> bytes).sum()
-            + workers.size() * modelBytesByJob.values().stream().mapToLong(bytes -> bytes).sum();
-    String waitReason = findWaitReason(estimate.getMemoryBytes(), reservedBytes, workers);
+    // A later job counts until it has yielded.
+    Stream<JobRecord> laterRunningJobs =
+        term.getState().getJobs().listActiveJobs().stream()
+            .dropWhile(other -> !other.getId().equals(job.getId()))
+            .skip(1)
+            .filter(other -> JobStage.listStages(other).stream().anyMatch(JobStage::isRunning));
+    String waitReason =
+        findWaitReason(
+            job, estimate, Stream.concat(streamEarlierJobs(job), laterRunningJobs), workers);
     if (waitReason == null) {
-      reservedBytesByJob.put(job.getId(), estimate.getMemoryBytes());
+      reservationsByJob.put(job.getId(), estimate);
     }
     return waitReason;
   }
 
-  /** Returns whether {@code modelBytes} is more than any member of the job has reported before. */
-  boolean recordModelMemory(JobRecord job, long modelBytes) {
-    long previousBytes = modelBytesByJob.getOrDefault(job.getId(), 0L);
-    if (modelBytes > previousBytes) {
-      modelBytesByJob.put(job.getId(), modelBytes);
-    }
-    return modelBytes > previousBytes;
+  /** Returns why the running {@code job} must release its memory to earlier jobs, or null. */
+  @Nullable String findYieldReason(JobRecord job) {
+    return findWaitReason(
+        job,
+        getReservation(job),
+        streamEarlierJobs(job),
+        term.getState().getWorkers().listSchedulable());
   }
 
-  /** Returns why the data and models of {@code job} do not fit even alone, or null if they do. */
-  @Nullable String findModelShortage(JobRecord job, List<WorkerInfo> workers) {
-    return findMemoryShortage(sumMemory(job, workers), workers);
+  ResourceEstimate getReservation(JobRecord job) {
+    return reservationsByJob.getOrDefault(job.getId(), job.getReservation());
   }
 
-  /**
-   * Returns why the models of {@code job} must wait, or null. A later job counts only while it
-   * runs, since two jobs that both hold their data would otherwise wait for each other.
-   */
-  @Nullable String findModelWaitReason(JobRecord job, List<WorkerInfo> workers) {
-    if (!modelBytesByJob.containsKey(job.getId())) {
+  private Stream<JobRecord> streamEarlierJobs(JobRecord job) {
+    return term.getState().getJobs().listActiveJobs().stream()
+        .takeWhile(other -> !other.getId().equals(job.getId()));
+  }
+
+  private @Nullable String findWaitReason(
+      JobRecord job,
+      ResourceEstimate estimate,
+      Stream<JobRecord> others,
+      List<WorkerInfo> workers) {
+    long neededBytes = sumMemory(job, estimate, workers);
+    long otherBytes =
+        others.mapToLong(other -> sumMemory(other, getReservation(other), workers)).sum();
+    if (neededBytes == 0
+        || otherBytes == 0
+        || neededBytes + otherBytes <= getMemoryCapacity(workers)) {
       return null;
     }
-    List<JobRecord> activeJobs = term.getState().getJobs().listActiveJobs();
-    int index = activeJobs.stream().map(JobRecord::getId).toList().indexOf(job.getId());
-    Stream<JobRecord> laterRunningJobs =
-        activeJobs.stream()
-            .skip(index + 1L)
-            .filter(other -> JobStage.listStages(other).stream().anyMatch(JobStage::isRunning));
-    long otherBytes =
-        Stream.concat(activeJobs.stream().limit(index), laterRunningJobs)
-            .mapToLong(other -> sumMemory(other, workers))
-            .sum();
-    return findWaitReason(sumMemory(job, workers), otherBytes, workers);
+    return "waiting for %s of memory; other jobs hold %s of %s"
+        .formatted(
+            formatBytes(neededBytes),
+            formatBytes(otherBytes),
+            formatBytes(getMemoryCapacity(workers)));
   }
 
-  private long sumMemory(JobRecord job, List<WorkerInfo> workers) {
-    return job.getReservation().getMemoryBytes()
-        + workers.size() * modelBytesByJob.getOrDefault(job.getId(), 0L);
+  private static long sumMemory(
+      JobRecord job, ResourceEstimate estimate, List<WorkerInfo> workers) {
+    return Math.max(estimate.getMemoryBytes(), estimate.getPreferredMemoryBytes())
+        + workers.size() * job.getModelBytes();
   }
 
   private static @Nullable String findMemoryShortage(long neededBytes, List<WorkerInfo> workers) {
@@ -136,16 +169,6 @@ final class Admission {
         ? null
         : "the job needs about %s of memory, but its %d workers have %s"
             .formatted(formatBytes(neededBytes), workers.size(), formatBytes(capacityBytes));
-  }
-
-  private static @Nullable String findWaitReason(
-      long neededBytes, long otherBytes, List<WorkerInfo> workers) {
-    long capacityBytes = getMemoryCapacity(workers);
-    return otherBytes + neededBytes <= capacityBytes
-        ? null
-        : "waiting for %s of memory; other jobs hold %s of %s"
-            .formatted(
-                formatBytes(neededBytes), formatBytes(otherBytes), formatBytes(capacityBytes));
   }
 
   /** Workers get equal shares of a job, so the smallest one decides. */

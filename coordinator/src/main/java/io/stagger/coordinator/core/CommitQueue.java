@@ -7,12 +7,15 @@ import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.StageCommit;
 import io.stagger.transport.Peer;
+import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
+import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.LeaderReply;
 import io.stagger.transport.proto.ResourceEstimate;
+import io.stagger.transport.proto.StageKind;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -107,15 +110,30 @@ final class CommitQueue {
     term.sendMessage(request.sender(), LeaderMessage.newBuilder().setReply(reply));
   }
 
-  /** An import's first commit carries the job's estimate, and waits until that fits. */
+  /** An import's commit carries the job's estimate, and waits until that fits. */
   private boolean isAdmitted(CommitRequest request) {
     JobStage stage =
         Objects.requireNonNull(term.getState().getJobs().findAttempt(request.getAttemptId()));
-    if (stage.job().hasReservation() || !request.getManifest().hasEstimate()) {
+    ResourceEstimate estimate = request.getManifest().getEstimate();
+    if (stage.getKind() != StageKind.STAGE_KIND_IMPORT
+        || !request.getManifest().hasEstimate()
+        || stage.getAttempt().hasLayout()) {
       return true;
     }
-    ResourceEstimate estimate = request.getManifest().getEstimate();
-    String shortage = admission.findShortage(estimate, stage.listLiveWorkers());
+    // The import's own blocks take disk space after its listing.
+    boolean isListing = request.getKind() == CommitKind.COMMIT_KIND_CHECKPOINT;
+    String shortage =
+        admission.findShortage(
+            isListing && !stage.job().hasReservation()
+                ? estimate
+                : estimate.toBuilder().clearDiskBytes().build(),
+            stage.listLiveWorkers());
+    // A worker that takes over points maps their blocks, and needs no memory for them.
+    if (shortage == null
+        && !isListing
+        && stage.job().getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH) {
+      shortage = admission.findRecoveryShortage(estimate, stage.listLiveWorkers());
+    }
     if (shortage != null) {
       Failure.Builder refusal = Failure.newBuilder().setKind(FailureKind.FAILURE_KIND_REFUSED);
       aborter.failAttempt(stage, refusal.setMessage(shortage).build(), false);

@@ -138,6 +138,10 @@ final class DirectiveSender {
         createDirective()
             .setNextScope(state.getNextScope())
             .addAllActiveJobIds(runningJobIds)
+            .addAllPublishedOutputs(
+                heartbeat.getSequence() == 0
+                    ? List.of()
+                    : state.getOutputs().listPublishedAfter(heartbeat.getOutputVersion()))
             .setReplyRequested(replyRequested);
     attempts.forEach((attemptId, attempt) -> {
       if (attempt.liveMembers().containsKey(worker.incarnation())) {

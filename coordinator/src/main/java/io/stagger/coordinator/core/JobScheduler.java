@@ -3,14 +3,15 @@ package io.stagger.coordinator.core;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.coordinator.metadata.WorkerTable;
+import io.stagger.coordinator.proto.AdmitModel;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.StartAttempt;
-import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.HashMap;
@@ -75,6 +76,7 @@ final class JobScheduler {
     timersByJob.keySet().retainAll(activeIds);
     deferredFailures.retainJobs(activeIds);
     confirmer.retainJobs(activeIds);
+    admission.retainJobs(activeIds);
     if (activeJobs.isEmpty()) {
       return;
     }
@@ -124,6 +126,9 @@ final class JobScheduler {
           String reason =
               lateWorkers.findRestartReason(
                   stage, Duration.ofNanos(nowNanos - startNanos), responsive);
+          if (reason == null) {
+            reason = admission.findYieldReason(job);
+          }
           if (reason != null) {
             aborter.abortAttempt(stage, reason);
           }
@@ -139,12 +144,13 @@ final class JobScheduler {
       aborter.failJob(job, expired);
       return;
     }
+    ResourceEstimate estimate =
+        stage.getSource().hasEstimate()
+            ? stage.getSource().getEstimate()
+            : admission.getReservation(job);
     if (!monitor.proceedUnlessBlocked(job, deferredFailures.updateWaitReason(job.getId()))
         || !stage.listRequiredInputs().stream().allMatch(input -> aborter.checkReadable(job, input))
-        || (stage.getSource().hasEstimate()
-            && !monitor.proceedUnlessBlocked(
-                job, admission.reserveMemory(job, stage.getSource().getEstimate(), responsive)))
-        || !monitor.proceedUnlessBlocked(job, admission.findModelWaitReason(job, responsive))) {
+        || !monitor.proceedUnlessBlocked(job, admission.reserveMemory(job, estimate, responsive))) {
       return;
     }
     StartAttempt.Builder start =
@@ -165,7 +171,9 @@ final class JobScheduler {
           report.getClosed() || report.getModelBytes() > 0
               ? jobs.findAttempt(report.getAttemptId())
               : null;
-      if (stage == null || !stage.hasLiveMember(incarnation)) {
+      if (stage == null
+          || (!report.getClosed() && report.getModelBytes() <= stage.job().getModelBytes())
+          || !stage.hasLiveMember(incarnation)) {
         continue;
       }
       if (!report.getClosed()) {
@@ -180,21 +188,20 @@ final class JobScheduler {
   }
 
   private void admitModel(JobStage stage, long modelBytes) {
-    if (!admission.recordModelMemory(stage.job(), modelBytes)) {
-      return;
-    }
-    // Workers that are down count too, because an accepted job waits for their return.
+    JobRecord job = stage.job();
     String shortage =
-        admission.findModelShortage(
-            stage.job(),
-            term.getState().getWorkers().listWorkers().stream()
-                .map(WorkerRecord::getInfo)
-                .toList());
-    String waitReason = admission.findModelWaitReason(stage.job(), stage.listLiveWorkers());
-    if (shortage != null && !stage.getRecord().hasCheckpoint()) {
-      aborter.failJob(stage.job(), FailureKind.FAILURE_KIND_REFUSED, shortage);
-    } else if (waitReason != null) {
-      aborter.abortAttempt(stage, waitReason);
+        job.getAccepted()
+            ? null
+            : admission.findModelShortage(job, modelBytes, stage.listLiveWorkers());
+    if (shortage == null) {
+      term.proposeDecision(
+          "admitting the model of " + job.getId(),
+          LogEntry.newBuilder()
+              .setAdmitModel(
+                  AdmitModel.newBuilder().setJobId(job.getId()).setModelBytes(modelBytes)));
+    } else {
+      Failure.Builder refusal = Failure.newBuilder().setKind(FailureKind.FAILURE_KIND_REFUSED);
+      aborter.failAttempt(stage, refusal.setMessage(shortage).build(), false);
     }
   }
 

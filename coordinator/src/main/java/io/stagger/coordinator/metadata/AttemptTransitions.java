@@ -97,8 +97,8 @@ final class AttemptTransitions {
       IntStream partitions = IntStream.range(0, assignment.getSource().getPartitionCount());
       IntStream.of(chooser.replaceLostOwners(partitions.map(chooser::findPreferredOwner).toArray()))
           .forEach(assignment::addInitialOwners);
-    } else if (!absentHosts.isEmpty()) {
-      assignment.addAllOutputPathHashes(state.listOutputPathHashes());
+    } else {
+      state.getOutputs().addToAssignment(assignment);
     }
     return assignment.build();
   }

@@ -10,9 +10,7 @@ import io.stagger.transport.proto.StageKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the coordinators replicate. Only this package changes it. */
@@ -25,7 +23,7 @@ public final class ClusterState {
   private final JobTable jobs = new JobTable(blocks);
   private final Map<String, DatasetRecord> datasets = new TreeMap<>();
   private final Map<Long, LeaseRecord> leases = new TreeMap<>();
-  private final Set<Long> outputPathHashes = new TreeSet<>();
+  private final OutputTable outputs = new OutputTable();
   private final ShardHistory shards = new ShardHistory();
   private long version;
   private long nextScope;
@@ -41,7 +39,7 @@ public final class ClusterState {
     snapshot.getDatasetsList().forEach(state::addDataset);
     snapshot.getLeasesList().forEach(state::putLease);
     snapshot.getBlocksList().forEach(state.blocks::restoreHolders);
-    state.outputPathHashes.addAll(snapshot.getOutputPathHashesList());
+    state.outputs.restoreSnapshot(snapshot);
     state.shards.restoreSnapshot(snapshot);
     return state;
   }
@@ -55,8 +53,8 @@ public final class ClusterState {
   }
 
   public Snapshot toSnapshot() {
-    return shards
-        .createSnapshot()
+    return outputs
+        .addToSnapshot(shards.createSnapshot())
         .setFormatVersion(FORMAT_VERSION)
         .setStateVersion(version)
         .setNextScope(nextScope)
@@ -65,7 +63,6 @@ public final class ClusterState {
         .addAllDatasets(datasets.values())
         .addAllLeases(leases.values())
         .addAllBlocks(blocks.snapshotHolders())
-        .addAllOutputPathHashes(outputPathHashes)
         .build();
   }
 
@@ -149,13 +146,8 @@ public final class ClusterState {
     return nextScope++;
   }
 
-  /** Records that an export publishes an output on the hosts' own disks. */
-  void addOutputPathHash(long pathHash) {
-    outputPathHashes.add(pathHash);
-  }
-
-  List<Long> listOutputPathHashes() {
-    return List.copyOf(outputPathHashes);
+  public OutputTable getOutputs() {
+    return outputs;
   }
 
   boolean hasDataset(String name) {

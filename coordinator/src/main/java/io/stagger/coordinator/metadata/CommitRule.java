@@ -1,5 +1,6 @@
 package io.stagger.coordinator.metadata;
 
+import io.stagger.coordinator.proto.AdmitModel;
 import io.stagger.coordinator.proto.AttemptRecord;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.StageCommit;
@@ -88,11 +89,11 @@ public final class CommitRule {
           throw new IllegalStateException("unknown commit kind " + request.getKindValue());
     }
     JobRecord.Builder job = stage.replaceRecord(record);
-    if (manifest.hasEstimate()) {
+    if (manifest.hasEstimate() && stage.getKind() == StageKind.STAGE_KIND_IMPORT) {
       job.setReservation(manifest.getEstimate());
     }
     if (manifest.hasOutputPathHash()) {
-      state.addOutputPathHash(manifest.getOutputPathHash());
+      state.getOutputs().recordCommit(stage, request, state.getVersion());
     }
     for (ShardListing listing : manifest.getShardListingsList()) {
       state
@@ -100,9 +101,25 @@ public final class CommitRule {
           .recordListing(listing.toBuilder().setListMillis(state.getEntryMillis()).build());
       state.getShards().recordPresentDisks(stage.getAssignment().getMembersList());
     }
-    boolean accepted =
-        job.getAccepted() || job.getStagesList().stream().noneMatch(CommitRule::needsInputFiles);
-    state.getJobs().putJob(job.setAccepted(accepted));
+    if (stage.getKind() == StageKind.STAGE_KIND_ITERATE) {
+      job.setAwaitsModel(false);
+    }
+    updateAcceptance(job);
+  }
+
+  void admitModel(AdmitModel command) {
+    JobRecord job = state.getJobs().getJob(command.getJobId());
+    if (JobTable.isActive(job)) {
+      updateAcceptance(
+          job.toBuilder().setModelBytes(command.getModelBytes()).setAwaitsModel(false));
+    }
+  }
+
+  private void updateAcceptance(JobRecord.Builder job) {
+    boolean isAcceptable =
+        !job.getAwaitsModel()
+            && job.getStagesList().stream().noneMatch(CommitRule::needsInputFiles);
+    state.getJobs().putJob(job.setAccepted(job.getAccepted() || isAcceptable));
   }
 
   /** A job is accepted once all of its input is durable in the cluster (P5). */

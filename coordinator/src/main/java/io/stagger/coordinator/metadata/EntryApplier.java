@@ -35,10 +35,12 @@ public final class EntryApplier {
         case DRAIN_WORKER -> workers.drainWorker(entry.getDrainWorker());
         case REMOVE_WORKER -> workers.removeWorker(entry.getRemoveWorker());
         case UPDATE_REPLICAS -> workers.updateReplicas(entry.getUpdateReplicas());
-        case SUBMIT_JOB -> reply.setJobId(submission.submitJob(entry.getSubmitJob()));
+        case SUBMIT_JOB ->
+            reply.setJobId(submission.submitJob(entry.getSubmitJob(), entry.getChecksModel()));
         case START_ATTEMPT -> attempts.startAttempt(entry.getStartAttempt());
         case ABORT_ATTEMPT -> attempts.abortAttempt(entry.getAbortAttempt());
         case COMMIT -> commits.applyCommit(entry.getCommit());
+        case ADMIT_MODEL -> commits.admitModel(entry.getAdmitModel());
         case END_JOB -> termination.endJob(entry.getEndJob());
         case DELETE_JOB -> termination.deleteJob(entry.getDeleteJob());
         case DELETE_DATASET -> state.removeDataset(entry.getDeleteDataset());

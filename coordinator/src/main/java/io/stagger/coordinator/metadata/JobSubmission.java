@@ -31,7 +31,7 @@ final class JobSubmission {
     jobs = state.getJobs();
   }
 
-  String submitJob(JobSpec spec) {
+  String submitJob(JobSpec spec, boolean checksModel) {
     JobRecord existing = jobs.findByKey(spec.getIdempotencyKey());
     if (existing != null && JobTable.ownsKey(existing)) {
       if (!listIdentityFields(existing.getSpec()).equals(listIdentityFields(spec))) {
@@ -52,6 +52,11 @@ final class JobSubmission {
             .setSubmitMillis(state.getEntryMillis())
             .setUploads(collectUploads(spec));
     planStages(job);
+    if (checksModel
+        && !spec.getAlgorithm().isEmpty()
+        && job.getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_POINTS) {
+      job.setAwaitsModel(true).setAccepted(false);
+    }
     if (existing != null) {
       jobs.removeEndedJob(existing);
     }

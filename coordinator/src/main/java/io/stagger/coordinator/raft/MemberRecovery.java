@@ -20,7 +20,7 @@ final class MemberRecovery {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
 
-  /** The election timeouts for which even a forced member waits for its peers. */
+  /** The election timeouts for which a member waits for peers that it may do without. */
   private static final int FORCE_DELAY_TIMEOUTS = 5;
 
   private final RaftSettings settings;
@@ -52,10 +52,11 @@ final class MemberRecovery {
         long elapsedNanos = System.nanoTime() - startNanos;
         statuses.forEach(
             peer -> statusByNodeId.put(new PeerIdentity(peer.getPeerId()).getNodeId(), peer));
+        boolean mayOmitPeers =
+            settings.forceVote() || member.getGuard().coversOneOldDisk(statusByNodeId.size());
         member
             .getGuard()
-            .compareLogs(
-                statusByNodeId.values(), settings.forceVote() && elapsedNanos > forceDelayNanos);
+            .compareLogs(statusByNodeId.values(), mayOmitPeers && elapsedNanos > forceDelayNanos);
         Optional<PeerStatus> leader = statuses.stream().filter(PeerStatus::getLeader).findAny();
         boolean confirmed =
             member.getLeaderTerm() != 0

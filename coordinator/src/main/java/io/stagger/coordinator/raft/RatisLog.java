@@ -14,9 +14,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.exceptions.ResourceUnavailableException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -182,13 +184,35 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     () -> onReply.accept(reply.getMessage().getContent().toByteArray()));
                 return;
               }
-              var exception =
-                  new StaggerException(
+              StaggerException exception =
+                  describeFailure(
+                      settings.nodeId(),
                       failureCode,
-                      "coordinator %s lost its majority".formatted(settings.nodeId()),
                       failure == null ? reply.getException() : failure);
               eventLoop.execute(() -> onFailure.accept(exception));
             });
+  }
+
+  static StaggerException describeFailure(
+      String nodeId, ErrorCode failureCode, @Nullable Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      // Ratis applies this limit before it appends the entry.
+      if (cause instanceof ResourceUnavailableException) {
+        return new StaggerException(
+            ErrorCode.UNAVAILABLE,
+            "coordinator %s has too many pending log entries".formatted(nodeId),
+            failure);
+      }
+      if (cause instanceof TimeoutException) {
+        return new StaggerException(
+            failureCode,
+            "coordinator %s got no reply from its log within %d s"
+                .formatted(nodeId, REQUEST_TIMEOUT.toSeconds()),
+            failure);
+      }
+    }
+    return new StaggerException(
+        failureCode, "coordinator %s lost its majority".formatted(nodeId), failure);
   }
 
   private void rejectRequest(ErrorCode code, String message, Consumer<Throwable> onFailure) {

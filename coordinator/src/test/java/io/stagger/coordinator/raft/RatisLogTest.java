@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -13,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
+import org.apache.ratis.protocol.exceptions.ResourceUnavailableException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,6 +114,41 @@ class RatisLogTest {
     cluster.assertNoLeaderAppears();
     cluster.startMember(0);
     cluster.waitUntilAllHold("first", "second");
+  }
+
+  @Test
+  void fourOfFiveMembersCoverAnAbsentAndAnOldDiskButThreeDoNot(@TempDir Path root)
+      throws IOException {
+    cluster = new RaftCluster(root, 5);
+    cluster.commitEntry("first");
+    cluster.waitUntilAllHold("first");
+    Path oldDisk = cluster.copyDisk(2);
+    cluster.stopMember(3);
+    cluster.stopMember(4);
+    cluster.commitEntry("second");
+    cluster.stopAll();
+    cluster.restoreDisk(2, oldDisk);
+
+    for (int member = 2; member < 5; member++) {
+      cluster.startMember(member);
+    }
+    cluster.assertNoLeaderAppears();
+    cluster.startMember(1);
+
+    cluster.commitEntry("third");
+    cluster.waitUntilAllHold("first", "second", "third");
+  }
+
+  @Test
+  void backPressureIsNotReportedAsALostMajority() {
+    StaggerException failure =
+        RatisLog.describeFailure(
+            "node-0",
+            ErrorCode.OUTCOME_UNKNOWN,
+            new CompletionException(new ResourceUnavailableException("pending writes")));
+
+    assertThat(failure).hasMessageContaining("too many pending log entries");
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test

@@ -87,7 +87,9 @@ public final class StagedOutput implements AutoCloseable {
   public void checkNoAddedFiles() {
     try {
       for (String name : staging.listUnstagedFiles()) {
-        if (!name.equals(JOB_FILE) && !PART_NAME.matcher(name).matches()) {
+        if (!name.equals(JOB_FILE)
+            && !name.equals(OutputGenerations.FILE_NAME)
+            && !PART_NAME.matcher(name).matches()) {
           throw StaggerException.invalidInput(
               "the output %s has the file %s, which is not part of the result; move it, or pass --overwrite"
                   .formatted(location, name));

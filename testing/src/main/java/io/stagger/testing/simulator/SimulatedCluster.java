@@ -189,6 +189,7 @@ final class SimulatedCluster {
     private final String nodeId;
     private final Set<String> damagedFiles = new HashSet<>();
     private final Set<String> corruptedUnsyncedFiles = new HashSet<>();
+    private long memoryBytes = shape.workerMemoryBytes();
     private SimulatedDisk disk = new SimulatedDisk();
 
     WorkerSlot(String host, int index) {
@@ -205,6 +206,11 @@ final class SimulatedCluster {
             .forEach(damagedFiles::add);
         corruptedUnsyncedFiles.retainAll(disk.listFiles());
       }
+    }
+
+    /** Applies from the next start. */
+    void setMemoryBytes(long byteCount) {
+      memoryBytes = byteCount;
     }
 
     SimulatedDisk getDisk() {
@@ -277,7 +283,7 @@ final class SimulatedCluster {
               .toList();
       new WorkerNode(
               environment,
-              new WorkerSettings(nodeId, getHost(), shape.workerMemoryBytes(), addresses),
+              new WorkerSettings(nodeId, getHost(), memoryBytes, addresses),
               StageFactory::createStage,
               _ -> loop.kill())
           .start();

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AbsentHostScenarioTest extends CoordinatorScenario {
   @Test
@@ -83,7 +84,8 @@ class AbsentHostScenarioTest extends CoordinatorScenario {
   @Test
   void aJobThatFitsOnlyWithAPausedWorkerWaitsForIt() throws IOException {
     long inputBytes = Files.size(Path.of(workload.createSpec().getInput().getLocation()));
-    startCluster(4, inputBytes * 6 / 10);
+    // Three workers hold the job, and the fourth is the room for a lost one.
+    startCluster(4, inputBytes * 8 / 10);
     cluster.listWorkers().get(3).getProcess().pause();
     String jobId = submitJob(workload.createSpec());
 
@@ -194,6 +196,45 @@ class AbsentHostScenarioTest extends CoordinatorScenario {
             ClusterState.fromSnapshot(state.toSnapshot()).toSnapshot().getOutputPathHashesList());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOutputIsReplacedWithoutAHostThatDeletesItsStalePartsOnReturn(
+      boolean isKilled, @TempDir Path directory) throws IOException {
+    startCluster(4, 1L << 32);
+    var disks = new MachineLocalDirectory(directory, cluster);
+    Path output = disks.getPath().resolve("out");
+    JobView job = awaitEnd(submitJob(workload.createSpec()));
+    awaitEnd(submitExportOnWorkers(job, output));
+    WorkerSlot absent = cluster.listWorkers().get(3);
+    if (isKilled) {
+      absent.losePower();
+    } else {
+      absent.getProcess().pause();
+    }
+
+    assertThat(awaitEnd(submitExportOnWorkers(job, output)).hasFailure()).isFalse();
+    assertThat(disks.mountHost("host-3").resolve("out")).exists();
+    if (isKilled) {
+      absent.startIfStopped();
+    } else {
+      absent.getProcess().resume();
+    }
+    simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(disks.mountHost("host-3")).isEmptyDirectory();
+    List<String> rows = new ArrayList<>();
+    for (int host = 0; host < 3; host++) {
+      try (Stream<Path> paths = Files.walk(disks.mountHost("host-" + host))) {
+        for (Path part : paths.filter(path -> path.toString().endsWith(".tsv")).toList()) {
+          rows.addAll(Files.readAllLines(part));
+        }
+      }
+    }
+    assertThat(rows)
+        .doesNotHaveDuplicates()
+        .hasSize((int) job.getSummary().getMetricsOrThrow("vertexCount"));
+  }
+
   private String submitExportOnWorkers(JobView job, Path output) {
     return submitJob(
         JobSpec.newBuilder()
@@ -201,6 +242,8 @@ class AbsentHostScenarioTest extends CoordinatorScenario {
                 ExportSpec.newBuilder()
                     .setSourceJobId(job.getId())
                     .setLocation(output.toString())
+                    .putOptions(ExportOptions.OVERWRITE, "true")
+                    .putOptions(ExportOptions.JOB_JSON, "{\"globalRounds\": 1}")
                     .putOptions(ExportOptions.ON_WORKERS, "true")));
   }
 

@@ -27,6 +27,9 @@ final class Link {
     void removeLink(Key key);
 
     void reportExit(Peer peer);
+
+    /** The port of {@code peer} refuses connections, because of an exit or of a firewall. */
+    void reportRefusal(Key key, Peer peer);
   }
 
   private final Key key;
@@ -68,6 +71,10 @@ final class Link {
     } else {
       connection.scheduleFlush();
     }
+  }
+
+  boolean isConnectedTo(Peer peer) {
+    return connection != null && connection.getPeer().incarnation() == peer.incarnation();
   }
 
   long getQueuedBytes(Connection caller) {
@@ -135,7 +142,7 @@ final class Link {
     }
     owner.removeLink(key);
     if (isRefused && lastPeer != null) {
-      owner.reportExit(lastPeer);
+      owner.reportRefusal(key, lastPeer);
     }
   }
 

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  * both sides send over it. Closing the event loop closes the network.
  */
 public final class NettyNetwork implements Network {
+
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -42,6 +43,9 @@ public final class NettyNetwork implements Network {
 
   /** Each job uses other peers, so connections that never closed would grow to a full mesh. */
   private Duration idleTimeout = Duration.ofSeconds(60);
+
+  /** A live peer behind a firewall reopens its control connection within this time. */
+  private Duration reconnectTimeout = Duration.ofMillis(200);
 
   private NettyNetwork(
       NettyEventLoop eventLoop,
@@ -79,6 +83,10 @@ public final class NettyNetwork implements Network {
   /** Applies to the connections that open from now on. Call it on the event loop. */
   void setIdleTimeout(Duration timeout) {
     idleTimeout = timeout;
+  }
+
+  void setReconnectTimeout(Duration timeout) {
+    reconnectTimeout = timeout;
   }
 
   int getLinkCount() {
@@ -179,6 +187,18 @@ public final class NettyNetwork implements Network {
                   getLink(key).handleConnectFailure(SessionFactory.isRefusal(handshake.cause()));
                 }
               }));
+    }
+
+    @Override
+    public void reportRefusal(Link.Key key, Peer peer) {
+      eventLoop.schedule(
+          reconnectTimeout,
+          () -> {
+            Link control = links.get(new Link.Key(key.host(), key.port(), Service.CONTROL));
+            if (control == null || !control.isConnectedTo(peer)) {
+              reportExit(peer);
+            }
+          });
     }
 
     @Override

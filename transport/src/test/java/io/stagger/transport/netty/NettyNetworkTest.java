@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
@@ -188,6 +189,23 @@ class NettyNetworkTest {
     }
     assertThat(sender.exitedPeers).isEmpty();
     assertThat(receiver.exitedPeers).isEmpty();
+  }
+
+  @Test
+  void reportsNoExitOfAPeerThatReconnectsWhileItsPortRefuses() throws Exception {
+    try (var refusingPort = new Socket()) {
+      refusingPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      try (var proxy = new RecordingProxy(receiver.peer.port(), Long.MAX_VALUE);
+          var firewalled = new TestNode(credentials, 0, refusingPort.getLocalPort())) {
+        var target = new Peer("127.0.0.1", proxy.getPort(), Peer.ANY_INCARNATION);
+        receiver.eventLoop.execute(
+            () -> receiver.network.setReconnectTimeout(Duration.ofSeconds(2)));
+        firewalled.sendMessage(target, 1);
+        receiver.takeMessage();
+        proxy.closeConnections();
+        assertThat(receiver.exitedPeers.poll(3, TimeUnit.SECONDS)).isNull();
+      }
+    }
   }
 
   @Test

@@ -25,8 +25,12 @@ final class TestNode implements AutoCloseable {
   final Peer peer;
 
   TestNode(ClusterCredentials credentials, int port) throws IOException {
+    this(credentials, port, 0);
+  }
+
+  TestNode(ClusterCredentials credentials, int port, int advertisedPort) throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-    network = NettyNetwork.bind(eventLoop, credentials, address, "127.0.0.1", 0);
+    network = NettyNetwork.bind(eventLoop, credentials, address, "127.0.0.1", advertisedPort);
     peer = network.getLocalPeer();
     eventLoop.execute(() -> {
       network.setExitListener(exitedPeers::add);

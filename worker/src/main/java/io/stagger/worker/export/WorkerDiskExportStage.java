@@ -24,10 +24,9 @@ import java.util.List;
  * has committed a checkpoint. That checkpoint lets a later attempt replace what this one has
  * published.
  *
- * <p>A host without a member would keep its part of an earlier output beside the new one. So
- * nothing is published over an earlier output until every host has a member, unless the hosts share
- * one directory. The coordinators remember the paths of earlier outputs, of which the other hosts
- * may have deleted their parts.
+ * <p>A host without a member keeps its part of an earlier output, and deletes it when it returns
+ * and learns of the newer generation. It cannot do so for an output without a generation, so
+ * replacing one of those needs every host, unless the hosts share one directory.
  */
 final class WorkerDiskExportStage implements Stage {
 
@@ -153,7 +152,8 @@ final class WorkerDiskExportStage implements Stage {
             ? assignment.getCheckpoint().getNeedsAllHosts()
             : (written.getReplacesOutput()
                 || assignment.getOutputPathHashesList().contains(pathHash));
-    boolean needsAllHosts = replacesOutput && !isShared;
+    boolean needsAllHosts =
+        replacesOutput && !isShared && !assignment.getPublishedPathHashesList().contains(pathHash);
     if (needsAllHosts && assignment.getAbsentHostsCount() > 0) {
       throw new AbsentHostsException(
           "replacing %s needs every machine, unlike a new output path"
@@ -162,7 +162,7 @@ final class WorkerDiskExportStage implements Stage {
     }
     context.commit(
         CommitKind.COMMIT_KIND_CHECKPOINT,
-        Manifest.newBuilder().setNeedsAllHosts(needsAllHosts).setOutputPathHash(pathHash).build(),
+        createManifest().setNeedsAllHosts(needsAllHosts).build(),
         isCommitted -> {
           if (isCommitted) {
             publishOutput();
@@ -190,7 +190,7 @@ final class WorkerDiskExportStage implements Stage {
     }
     if (member == MemberTree.ROOT) {
       context.commit(
-          CommitKind.COMMIT_KIND_FINAL, Manifest.newBuilder().setSequence(1).build(), _ -> {});
+          CommitKind.COMMIT_KIND_FINAL, createManifest().setSequence(1).build(), _ -> {});
     } else {
       sendMessage(tree.getParent(member), ExportMessage.Kind.KIND_PUBLISHED);
     }
@@ -198,5 +198,9 @@ final class WorkerDiskExportStage implements Stage {
 
   private void sendMessage(int receiver, ExportMessage.Kind kind) {
     context.send(receiver, ExportMessage.newBuilder().setKind(kind).build());
+  }
+
+  private Manifest.Builder createManifest() {
+    return Manifest.newBuilder().setOutputPathHash(pathHash).setHasOutputGeneration(true);
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ExportOptions;
+import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.transport.proto.StageAssignment;
 import java.io.File;
@@ -61,6 +62,7 @@ final class WorkerOutput implements AutoCloseable {
             tokenPrefix + assignment.getAttemptId());
     if (staged.isCreator()) {
       ownedOutput = staged;
+      OutputGenerations.writeGeneration(files, staged, assignment.getAttemptId());
       deleteEarlierAttempts(Path.of(staged.getStagingLocation()).resolveSibling(""), tokenPrefix);
     }
     if (options.retry()) {

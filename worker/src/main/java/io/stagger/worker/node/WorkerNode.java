@@ -3,6 +3,7 @@ package io.stagger.worker.node;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
+import io.stagger.formats.output.OutputGenerations;
 import io.stagger.transport.AssignmentTree;
 import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
@@ -15,6 +16,7 @@ import io.stagger.transport.proto.Heartbeat;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.LocateRequest;
 import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
@@ -49,6 +51,7 @@ public final class WorkerNode {
   private final AttemptTable attempts;
   private Directive directive = Directive.getDefaultInstance();
   private long heartbeatCount;
+  private long outputVersion;
 
   /**
    * Creates a worker, which does nothing until {@link #start}.
@@ -103,6 +106,7 @@ public final class WorkerNode {
             .setSequence(++heartbeatCount)
             .setTerm(directive.getTerm())
             .setProbe(directive.getProbe())
+            .setOutputVersion(outputVersion)
             .setFreeDiskBytes(environment.store().getFreeBytes())
             .addAllAttempts(attempts.takeReports())
             .addAllLostBlocks(maintenance.listLostBlocks());
@@ -133,6 +137,7 @@ public final class WorkerNode {
     leader.recordContact(sender, received.getTerm());
     switch (received.getMembership()) {
       case MEMBERSHIP_REGISTERED -> {
+        received.getPublishedOutputsList().reversed().forEach(this::deleteStaleOutput);
         if (attempts.applyDirective(received) || received.getReplyRequested()) {
           sendHeartbeat();
         }
@@ -143,6 +148,23 @@ public final class WorkerNode {
           onFatalError.accept(
               new IllegalStateException(
                   "another process has registered as worker " + settings.nodeId()));
+    }
+  }
+
+  private void deleteStaleOutput(PublishedOutput output) {
+    if (output.getVersion() > outputVersion) {
+      outputVersion = output.getVersion();
+      environment
+          .blockingPool()
+          .submit(
+              () ->
+                  OutputGenerations.deleteIfStale(
+                      environment.files(),
+                      output.getLocation(),
+                      output.getFirstGeneration(),
+                      output.getGeneration()),
+              _ -> {},
+              cause -> LOG.warn("cannot delete the stale output {}", output.getLocation(), cause));
     }
   }
 

@@ -1,0 +1,80 @@
+package io.stagger.coordinator.metadata;
+
+import io.stagger.coordinator.proto.Snapshot;
+import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.CommitRequest;
+import io.stagger.transport.proto.PublishedOutput;
+import io.stagger.transport.proto.StageAssignment;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The outputs that exports have written to the hosts' own disks. */
+public final class OutputTable {
+  /** Replacing an output that is older than these needs every host. */
+  private static final int MAX_OUTPUTS = 1_000;
+
+  private final Set<Long> pathHashes = new TreeSet<>();
+
+  /** Those that have a version are in the order of their versions. */
+  private final SequencedMap<Long, PublishedOutput> outputsByPathHash = new LinkedHashMap<>();
+
+  /** Lists the outputs that were published after the state version {@code version}. */
+  public List<PublishedOutput> listPublishedAfter(long version) {
+    return outputsByPathHash.sequencedValues().reversed().stream()
+        .filter(output -> output.getVersion() > 0)
+        .takeWhile(output -> output.getVersion() > version)
+        .toList();
+  }
+
+  void recordCommit(JobStage stage, CommitRequest request, long version) {
+    long pathHash = request.getManifest().getOutputPathHash();
+    pathHashes.add(pathHash);
+    if (!request.getManifest().getHasOutputGeneration()) {
+      return;
+    }
+    PublishedOutput output =
+        outputsByPathHash.computeIfAbsent(
+            pathHash,
+            _ ->
+                PublishedOutput.newBuilder()
+                    .setPathHash(pathHash)
+                    .setFirstGeneration(stage.getAttemptId())
+                    .build());
+    if (request.getKind() == CommitKind.COMMIT_KIND_FINAL) {
+      outputsByPathHash.putLast(
+          pathHash,
+          output.toBuilder()
+              .setLocation(stage.job().getSpec().getExport().getLocation())
+              .setGeneration(stage.getAttemptId())
+              .setVersion(version)
+              .build());
+    }
+    if (outputsByPathHash.size() > MAX_OUTPUTS) {
+      outputsByPathHash.pollFirstEntry();
+    }
+  }
+
+  void addToAssignment(StageAssignment.Builder assignment) {
+    listPublishedAfter(0)
+        .forEach(output -> assignment.addPublishedPathHashes(output.getPathHash()));
+    if (assignment.getAbsentHostsCount() > 0) {
+      assignment.addAllOutputPathHashes(pathHashes);
+    }
+  }
+
+  Snapshot.Builder addToSnapshot(Snapshot.Builder snapshot) {
+    return snapshot
+        .addAllOutputPathHashes(pathHashes)
+        .addAllPublishedOutputs(outputsByPathHash.values());
+  }
+
+  void restoreSnapshot(Snapshot snapshot) {
+    pathHashes.addAll(snapshot.getOutputPathHashesList());
+    snapshot
+        .getPublishedOutputsList()
+        .forEach(output -> outputsByPathHash.put(output.getPathHash(), output));
+  }
+}
