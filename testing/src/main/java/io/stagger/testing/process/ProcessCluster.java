@@ -90,8 +90,25 @@ public final class ProcessCluster implements AutoCloseable {
   /** Starts those of {@code nodes} that are down. */
   public void startNodes(List<Node> nodes) throws Exception {
     for (Node node : nodes) {
-      VirtualNetwork.callOnHost(node, () -> launcher.startNodes(List.of(node)));
+      VirtualNetwork.callOnHost(
+          node,
+          () -> {
+            if (VirtualNetwork.isIsolated()) {
+              Shell.runScript(
+                  "mkdir -p \"$@\"; mount --bind \"$@\"", getLocalDisk(node), getLocalMountPoint());
+            }
+            return launcher.startNodes(List.of(node));
+          });
     }
+  }
+
+  /** Returns the path at which each isolated node sees its own {@link #getLocalDisk}. */
+  public Path getLocalMountPoint() {
+    return directory.path().resolveSibling("machine-local").toAbsolutePath();
+  }
+
+  public Path getLocalDisk(Node node) {
+    return node.directory().resolve("machine-local");
   }
 
   /** Sends SIGKILL. Closing the result starts the nodes again. */

@@ -28,6 +28,7 @@ public final class VirtualNetwork {
   /** The address of this process, and so of the clients. */
   private static final String ROUTER_ADDRESS = "192.0.2.1";
 
+  private static final int CLONE_NEWNS = 0x20000;
   private static final AtomicInteger TABLE_COUNT = new AtomicInteger();
 
   private VirtualNetwork() {}
@@ -139,7 +140,8 @@ public final class VirtualNetwork {
   }
 
   /**
-   * Runs {@code action} on a thread whose child processes inherit the namespace of {@code node}.
+   * Runs {@code action} on a thread whose child processes inherit the network namespace of {@code
+   * node}, and a new mount namespace.
    */
   static <T> T callOnHost(Node node, Callable<T> action) throws Exception {
     FutureTask<T> task =
@@ -162,11 +164,12 @@ public final class VirtualNetwork {
                   .invoke(arena.allocateFrom(file.toString()), 0);
       result = (int) findFunction("setns", JAVA_INT, JAVA_INT).invoke(descriptor, 0);
       findFunction("close", JAVA_INT).invoke(descriptor);
+      result |= (int) findFunction("unshare", JAVA_INT).invoke(CLONE_NEWNS);
     } catch (Throwable e) {
       throw new IOException("cannot call setns for " + file, e);
     }
     if (result != 0) {
-      throw new IOException("setns failed for " + file);
+      throw new IOException("setns or unshare failed for " + file);
     }
   }
 

@@ -2,18 +2,22 @@ package io.stagger.testing.promises;
 
 import io.stagger.api.StaggerException;
 import io.stagger.cli.console.CommandRunner;
+import io.stagger.client.model.ClusterStatus;
 import io.stagger.testing.process.ProcessCluster;
 import io.stagger.testing.process.S3Server;
+import io.stagger.testing.process.VirtualNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -79,6 +83,15 @@ public final class CheckPromisesMain implements Callable<Integer> {
       description = "Also use S3, and inject its outages. Needs SeaweedFS's weed on the PATH.")
   boolean usesS3;
 
+  @Option(
+      names = "--large",
+      paramLabel = "WORKLOAD",
+      description = "Run this LARGE_ workload at 70 to 95%% of the size that the cluster admits.")
+  @Nullable Workload largeWorkload;
+
+  @Option(names = "--worker-mib", description = "The memory of each worker.")
+  int workerMebibytes = 600;
+
   private CheckPromisesMain() {}
 
   public static void main(String[] arguments) {
@@ -92,7 +105,12 @@ public final class CheckPromisesMain implements Callable<Integer> {
         S3Server s3Server = usesS3 ? new S3Server(directory.resolve("s3")) : null) {
       cluster
           .getDirectory()
-          .updateMachineSettings(Map.of("worker-threads", Integer.toString(workerThreadCount)));
+          .updateMachineSettings(
+              Map.of(
+                  "worker-threads",
+                  Integer.toString(workerThreadCount),
+                  "worker-memory",
+                  workerMebibytes + "m"));
       cluster.startNodes(cluster.listNodes());
       cluster.waitUntilHealthy();
       Recorder recorder = startRecording(cluster.getDirectory().path());
@@ -100,10 +118,22 @@ public final class CheckPromisesMain implements Callable<Integer> {
         s3Server.createBucket();
         recorder.uploadInputs(s3Server);
       }
-      try (var load = new ClientLoad(recorder, seed, clientCount, true)) {
+      var shards = new LocalShards(cluster, recorder.getInputs());
+      if (VirtualNetwork.isIsolated()) {
+        shards.distributeFiles(cluster.getWorkers());
+        recorder.setShards(shards);
+      }
+      try (var load =
+          largeWorkload == null
+              ? new ClientLoad(recorder, seed, clientCount, true)
+              : new ClientLoad(recorder, seed, largeWorkload)) {
         new FaultSchedule(cluster, recorder, seed, coordinatorsOnly).injectFaults(faultCount, load);
       } catch (ExecutionException | TimeoutException e) {
         recorder.getHistory().appendFailure(e.toString());
+        return finishRecording(recorder);
+      }
+      if (VirtualNetwork.isIsolated()) {
+        shards.checkLostMachine(recorder);
       }
       return finishRecording(recorder);
     }
@@ -143,7 +173,10 @@ public final class CheckPromisesMain implements Callable<Integer> {
           "--directory %s already has a history".formatted(directory));
     }
     var recorder = new Recorder(clusterDirectory, directory, seed, CENTROID_COUNT);
-    recorder.importDatasets(List.of(Workload.values()));
+    if (largeWorkload != null) {
+      importLargeInput(recorder, largeWorkload);
+    }
+    recorder.importDatasets(largeWorkload == null ? Workload.SMALL : Workload.NIGHTLY);
     recorder.runFaultFreeJob();
     System.err.printf("Recording seed %d in %s%n", seed, directory);
     return recorder;
@@ -152,5 +185,19 @@ public final class CheckPromisesMain implements Callable<Integer> {
   private static int finishRecording(Recorder recorder) throws Exception {
     FinalPhase.rereadResults(recorder);
     return HistoryReport.printReport(recorder.getHistory());
+  }
+
+  private void importLargeInput(Recorder recorder, Workload workload) throws IOException {
+    long memoryBytes =
+        recorder.getClient().getCluster().workers().stream()
+            .mapToLong(ClusterStatus.Worker::memoryBytes)
+            .sum();
+    int admittedRowCount =
+        LargeInputs.findAdmittedRowCount(
+            recorder.getClient(), directory.resolve("probe"), workload, memoryBytes);
+    double share = new SplittableRandom(seed).nextDouble(0.7, 0.95);
+    System.err.printf("Using %.0f%% of that%n", 100 * share);
+    recorder.getInputs().setLargeRowCount((int) (share * admittedRowCount));
+    recorder.importDatasets(List.of(workload));
   }
 }

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Concurrent clients, each of which submits a job, follows it and reads results, until closed. */
 final class ClientLoad implements AutoCloseable {
@@ -36,26 +37,50 @@ final class ClientLoad implements AutoCloseable {
    * @param sharesFileSystem whether the recorder can read what workers write to their own disks
    */
   ClientLoad(Recorder recorder, long seed, int clientCount, boolean sharesFileSystem) {
+    this(recorder, seed, listProfiles(recorder, clientCount, sharesFileSystem));
+  }
+
+  /** Starts one client of {@code largeWorkload}, and one of small jobs that compete with it. */
+  ClientLoad(Recorder recorder, long seed, Workload largeWorkload) {
+    this(
+        recorder,
+        seed,
+        Stream.of(List.of(largeWorkload), Workload.NIGHTLY)
+            .map(workloads ->
+                new Profile(
+                    workloads, List.of(JobPlan.Source.FILES, JobPlan.Source.DATASET), false, false))
+            .toList());
+  }
+
+  private ClientLoad(Recorder recorder, long seed, List<Profile> profiles) {
     this.recorder = recorder;
     var seeds = new SplittableRandom(seed);
+    for (int i = 0; i < profiles.size(); i++) {
+      Profile profile = profiles.get(i);
+      String name = "seed%d-client%d".formatted(seed, i);
+      RandomGenerator random = seeds.split();
+      Thread.ofPlatform().daemon().name(name).start(() -> runClient(name, profile, random));
+    }
+  }
+
+  private static List<Profile> listProfiles(
+      Recorder recorder, int clientCount, boolean sharesFileSystem) {
     List<JobPlan.Source> sources = JobPlan.Source.WITHOUT_S3;
     List<Workload> nightly = new ArrayList<>(Workload.NIGHTLY);
     nightly.add(Workload.KMEANS_PANEL_BOUNDS);
     List<Profile> profiles =
         new ArrayList<>(
             Collections.nCopies(clientCount, new Profile(nightly, sources, false, false)));
-    profiles.add(new Profile(List.of(Workload.values()), sources, true, sharesFileSystem));
+    profiles.add(new Profile(Workload.SMALL, sources, true, sharesFileSystem));
     profiles.add(new Profile(Workload.USER_JARS, sources, false, false));
     profiles.add(new Profile(Workload.IMPORT_VARIANTS, sources, false, false));
     if (recorder.findS3Server().isPresent()) {
       profiles.add(new Profile(Workload.ON_S3, List.of(JobPlan.Source.S3), false, false));
     }
-    for (int index = 0; index < profiles.size(); index++) {
-      Profile profile = profiles.get(index);
-      String name = "seed%d-client%d".formatted(seed, index);
-      RandomGenerator random = seeds.split();
-      Thread.ofPlatform().daemon().name(name).start(() -> runClient(name, profile, random));
+    if (recorder.findShards().isPresent()) {
+      profiles.add(new Profile(Workload.NIGHTLY, List.of(JobPlan.Source.SHARDS), false, false));
     }
+    return profiles;
   }
 
   static <T> T chooseElement(List<T> elements, RandomGenerator random) {

@@ -3,6 +3,7 @@ package io.stagger.testing.promises;
 import io.stagger.client.JobInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,8 @@ final class InputCatalog {
   private final int centroidCount;
   private final Map<Workload, WorkloadInput> inputs = new ConcurrentHashMap<>();
 
+  private volatile int largeRowCount;
+
   InputCatalog(Path root, long seed, int centroidCount) {
     this.root = root;
     this.seed = seed;
@@ -24,6 +27,11 @@ final class InputCatalog {
 
   WorkloadInput getInput(Workload workload) {
     return inputs.computeIfAbsent(workload, this::createInput);
+  }
+
+  /** Sets the size of the large workloads, before their first use. */
+  void setLargeRowCount(int rowCount) {
+    largeRowCount = rowCount;
   }
 
   JobInput getJobInput(Workload workload) {
@@ -41,10 +49,24 @@ final class InputCatalog {
   private WorkloadInput createInput(Workload workload) {
     Path path = getDirectory(workload);
     try {
+      if (workload.isLarge() && !Files.exists(path)) {
+        LargeInputs.writeFiles(path, workload, largeRowCount, seed);
+      }
       return switch (workload) {
-        case PAGERANK_WEB, PAGERANK_HASHED, PAGERANK_TELEPORT, PAGERANK_USER_JAR, PAGERANK_URLS ->
+        case LARGE_KMEANS -> new KMeansInput(path, workload, seed, LargeInputs.CENTROID_COUNT);
+        case LARGE_UNIFORM,
+            LARGE_SPARSE,
+            LARGE_WEB,
+            LARGE_HASHED,
+            PAGERANK_WEB,
+            PAGERANK_HASHED,
+            PAGERANK_TELEPORT,
+            PAGERANK_USER_JAR,
+            PAGERANK_URLS ->
             new PageRankInput(path, workload, seed);
         case KMEANS_INIT,
+            KMEANS_COSINE,
+            KMEANS_IDS,
             KMEANS_SEEDED,
             KMEANS_USER_JAR,
             KMEANS_PARQUET,

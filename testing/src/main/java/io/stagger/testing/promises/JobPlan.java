@@ -11,6 +11,8 @@ public record JobPlan(String key, Workload workload, Sync sync, Source source) {
     FILES,
     UPLOAD,
     DATASET,
+    /** Each worker has some of the files on a disk of its own. */
+    SHARDS,
     /** The input is on S3, and results are exported there. */
     S3;
 

@@ -1,5 +1,7 @@
 package io.stagger.testing.promises;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stagger.api.result.ResultValues;
 import io.stagger.client.JobRequest;
 import io.stagger.client.model.InputKind;
@@ -12,6 +14,7 @@ import io.stagger.generator.points.PointGenerator;
 import io.stagger.generator.points.PointShape;
 import io.stagger.reference.kmeans.KMeansVerifier;
 import io.stagger.reference.kmeans.LloydReference;
+import io.stagger.reference.kmeans.ReferenceMetric;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -38,6 +41,8 @@ final class KMeansInput implements WorkloadInput {
 
   private final float[][] points;
   private final Workload workload;
+  private final List<String> ids = new ArrayList<>();
+  private final ReferenceMetric metric;
   private final boolean seeded;
   private final int centroidCount;
   private final List<float[][]> expectedCentroidsByRound = new ArrayList<>();
@@ -47,6 +52,8 @@ final class KMeansInput implements WorkloadInput {
     this.workload = workload;
     seeded = workload == Workload.KMEANS_SEEDED;
     this.centroidCount = centroidCount;
+    metric =
+        workload == Workload.KMEANS_COSINE ? ReferenceMetric.COSINE : ReferenceMetric.EUCLIDEAN;
     if (!Files.exists(directory)) {
       boolean usesPanelBounds = workload == Workload.KMEANS_PANEL_BOUNDS;
       new PointGenerator(
@@ -55,13 +62,19 @@ final class KMeansInput implements WorkloadInput {
               usesPanelBounds ? 64 : 32,
               seed)
           .writeShard(directory, PART_COUNT, 0, 1);
-      if (workload == Workload.KMEANS_PARQUET) {
+      if (workload == Workload.KMEANS_IDS) {
+        for (InputFile file : WorkloadInput.listFiles(directory)) {
+          convertToTextWithIds(Path.of(file.name()));
+        }
+      } else if (workload == Workload.KMEANS_PARQUET) {
         for (InputFile file : WorkloadInput.listFiles(directory)) {
           ParquetFiles.convertPoints(Path.of(file.name()));
         }
       }
     }
-    points = readRows(directory);
+    points =
+        KMeansVerifier.readPoints(
+            WorkloadInput.listFiles(directory), ReadOptions.parse(workload.getInputOptions()), ids);
     if (!seeded) {
       expectedCentroidsByRound.add(Arrays.copyOf(points, centroidCount));
     }
@@ -78,6 +91,9 @@ final class KMeansInput implements WorkloadInput {
     if (workload == Workload.KMEANS_SMALL_SPLITS) {
       request.putTuning("split-bytes", 32);
     }
+    if (workload == Workload.KMEANS_COSINE) {
+      request.putParameter("metric", "cosine");
+    }
     if (seeded) {
       return request.putParameter("seed", 1);
     }
@@ -92,7 +108,11 @@ final class KMeansInput implements WorkloadInput {
       Path directory, JobStatus job, MessageDigest digest) throws IOException {
     for (String name : List.of("centroids", "assignments", "initial-centroids", "cluster-sizes")) {
       Path file = directory.resolve(name + ".npy");
-      if (Files.isDirectory(directory.resolve(name))) {
+      if (name.equals("assignments") && !ids.isEmpty()) {
+        TableRows.read(directory.resolve(name))
+            .lines()
+            .forEach(line -> digest.update(line.getBytes(UTF_8)));
+      } else if (Files.isDirectory(directory.resolve(name))) {
         concatenateSlices(directory.resolve(name)).write(file);
       }
       if (Files.exists(file)) {
@@ -116,7 +136,12 @@ final class KMeansInput implements WorkloadInput {
     if (report == null) {
       report =
           KMeansVerifier.verifyResult(
-              points, seeded ? null : expectedCentroidsByRound.getFirst(), MAX_ROUNDS, directory);
+              points,
+              ids,
+              seeded ? null : expectedCentroidsByRound.getFirst(),
+              MAX_ROUNDS,
+              metric,
+              directory);
       reportsByDigest.put(hash, report);
     }
     return report.wrongCentroidCount() + report.wrongLabelCount() + report.foreignSeedCount();
@@ -124,8 +149,13 @@ final class KMeansInput implements WorkloadInput {
 
   private long countWrongCentroids(Path directory, int round) {
     while (expectedCentroidsByRound.size() <= round) {
+      float[][] previous = expectedCentroidsByRound.getLast();
       expectedCentroidsByRound.add(
-          LloydReference.computeClustering(points, expectedCentroidsByRound.getLast(), 1)
+          LloydReference.computeClustering(
+                  metric.prepareRows(points),
+                  expectedCentroidsByRound.size() == 1 ? metric.prepareRows(previous) : previous,
+                  1,
+                  metric)
               .centroids());
     }
     float[][] expected = expectedCentroidsByRound.get(round);
@@ -155,5 +185,18 @@ final class KMeansInput implements WorkloadInput {
 
   private static float[][] readRows(Path path) {
     return KMeansVerifier.readPoints(WorkloadInput.listFiles(path), ReadOptions.DEFAULT);
+  }
+
+  private static void convertToTextWithIds(Path npyFile) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (float[] row : readRows(npyFile)) {
+      var line = new StringBuilder(npyFile.getFileName() + "/" + lines.size());
+      for (float value : row) {
+        line.append('\t').append(value);
+      }
+      lines.add(line.toString());
+    }
+    Files.write(Path.of(npyFile + ".tsv"), lines);
+    Files.delete(npyFile);
   }
 }

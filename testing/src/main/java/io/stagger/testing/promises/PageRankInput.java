@@ -69,7 +69,7 @@ final class PageRankInput implements WorkloadInput {
   public JobRequest createRequest() {
     JobRequest request =
         JobRequest.forAlgorithm("pagerank", InputKind.GRAPH).putParameter("tolerance", TOLERANCE);
-    if (workload != Workload.PAGERANK_USER_JAR) {
+    if (workload != Workload.PAGERANK_USER_JAR && !workload.isLarge()) {
       // At the default interval, so short a job would commit only its final round.
       request.putTuning("checkpoint-interval-millis", 0);
     }

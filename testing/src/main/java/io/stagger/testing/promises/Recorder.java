@@ -45,6 +45,7 @@ public final class Recorder {
   private final History history;
   private final InputCatalog inputs;
   private volatile @Nullable S3Server s3Server;
+  private volatile @Nullable LocalShards shards;
 
   /** Continues the history in {@code directory}, and generates missing inputs on first use. */
   public Recorder(Path clusterDirectory, Path directory, long seed, int centroidCount)
@@ -68,13 +69,26 @@ public final class Recorder {
 
   /** Copies every input to {@code server}, for plans whose source is {@code S3}. */
   void uploadInputs(S3Server server) throws IOException {
-    for (Workload workload : Workload.values()) {
+    for (Workload workload : Workload.SMALL) {
       inputs.getInput(workload);
       for (InputFile file : WorkloadInput.listFiles(inputs.getDirectory(workload))) {
         server.uploadFile(Path.of(file.name()), S3Server.BUCKET_URI + file.name());
       }
     }
     s3Server = server;
+  }
+
+  InputCatalog getInputs() {
+    return inputs;
+  }
+
+  /** Enables the plans whose source is {@code SHARDS}. */
+  void setShards(LocalShards distributed) {
+    shards = distributed;
+  }
+
+  Optional<LocalShards> findShards() {
+    return Optional.ofNullable(shards);
   }
 
   Optional<S3Server> findS3Server() {
@@ -123,6 +137,7 @@ public final class Recorder {
       case FILES -> request.setInput(inputs.getJobInput(plan.workload()));
       case UPLOAD ->
           request.setInput(inputs.getJobInput(plan.workload())).setUploadMode(UploadMode.ALWAYS);
+      case SHARDS -> request.setInput(findShards().orElseThrow().getJobInput(plan.workload()));
       case DATASET -> request.setDataset(inputs.getDatasetName(plan.workload()));
       case S3 ->
           request.setInput(

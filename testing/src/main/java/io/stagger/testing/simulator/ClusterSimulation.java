@@ -1,6 +1,7 @@
 package io.stagger.testing.simulator;
 
 import io.stagger.coordinator.core.ClusterService;
+import io.stagger.coordinator.core.CoordinatorSettings;
 import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
@@ -48,7 +49,11 @@ public final class ClusterSimulation {
   private final boolean usesPanelBounds;
   private final boolean hasTinySplits;
 
-  private ClusterSimulation(long seed) {
+  /** 0 if the seed draws the cluster and the tuning switches. */
+  private final int machineCount;
+
+  private ClusterSimulation(long seed, int machineCount) {
+    this.machineCount = machineCount;
     boolean isLarge = seed % 1000 >= 980;
     hasExport = seed % 1000 >= 700;
     hasStragglers = hasExport && !isLarge;
@@ -59,7 +64,13 @@ public final class ClusterSimulation {
     cluster =
         new SimulatedCluster(
             simulator,
-            isLarge ? SimulatedCluster.Shape::drawLargeShape : SimulatedCluster.Shape::drawShape,
+            machineCount > 0
+                ? _ ->
+                    new SimulatedCluster.Shape(
+                        CoordinatorSettings.DEFAULT, machineCount, machineCount, 3L << 30)
+                : isLarge
+                    ? SimulatedCluster.Shape::drawLargeShape
+                    : SimulatedCluster.Shape::drawShape,
             this::onLogEntry);
     invariants = new LogInvariants(cluster);
     faults = new FaultInjector(simulator, cluster);
@@ -72,14 +83,22 @@ public final class ClusterSimulation {
 
   /** Runs {@code seed} with input files in {@code directory}, and throws if an invariant breaks. */
   public static Outcome runSeed(long seed, Path directory) throws IOException {
-    return new ClusterSimulation(seed).run(directory);
+    return runSeed(seed, 0, directory);
+  }
+
+  /**
+   * Runs {@code seed} on {@code machineCount} machines, with the default design and larger inputs.
+   */
+  public static Outcome runSeed(long seed, int machineCount, Path directory) throws IOException {
+    return new ClusterSimulation(seed, machineCount).run(directory);
   }
 
   private Outcome run(Path directory) throws IOException {
     cluster.listNodes().forEach(NodeSlot::startIfStopped);
     simulator.runFor(Duration.ofMillis(200));
-    PageRankWorkload pageRank = new PageRankWorkload(directory, random);
-    KMeansWorkload kMeans = new KMeansWorkload(directory, random, usesPanelBounds);
+    PageRankWorkload pageRank = new PageRankWorkload(directory, random, 20 * machineCount);
+    KMeansWorkload kMeans =
+        new KMeansWorkload(directory, random, usesPanelBounds, 40 * machineCount);
     long uploadId = client.call(ClusterService::openUpload);
     BlockRef init =
         client.call(service -> service.uploadBlock(uploadId, kMeans.encodeInitialCentroids()));
@@ -137,6 +156,14 @@ public final class ClusterSimulation {
   }
 
   private JobSpec randomizeSpec(JobSpec.Builder spec) {
+    if (machineCount > 0) {
+      // These switches only let a small input reach every machine.
+      return spec.setIdempotencyKey(spec.getAlgorithm())
+          .putTuning("partitions-per-worker", "4")
+          .putTuning("split-bytes", "100")
+          .putTuning("min-slice-rows", "10")
+          .build();
+    }
     return spec.setIdempotencyKey(spec.getAlgorithm())
         .setSyncMode(
             random.nextInt(4) == 0 ? SyncMode.SYNC_MODE_BARRIER : SyncMode.SYNC_MODE_PARTIAL)

@@ -28,16 +28,17 @@ final class KMeansWorkload implements Workload {
   private final int maxRounds;
 
   KMeansWorkload(Path directory, RandomGenerator random) throws IOException {
-    this(directory, random, false);
+    this(directory, random, false, 0);
   }
 
   /** Panel bounds need 64 dimensions and 256 centroids. */
-  KMeansWorkload(Path directory, RandomGenerator random, boolean usesPanelBounds)
+  KMeansWorkload(
+      Path directory, RandomGenerator random, boolean usesPanelBounds, int extraPointCount)
       throws IOException {
     points =
         usesPanelBounds
             ? new float[random.nextInt(1_500, 3_000)][random.nextInt(64, 70)]
-            : new float[random.nextInt(50, 800)][random.nextInt(1, 20)];
+            : new float[extraPointCount + random.nextInt(50, 800)][random.nextInt(1, 20)];
     for (float[] point : points) {
       for (int dimension = 0; dimension < point.length; dimension++) {
         // With equal variance in 64 dimensions, no bound would prune.

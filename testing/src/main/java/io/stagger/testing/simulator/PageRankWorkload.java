@@ -21,8 +21,9 @@ final class PageRankWorkload implements Workload {
   private final Path file;
   private final double[] expectedRanks;
 
-  PageRankWorkload(Path directory, RandomGenerator random) throws IOException {
-    int vertexCount = random.nextInt(20, 300);
+  PageRankWorkload(Path directory, RandomGenerator random, int extraVertexCount)
+      throws IOException {
+    int vertexCount = extraVertexCount + random.nextInt(20, 300);
     int[] sources = new int[6 * vertexCount];
     StringBuilder text = new StringBuilder();
     for (int edge = 0; edge < sources.length; edge++) {

@@ -18,12 +18,13 @@ public final class SimulateMain {
   private SimulateMain() {}
 
   public static void main(String[] arguments) throws IOException {
-    if (arguments.length != 2) {
-      System.err.println("usage: bin/simulate FIRST_SEED SEED_COUNT");
+    if (arguments.length != 2 && arguments.length != 3) {
+      System.err.println("usage: bin/simulate FIRST_SEED SEED_COUNT [MACHINE_COUNT]");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[0]);
     long seedCount = Long.parseLong(arguments[1]);
+    int machineCount = arguments.length == 3 ? Integer.parseInt(arguments[2]) : 0;
     System.setProperty(LogConfiguration.LEVEL_PROPERTY, seedCount == 1 ? "debug" : "off");
     Map<String, List<Long>> seedsByFailure = new TreeMap<>();
     AtomicLong faultCount = new AtomicLong();
@@ -34,7 +35,7 @@ public final class SimulateMain {
         .forEach(seed -> {
           try {
             ClusterSimulation.Outcome outcome =
-                runInDirectory(seed, root.resolve(Long.toString(seed)));
+                runInDirectory(seed, machineCount, root.resolve(Long.toString(seed)));
             faultCount.addAndGet(outcome.faultCount());
             eventCount.addAndGet(outcome.eventCount());
           } catch (IOException | RuntimeException | AssertionError e) {
@@ -57,10 +58,10 @@ public final class SimulateMain {
     System.exit(failedCount == 0 ? 0 : 1);
   }
 
-  private static ClusterSimulation.Outcome runInDirectory(long seed, Path directory)
-      throws IOException {
+  private static ClusterSimulation.Outcome runInDirectory(
+      long seed, int machineCount, Path directory) throws IOException {
     try {
-      return ClusterSimulation.runSeed(seed, Files.createDirectory(directory));
+      return ClusterSimulation.runSeed(seed, machineCount, Files.createDirectory(directory));
     } finally {
       FileOperations.deleteTree(directory);
     }

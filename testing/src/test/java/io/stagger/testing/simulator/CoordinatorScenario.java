@@ -23,7 +23,7 @@ abstract class CoordinatorScenario {
 
   @BeforeEach
   void createWorkload(@TempDir Path directory) throws IOException {
-    workload = new PageRankWorkload(directory, simulator.createRandom());
+    workload = new PageRankWorkload(directory, simulator.createRandom(), 0);
   }
 
   void startCluster(int workerCount, long memoryBytes) {
