@@ -40,6 +40,11 @@
       <artifactId>zstd-jni</artifactId>
       <version>1.6.0-1</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+      <version>1.28.0</version>
+    </dependency>
     <!-- parquet-java, with stubs in place of Hadoop. -->
     <dependency>
       <groupId>blue.strategic.parquet</groupId>

@@ -10,6 +10,12 @@ public enum IdSigns {
   /** An id is 2^63 or more. */
   UNSIGNED;
 
+  /** Returns the signs of one {@code id}, whose type is signed unless {@code isUnsigned}. */
+  public static IdSigns of(long id, boolean isUnsigned) {
+    IdSigns signs = isUnsigned ? UNSIGNED : NEGATIVE;
+    return id < 0 ? signs : NONE;
+  }
+
   /**
    * Returns the signs of the union of two sets of ids. Throws if two ids could share their bits.
    */

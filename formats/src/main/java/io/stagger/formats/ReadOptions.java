@@ -1,31 +1,47 @@
 package io.stagger.formats;
 
+import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the user states about an input. Readers detect each null component from the file.
+ * How to read the files of one input. Readers detect each null option from the content.
  *
  * @param columns names or 1-based indexes of the columns to read; empty for all columns
  * @param idColumn the name or 1-based index of the column that identifies a point
+ * @param allowsRounding whether a coordinate may lose significant digits as a float32
+ * @param sideInput null for the main input of a job
+ * @param schema null if each file is read on its own
  */
 public record ReadOptions(
     @Nullable IdType idType,
     @Nullable Boolean hasHeader,
     @Nullable Delimiter delimiter,
+    @Nullable Quoting quoting,
+    @Nullable Boolean hasComments,
     List<String> columns,
+    @Nullable String idColumn,
     boolean weighted,
-    @Nullable String idColumn) {
-  public static final ReadOptions DEFAULT =
-      new ReadOptions(null, null, null, List.of(), false, null);
+    boolean undirected,
+    boolean allowsRounding,
+    long maxBadRowCount,
+    @Nullable SideInput sideInput,
+    @Nullable InputSchema schema) {
+
+  /** An input such as {@code teleport}, with the options of the job's main input. */
+  public record SideInput(String name, ReadOptions mainOptions) {}
 
   private static final Map<String, Boolean> BOOLEANS = Map.of("true", true, "false", false);
   private static final Map<String, IdType> ID_TYPES =
       Map.of("integer", IdType.INTEGER, "string", IdType.STRING);
+  private static final Map<String, Quoting> QUOTINGS =
+      Map.of("double", Quoting.DOUBLE, "backslash", Quoting.BACKSLASH, "none", Quoting.NONE);
   private static final Map<String, Delimiter> DELIMITERS =
       Map.of(
           "tab", Delimiter.TAB,
@@ -37,22 +53,84 @@ public record ReadOptions(
           "pipe", Delimiter.PIPE,
           "|", Delimiter.PIPE);
 
+  /** Reads a table of a job's output, whose ids may look like a header or a comment. */
+  public static final Map<String, String> RESULT_TABLE_OPTIONS =
+      Map.of("header", "false", "delimiter", "tab", "quotes", "double", "comments", "false");
+
+  public static final ReadOptions DEFAULT = parse(Map.of());
+
   public ReadOptions {
     columns = List.copyOf(columns);
+    if (maxBadRowCount < 0) {
+      throw StaggerException.invalidInput(
+          "--max-bad-rows must not be negative, but is " + maxBadRowCount);
+    }
   }
 
   /** Reads options by command-line name. Other keys belong to the importer, and are ignored. */
   public static ReadOptions parse(Map<String, String> options) {
+    return parse(options, null);
+  }
+
+  private static ReadOptions parse(Map<String, String> options, @Nullable SideInput sideInput) {
     String columns = options.get("columns");
     return new ReadOptions(
         findChoice(options, "ids", ID_TYPES),
         findChoice(options, "header", BOOLEANS),
         findChoice(options, "delimiter", DELIMITERS),
+        findChoice(options, "quotes", QUOTINGS),
+        findChoice(options, "comments", BOOLEANS),
         columns == null
             ? List.of()
             : Arrays.stream(columns.split(",", -1)).map(String::strip).toList(),
-        Boolean.TRUE.equals(findChoice(options, "weighted", BOOLEANS)),
-        options.get("id-column"));
+        options.get("id-column"),
+        isSet(options, "weighted"),
+        isSet(options, "undirected"),
+        isSet(options, "allow-rounding"),
+        new JobParameters(options, Map.of()).getLong("max-bad-rows", 0),
+        sideInput,
+        null);
+  }
+
+  /**
+   * Reads the options of the side input {@code name}. It inherits from {@code mainOptions} those
+   * that decide the text of an id. It takes their header and delimiter only where its own content
+   * allows that, since a stated header would otherwise remove the first row of a file without one.
+   */
+  public static ReadOptions parseSideInput(
+      String name, Map<String, String> options, Map<String, String> mainOptions) {
+    Map<String, String> merged = new HashMap<>(mainOptions);
+    merged.keySet().retainAll(Set.of("ids", "quotes", "comments"));
+    merged.putAll(options);
+    return parse(merged, new SideInput(name, parse(mainOptions)));
+  }
+
+  public ReadOptions withSchema(InputSchema inputSchema) {
+    return new ReadOptions(
+        idType,
+        hasHeader,
+        delimiter,
+        quoting,
+        hasComments,
+        columns,
+        idColumn,
+        weighted,
+        undirected,
+        allowsRounding,
+        maxBadRowCount,
+        sideInput,
+        inputSchema);
+  }
+
+  /** Returns the command-line arguments that set the option {@code name} for this input. */
+  public String formatOption(String name, String value) {
+    return sideInput == null
+        ? "--%s %s".formatted(name, value)
+        : "--file-option %s.%s=%s".formatted(sideInput.name(), name, value);
+  }
+
+  private static boolean isSet(Map<String, String> options, String name) {
+    return Boolean.TRUE.equals(findChoice(options, name, BOOLEANS));
   }
 
   private static <T> @Nullable T findChoice(

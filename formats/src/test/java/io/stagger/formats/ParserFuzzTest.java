@@ -63,10 +63,10 @@ class ParserFuzzTest {
           (char) (random.nextBoolean() ? random.nextInt('-', '=') : random.nextInt('-', 256));
       String text = String.valueOf(id);
       String digits = text.matches("\\d{1,3}\\.000") ? text : text.replaceFirst("[.eE]0+\\z", "");
-      int maxBitLength = digits.equals(text) ? 63 : 53;
+      int maxBitLength = digits.equals(text) ? (text.startsWith("-") ? 63 : 64) : 53;
       Optional<List<String>> expected =
-          digits.matches("[0-9]+") && new BigInteger(digits).bitLength() <= maxBitLength
-              ? Optional.of(List.of("1|" + Long.parseLong(digits)))
+          digits.matches("-?[0-9]+") && new BigInteger(digits).bitLength() <= maxBitLength
+              ? Optional.of(List.of("1|" + new BigInteger(digits)))
               : Optional.empty();
       InputFile file = createFile("edges", ("1," + text + "\n").getBytes(ISO_8859_1));
 

@@ -67,11 +67,18 @@ public final class TestFiles {
   /** Returns each row as its fields joined by '|'. */
   public static List<String> readEdges(
       InputFile file, RowShape shape, Map<String, String> optionValues, int splitBytes) {
-    ReadOptions options = ReadOptions.parse(optionValues);
-    IdType idType = EdgeReader.detectIdType(List.of(file), shape, options).orElse(IdType.INTEGER);
+    return readEdges(List.of(file), shape, ReadOptions.parse(optionValues), splitBytes);
+  }
+
+  public static List<String> readEdges(
+      List<InputFile> files, RowShape shape, ReadOptions statedOptions, int splitBytes) {
+    InputSchema schema =
+        EdgeReader.resolveSchema(files, shape, statedOptions.idType(), statedOptions);
+    ReadOptions options = statedOptions.withSchema(schema);
+    IdType idType = schema.idType();
     List<String> rows = new ArrayList<>();
     EdgeBatch batch = new EdgeBatch();
-    for (FileSplit split : listSplits(file, splitBytes)) {
+    for (FileSplit split : listSplits(files, splitBytes)) {
       try (EdgeReader reader = EdgeReader.open(split, shape, idType, options)) {
         while (reader.read(batch)) {
           for (int row = 0; row < batch.count; row++) {
@@ -91,7 +98,7 @@ public final class TestFiles {
       fields.add(
           idType == IdType.STRING
               ? new String(batch.text, start, batch.textOffsets[index + 1] - start, UTF_8)
-              : Long.toString(idIndex == 0 ? batch.sources[row] : batch.targets[row]));
+              : formatId(idIndex == 0 ? batch.sources[row] : batch.targets[row], batch.idSigns));
     }
     return String.join("|", fields) + (shape.hasValue() ? "|" + batch.values[row] : "");
   }
@@ -99,14 +106,24 @@ public final class TestFiles {
   /** Returns each row in the format of {@link Arrays#toString}. */
   public static List<String> readPoints(
       InputFile file, Map<String, String> options, int splitBytes) {
+    return readPoints(List.of(file), options, splitBytes);
+  }
+
+  /** A row starts with its id, if there is an id column. */
+  public static List<String> readPoints(
+      List<InputFile> files, Map<String, String> optionValues, int splitBytes) {
+    ReadOptions options = ReadOptions.parse(optionValues);
+    options = options.withSchema(PointReader.resolveSchema(files, options));
     List<String> rows = new ArrayList<>();
-    for (FileSplit split : listSplits(file, splitBytes)) {
-      try (PointReader reader = PointReader.open(split, ReadOptions.parse(options))) {
+    for (FileSplit split : listSplits(files, splitBytes)) {
+      try (PointReader reader = PointReader.open(split, options)) {
         int length = reader.getDimensionCount();
         float[] batch = new float[2 * length];
         for (int count = reader.readRows(batch, 2); count > 0; count = reader.readRows(batch, 2)) {
           for (int row = 0; row < count; row++) {
-            rows.add(Arrays.toString(Arrays.copyOfRange(batch, row * length, (row + 1) * length)));
+            rows.add(
+                (options.idColumn() == null ? "" : reader.getIds().formatId(row))
+                    + Arrays.toString(Arrays.copyOfRange(batch, row * length, (row + 1) * length)));
           }
         }
       }
@@ -114,10 +131,16 @@ public final class TestFiles {
     return rows;
   }
 
-  private static List<FileSplit> listSplits(InputFile file, int splitBytes) {
+  private static String formatId(long id, IdSigns signs) {
+    return signs == IdSigns.UNSIGNED ? Long.toUnsignedString(id) : Long.toString(id);
+  }
+
+  private static List<FileSplit> listSplits(List<InputFile> files, int splitBytes) {
     List<FileSplit> splits = new ArrayList<>();
-    for (long start = 0; start < file.size(); start += splitBytes) {
-      splits.add(new FileSplit(file, start, Math.min(file.size(), start + splitBytes)));
+    for (InputFile file : files) {
+      for (long start = 0; start < file.size(); start += splitBytes) {
+        splits.add(new FileSplit(file, start, Math.min(file.size(), start + splitBytes)));
+      }
     }
     return splits;
   }

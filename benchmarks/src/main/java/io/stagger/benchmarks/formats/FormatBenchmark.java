@@ -74,7 +74,7 @@ public final class FormatBenchmark {
 
   private static long readEdges(List<InputFile> files, ReadOptions options) {
     RowShape shape = options.weighted() ? RowShape.WEIGHTED_EDGE : RowShape.EDGE;
-    IdType idType = EdgeReader.detectIdType(files, shape, options).orElseThrow();
+    IdType idType = EdgeReader.resolveSchema(files, shape, options.idType(), options).idType();
     EdgeBatch batch = new EdgeBatch();
     long rowCount = 0;
     for (InputFile file : files) {

@@ -77,7 +77,15 @@ public final class TextFormat {
       text.append("\n  rounds: %d (%d global)".formatted(job.rounds(), job.globalRounds()));
     }
     new TreeMap<>(job.metrics())
-        .forEach((name, value) -> text.append("\n  ").append(name).append(": ").append(value));
+        .forEach((name, value) -> {
+          text.append("\n  ").append(name).append(':');
+          if (value instanceof Map<?, ?> entries) {
+            entries.forEach(
+                (key, entry) -> text.append("\n    ").append(escapeControls(key + ": " + entry)));
+          } else {
+            text.append(' ').append(value);
+          }
+        });
     if (job.waitReason() != null) {
       text.append("\n  waiting: ").append(job.waitReason());
     }

@@ -3,12 +3,14 @@ package io.stagger.cli.data;
 import io.stagger.api.StaggerException;
 import io.stagger.cli.console.BaseCommand;
 import io.stagger.cli.console.ExitCodes;
+import io.stagger.cli.job.InitialCentroids;
 import io.stagger.cli.job.InputFormatOptions;
 import io.stagger.cli.job.JobFile;
-import io.stagger.cli.job.KMeansCommand;
+import io.stagger.cli.job.SideInputOptions;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.point.PointMatrix;
 import io.stagger.reference.kmeans.KMeansVerifier;
 import io.stagger.reference.kmeans.ReferenceMetric;
 import io.stagger.reference.pagerank.ExpectedRanks;
@@ -40,6 +42,7 @@ public final class VerifyCommands {
     Path result = Path.of("");
 
     @Mixin InputFormatOptions formatOptions = new InputFormatOptions();
+    @Mixin SideInputOptions sideOptions = new SideInputOptions();
 
     /** Returns {@code option}, or else the parameter in job.json, or else {@code defaultValue}. */
     final double getParameter(@Nullable Number option, String name, double defaultValue) {
@@ -53,6 +56,7 @@ public final class VerifyCommands {
     }
 
     final int printVerdict(boolean match, Object report, String details) {
+      sideOptions.checkAllUsed();
       printResult(report, (match ? "PASSED: " : "FAILED: ") + details);
       return match ? ExitCodes.SUCCESS : ExitCodes.FAILED;
     }
@@ -110,7 +114,10 @@ public final class VerifyCommands {
                       ReadOptions.parse(formatOptions.toMap()),
                       listFiles(vertexList),
                       listFiles(teleport),
-                      getParameter(damping, "damping", 0.85))
+                      getParameter(damping, "damping", 0.85),
+                      name ->
+                          ReadOptions.parseSideInput(
+                              name, sideOptions.getOptions(name), formatOptions.toMap()))
                   .computeRanks();
       double maxDistance = getParameter(tolerance, "tolerance", 1e-6);
       ExpectedRanks.Report report =
@@ -162,6 +169,13 @@ public final class VerifyCommands {
         description = "Default: the job's.")
     @Nullable ReferenceMetric metric;
 
+    private float[][] readCentroids(String location) {
+      PointMatrix centroids =
+          InitialCentroids.readCentroids(location, input, formatOptions.toMap(), sideOptions);
+      return KMeansVerifier.splitRows(
+          centroids.values(), centroids.rowCount(), centroids.dimensionCount());
+    }
+
     private ReferenceMetric getMetric() {
       if (metric != null) {
         return metric;
@@ -179,10 +193,7 @@ public final class VerifyCommands {
               KMeansVerifier.readPoints(
                   listFiles(input), ReadOptions.parse(formatOptions.toMap()), ids),
               ids,
-              init == null
-                  ? null
-                  : KMeansVerifier.readPoints(
-                      KMeansCommand.listCentroidFiles(init), ReadOptions.DEFAULT),
+              init == null ? null : readCentroids(init),
               (int) getParameter(maxRounds, "max-rounds", 30),
               getMetric(),
               result);

@@ -41,6 +41,7 @@ abstract class AlgorithmCommand extends JobHostCommand {
   boolean detach;
 
   @Mixin InputFormatOptions formatOptions = new InputFormatOptions();
+  @Mixin SideInputOptions sideOptions = new SideInputOptions();
   @Mixin OutputOptions outputOptions = new OutputOptions();
   @Mixin SubmissionOptions submissionOptions = new SubmissionOptions();
 
@@ -56,6 +57,7 @@ abstract class AlgorithmCommand extends JobHostCommand {
     inputOptions.keySet().forEach(this::requireInput);
     ReadOptions.parse(inputOptions);
     JobRequest request = submissionOptions.applyOptions(describeAlgorithm(inputOptions));
+    sideOptions.checkAllUsed();
     if (sync != null) {
       request.setSync(sync);
     }

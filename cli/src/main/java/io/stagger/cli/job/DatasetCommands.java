@@ -49,6 +49,7 @@ public final class DatasetCommands {
     String input = "";
 
     @Mixin InputFormatOptions formatOptions = new InputFormatOptions();
+    @Mixin SideInputOptions sideOptions = new SideInputOptions();
     @Mixin GraphOptions graphOptions = new GraphOptions();
     @Mixin SubmissionOptions submissionOptions = new SubmissionOptions();
 
@@ -59,7 +60,8 @@ public final class DatasetCommands {
       }
       Map<String, String> inputOptions = formatOptions.toMap();
       JobRequest request = JobRequest.forImport(name, kind, JobInput.of(input));
-      submissionOptions.applyOptions(graphOptions.applyOptions(request, inputOptions));
+      submissionOptions.applyOptions(graphOptions.applyOptions(request, inputOptions, sideOptions));
+      sideOptions.checkAllUsed();
       request.setInput(new JobInput(input, inputOptions));
       return printJob(new JobRunner(createClient(), getClusterPath()).runJob(request, null));
     }

@@ -14,6 +14,6 @@ abstract class GraphCommand extends AlgorithmCommand {
       requireInput(graphOptions.undirected ? "undirected" : "vertices");
     }
     return graphOptions.applyOptions(
-        JobRequest.forAlgorithm(algorithm, InputKind.GRAPH), inputOptions);
+        JobRequest.forAlgorithm(algorithm, InputKind.GRAPH), inputOptions, sideOptions);
   }
 }

@@ -1,7 +1,6 @@
 package io.stagger.cli.job;
 
 import io.stagger.api.StaggerException;
-import io.stagger.client.JobInput;
 import io.stagger.client.JobRequest;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +29,13 @@ final class GraphOptions {
     }
   }
 
-  JobRequest applyOptions(JobRequest request, Map<String, String> inputOptions) {
+  JobRequest applyOptions(
+      JobRequest request, Map<String, String> inputOptions, SideInputOptions sideOptions) {
     if (undirected) {
       inputOptions.put("undirected", "true");
     }
-    return vertexList == null ? request : request.setVertexList(JobInput.of(vertexList));
+    return vertexList == null
+        ? request
+        : request.setVertexList(sideOptions.createInput("vertices", vertexList));
   }
 }

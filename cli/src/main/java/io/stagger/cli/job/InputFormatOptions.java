@@ -26,6 +26,29 @@ public final class InputFormatOptions extends NamedOptions {
   @Nullable String delimiter;
 
   @Option(
+      names = "--quotes",
+      paramLabel = "double|backslash|none",
+      description =
+          "How a quoted field escapes a quote, or none if quotes are ordinary characters.")
+  @Nullable String quoting;
+
+  @Option(
+      names = "--comments",
+      arity = "1",
+      paramLabel = "true|false",
+      description = "Whether a line that starts with # is a comment. Default: detected.")
+  @Nullable Boolean hasComments;
+
+  @Option(
+      names = "--max-bad-rows",
+      paramLabel = "N",
+      description = "Skip and count up to N malformed rows. Default: 0.")
+  @Nullable Long maxBadRowCount;
+
+  @Option(names = "--allow-rounding", description = "Accept coordinates that float32 distorts.")
+  @Nullable Boolean allowsRounding;
+
+  @Option(
       names = "--columns",
       paramLabel = "LIST",
       description = "The columns to read, by name or 1-based index, such as src,dst.")

@@ -3,13 +3,9 @@ package io.stagger.cli.job;
 import io.stagger.api.StaggerException;
 import io.stagger.client.JobRequest;
 import io.stagger.client.model.InputKind;
-import io.stagger.formats.ReadOptions;
-import io.stagger.formats.file.InputFile;
-import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.point.PointMatrix;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +76,8 @@ public final class KMeansCommand extends AlgorithmCommand {
       request.putParameter("seed", seed);
     }
     if (init != null) {
-      PointMatrix centroids = PointMatrix.read(listCentroidFiles(init), ReadOptions.DEFAULT);
+      PointMatrix centroids =
+          InitialCentroids.readCentroids(init, input, inputOptions, sideOptions);
       if (centroids.rowCount() != clusterCount) {
         throw StaggerException.invalidInput(
             "%s has %d rows, but --k is %d".formatted(init, centroids.rowCount(), clusterCount));
@@ -91,16 +88,5 @@ public final class KMeansCommand extends AlgorithmCommand {
       request.putAttachment("init", bytes.array());
     }
     return request;
-  }
-
-  /** Lists a file of centroids, or those of an output directory. */
-  public static List<InputFile> listCentroidFiles(String location) {
-    FileAccess files = FileAccess.createUnrestricted();
-    if (JobFile.findJob(location).isEmpty()) {
-      return files.listFiles(location);
-    }
-    // An output on the workers' disks has a directory of parts instead of the file.
-    String array = JobFile.resolveName(location, "centroids");
-    return files.listFiles(files.isVisible(array + ".npy") ? array + ".npy" : array);
   }
 }

@@ -4,6 +4,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.client.JobInput;
 import io.stagger.client.JobRequest;
 import io.stagger.client.model.Sync;
+import io.stagger.formats.ReadOptions;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -57,13 +58,16 @@ public final class PageRankCommand extends GraphCommand {
             .putParameter("tolerance", tolerance)
             .putParameter("damping", damping);
     if (teleport != null) {
-      request.putVertexValues("teleport", JobInput.of(teleport));
+      request.putVertexValues("teleport", sideOptions.createInput("teleport", teleport));
     }
     if (warmStart != null) {
       boolean isOutput = JobFile.findJob(warmStart).isPresent();
       request.putVertexValues(
           "warm-start",
-          JobInput.of(isOutput ? JobFile.resolveName(warmStart, "ranks") : warmStart));
+          isOutput
+              ? new JobInput(
+                  JobFile.resolveName(warmStart, "ranks"), ReadOptions.RESULT_TABLE_OPTIONS)
+              : sideOptions.createInput("warm-start", warmStart));
     }
     if (roundCount != null) {
       if (sync == Sync.PARTIAL) {

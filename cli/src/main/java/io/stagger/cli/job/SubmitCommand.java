@@ -4,7 +4,6 @@ import io.stagger.api.Algorithm;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.api.fixedpoint.FixedPointAlgorithm;
-import io.stagger.client.JobInput;
 import io.stagger.client.JobRequest;
 import io.stagger.client.model.InputKind;
 import java.io.IOException;
@@ -70,7 +69,8 @@ public final class SubmitCommand extends GraphCommand {
             ? createAlgorithmRequest(SubmitCommand.class.getClassLoader(), inputOptions)
             : createJarRequest(jar, inputOptions);
     parameters.forEach(request::putParameter);
-    vertexValues.forEach((name, location) -> request.putVertexValues(name, JobInput.of(location)));
+    vertexValues.forEach(
+        (name, location) -> request.putVertexValues(name, sideOptions.createInput(name, location)));
     for (Map.Entry<String, Path> attachment : attachments.entrySet()) {
       request.putAttachment(attachment.getKey(), Files.readAllBytes(attachment.getValue()));
     }

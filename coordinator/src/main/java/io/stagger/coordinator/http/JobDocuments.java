@@ -82,6 +82,9 @@ final class JobDocuments {
   /** Counts become JSON integers. JSON has no number for a value that is not finite. */
   static Map<String, Object> convertMetrics(JobSummary summary) {
     Map<String, Object> metrics = new TreeMap<>();
+    if (summary.getSchemasCount() > 0) {
+      metrics.put("schemas", new TreeMap<>(summary.getSchemasMap()));
+    }
     summary
         .getMetricsMap()
         .forEach((name, value) -> {

@@ -12,6 +12,7 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ShardListing;
 import io.stagger.transport.proto.StageKind;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Decides whether a manifest commits, and applies it as one transition (P3). */
@@ -69,6 +70,13 @@ public final class CommitRule {
             .clearCommittedRequestIds()
             .addCommittedRequestIds(request.getRequestId())
             .addAllCommittedRequestIds(requestIds.stream().limit(MAX_REMEMBERED_REQUESTS).toList());
+    Map<String, String> schemas = stage.getRecord().getCheckpoint().getSummary().getSchemasMap();
+    if (!schemas.isEmpty()) {
+      manifest =
+          manifest.toBuilder()
+              .setSummary(manifest.getSummary().toBuilder().putAllSchemas(schemas))
+              .build();
+    }
     StageRecord.Builder record = stage.getRecord().toBuilder();
     switch (request.getKind()) {
       case COMMIT_KIND_CHECKPOINT ->

@@ -1,10 +1,11 @@
 package io.stagger.formats.edge;
 
 import io.stagger.formats.IdSigns;
+import io.stagger.formats.IdSink;
 import java.util.Arrays;
 
 /** A reusable buffer of rows, small enough to stay in the CPU cache. */
-public final class EdgeBatch {
+public final class EdgeBatch implements IdSink {
   public static final int CAPACITY = 2048;
 
   private static final int TARGET_TEXT_BYTES = 256 * 1024;
@@ -32,6 +33,9 @@ public final class EdgeBatch {
   /** The signs of all integer ids that this buffer has held. {@link #clear} keeps them. */
   public IdSigns idSigns = IdSigns.NONE;
 
+  /** The number of bad rows that all reads into this buffer have skipped. */
+  public long badRowCount;
+
   private int textIdCount;
 
   public void clear() {
@@ -43,11 +47,19 @@ public final class EdgeBatch {
     return count == CAPACITY || textOffsets[textIdCount] >= TARGET_TEXT_BYTES;
   }
 
-  /** Sets id {@code idIndex} of the row at index {@link #count}. */
-  public void setId(int idIndex, long id) {
-    (idIndex == 0 ? sources : targets)[count] = id;
+  /** Removes the ids of the incomplete row at index {@link #count}, and counts it as bad. */
+  public void discardRow(RowShape shape) {
+    textIdCount = Math.min(textIdCount, count * shape.getIdCount());
+    badRowCount++;
   }
 
+  @Override
+  public void setId(int idIndex, long id, IdSigns signs) {
+    (idIndex == 0 ? sources : targets)[count] = id;
+    idSigns = idSigns.merge(signs);
+  }
+
+  @Override
   public void appendTextId(byte[] bytes, int start, int length) {
     int offset = textOffsets[textIdCount];
     if (offset + length > text.length) {

@@ -1,74 +1,204 @@
 package io.stagger.formats.edge;
 
+import io.stagger.api.StaggerException;
+import io.stagger.formats.Column;
 import io.stagger.formats.ColumnSelection;
+import io.stagger.formats.FileHead;
+import io.stagger.formats.IdType;
+import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
-import io.stagger.formats.file.OpenSplit;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the columns of a {@link RowShape} to those of a file. */
 public final class EdgeColumns {
-  public static final String VALID_INTEGER_ID =
-      "an integer from 0 to " + Long.MAX_VALUE + " (pass --ids string for other ids)";
-
-  private static final Pattern SOURCE_NAME = compileIdName("source|src|from");
-  private static final Pattern TARGET_NAME = compileIdName("target|dst|dest|destination|to");
-  private static final Pattern VALUE_NAME = Pattern.compile("(?i)weight|value|rank|score|count");
+  private static final Pattern SOURCE_NAME = compileIdName("source|src|from|start");
+  private static final Pattern TARGET_NAME =
+      compileIdName("target|tgt|dst|dest|destination|to|end");
+  private static final Pattern VALUE_NAME =
+      Pattern.compile("(?i)weight|value|(page)?rank|score|count");
 
   private EdgeColumns() {}
 
-  /** Returns the file's column index for each id of {@code shape}, and then for its value. */
-  public static int[] resolveIndexes(
-      OpenSplit file, RowShape shape, ReadOptions options, List<String> names, int columnCount) {
-    if (columnCount == 0 || options.columns().isEmpty()) {
-      return names.size() == shape.getColumnCount()
-          ? orderByName(file, shape, names)
-          : IntStream.range(0, shape.getColumnCount()).toArray();
+  /**
+   * Returns the schema of an input whose first file with rows has {@code head}.
+   *
+   * @param idType null to detect it
+   */
+  public static InputSchema resolveSchema(
+      FileHead head, RowShape shape, @Nullable IdType idType, ReadOptions options) {
+    if (options.idColumn() != null) {
+      throw StaggerException.invalidInput(
+          "--id-column applies to points; select the ids of a graph with --columns");
     }
-    int[] indexes =
-        ColumnSelection.resolveIndexes(options.columns(), file.getName(), names, columnCount);
-    if (indexes.length != shape.getColumnCount()) {
-      throw file.createError(
-          "--columns selects %d columns, but a row of shape %s has %d"
-              .formatted(indexes.length, shape, shape.getColumnCount()));
+    if (head.isEmpty()) {
+      return new InputSchema(head, List.of(), idType == null ? IdType.INTEGER : idType, "no rows");
+    }
+    List<Integer> selection =
+        options.columns().isEmpty()
+            ? orderByName(head, shape, listDefaultColumns(head, shape, idType, options), options)
+            : ColumnSelection.resolveIndexes("--columns", options.columns(), head);
+    boolean isIdList = shape == RowShape.VERTEX_VALUE && selection.size() == 1;
+    if (selection.size() != shape.getColumnCount() && !isIdList) {
+      throw head.createError(
+          "--columns selects %d columns, but a row has %d: %s"
+              .formatted(
+                  selection.size(), shape.getColumnCount(), String.join(", ", shape.listRoles())));
+    }
+    boolean hasStringIds = false;
+    StringBuilder description = new StringBuilder();
+    for (int index = 0; index < selection.size(); index++) {
+      hasStringIds |=
+          index < shape.getIdCount()
+              && getKind(head, selection.get(index)).getIdType() == IdType.STRING;
+      description
+          .append(shape.listRoles().get(index))
+          .append(" = column ")
+          .append(head.describeColumn(selection.get(index)))
+          .append(", ");
+    }
+    IdType resolvedType =
+        Objects.requireNonNullElse(idType, hasStringIds ? IdType.STRING : IdType.INTEGER);
+    description.append(resolvedType == IdType.STRING ? "string ids" : "integer ids");
+    return new InputSchema(head, selection, resolvedType, description.toString());
+  }
+
+  /** Returns the index in {@code file} of each id of {@code shape}, and then of its value. */
+  public static List<Integer> matchColumns(
+      FileHead file, RowShape shape, IdType idType, ReadOptions options) {
+    return InputSchema.matchColumns(
+        file, options, head -> resolveSchema(head, shape, idType, options));
+  }
+
+  private static List<Integer> listDefaultColumns(
+      FileHead head, RowShape shape, @Nullable IdType idType, ReadOptions options) {
+    List<Integer> indexes = head.listIndexes(Column.Role.KEY, Column.Role.DATA);
+    // NetworkX ends each edge with its attributes, which are "{}" if it has none.
+    if (indexes.size() > shape.getColumnCount()
+        && !head.hasNames()
+        && getKind(head, indexes.getLast()) == Column.Kind.EMPTY) {
+      indexes.removeLast();
+    }
+    List<Integer> rowIndexes = head.listIndexes(Column.Role.ROW_INDEX);
+    if (indexes.size() == 1
+        && rowIndexes.size() == shape.getColumnCount() - 1
+        && !rowIndexes.isEmpty()) {
+      checkIndexHoldsIds(head, shape, rowIndexes.getFirst(), indexes.getFirst(), options);
+      indexes.addAll(0, rowIndexes);
+    }
+    if (shape == RowShape.VERTEX
+        && idType == IdType.INTEGER
+        && indexes.size() > 1
+        && indexes.stream().skip(1).allMatch(index -> getKind(head, index) == Column.Kind.TEXT)) {
+      return indexes.subList(0, 1);
+    }
+    if (indexes.size() != shape.getColumnCount()) {
+      throw head.createError(
+          "expected %d columns (%s), but found %d%s%s"
+              .formatted(
+                  shape.getColumnCount(),
+                  String.join(", ", shape.listRoles()),
+                  indexes.size(),
+                  head.hasNames()
+                      ? " " + indexes.stream().limit(20).map(head::describeColumn).toList()
+                      : "",
+                  formatAdvice(head, shape, indexes, options)));
     }
     return indexes;
   }
 
+  private static String formatAdvice(
+      FileHead head, RowShape shape, List<Integer> indexes, ReadOptions options) {
+    if (indexes.size() < shape.getColumnCount()) {
+      return shape == RowShape.VERTEX_VALUE && indexes.size() == 1
+          ? "; pass %s to give each id the value 1"
+              .formatted(options.formatOption("columns", head.formatSelection(indexes)))
+          : "";
+    }
+    List<Integer> example =
+        moveNamedIdsFirst(head, shape, indexes).subList(0, shape.getColumnCount());
+    return "; select them, as in "
+        + options.formatOption("columns", head.formatSelection(example))
+        + (shape == RowShape.EDGE ? ", or pass --weighted if the third column is a weight" : "");
+  }
+
+  /** The index of a pandas Series may hold ids, or may only number the rows of a list of ids. */
+  private static void checkIndexHoldsIds(
+      FileHead head, RowShape shape, int rowIndex, int dataIndex, ReadOptions options) {
+    Column column = head.columns().get(dataIndex);
+    boolean isSecondColumn =
+        shape.hasValue()
+            ? column.kind() == Column.Kind.REAL || VALUE_NAME.matcher(column.name()).matches()
+            : TARGET_NAME.matcher(column.name()).matches();
+    if (!isSecondColumn && getKind(head, rowIndex).isNumeric()) {
+      throw head.createError(
+          "the unnamed index beside column %s may hold ids or row numbers; pass %s if it holds ids%s"
+              .formatted(
+                  head.describeColumn(dataIndex),
+                  options.formatOption(
+                      "columns",
+                      head.formatSelection(
+                          head.listIndexes(
+                              Column.Role.ROW_INDEX, Column.Role.KEY, Column.Role.DATA))),
+                  formatAdvice(head, shape, List.of(dataIndex), options)
+                      .replace("; pass", ", or else")));
+    }
+  }
+
   /** Reading a header such as {@code dst,src} by position would silently reverse every edge. */
-  private static int[] orderByName(OpenSplit file, RowShape shape, List<String> names) {
-    int source = shape.getIdCount() == 2 ? findColumn(names, SOURCE_NAME) : -1;
-    int target = shape.getIdCount() == 2 ? findColumn(names, TARGET_NAME) : -1;
-    IntStream allIndexes = IntStream.range(0, names.size());
-    if (source >= 0 && target >= 0 && source != target) {
-      return IntStream.concat(IntStream.of(source, target), allIndexes).distinct().toArray();
+  private static List<Integer> orderByName(
+      FileHead head, RowShape shape, List<Integer> indexes, ReadOptions options) {
+    if (!head.hasNames()) {
+      return indexes;
     }
-    int value = shape.hasValue() ? findColumn(names, VALUE_NAME) : -1;
-    int[] indexes =
-        value < 0 || VALUE_NAME.matcher(names.getLast()).matches()
-            ? allIndexes.toArray()
-            : IntStream.concat(allIndexes.filter(index -> index != value), IntStream.of(value))
-                .toArray();
-    if (source != target && (source == indexes[1] || target == indexes[0])) {
-      throw file.createError(
-          "the column names %s contradict the order source, target; pass --columns SOURCE,TARGET%s"
-              .formatted(names, shape.hasValue() ? ",WEIGHT" : ""));
+    List<Integer> valueLast = new ArrayList<>(indexes);
+    int value = shape.hasValue() ? findColumn(head, indexes.reversed(), VALUE_NAME) : -1;
+    valueLast.sort(Comparator.comparing(index -> index == value));
+    List<Integer> ordered = moveNamedIdsFirst(head, shape, valueLast);
+    int source = findColumn(head, ordered, SOURCE_NAME);
+    int target = findColumn(head, ordered, TARGET_NAME);
+    if (shape.getIdCount() == 2
+        && source != target
+        && (source == ordered.get(1) || target == ordered.get(0))) {
+      throw head.createError(
+          "the column names %s contradict the order source, target; pass %s"
+              .formatted(
+                  head.listNames(),
+                  options.formatOption(
+                      "columns", shape.hasValue() ? "SOURCE,TARGET,WEIGHT" : "SOURCE,TARGET")));
     }
-    return indexes;
+    return ordered;
+  }
+
+  private static List<Integer> moveNamedIdsFirst(
+      FileHead head, RowShape shape, List<Integer> indexes) {
+    int source = findColumn(head, indexes, SOURCE_NAME);
+    int target = findColumn(head, indexes, TARGET_NAME);
+    return shape.getIdCount() == 2 && source >= 0 && target >= 0 && source != target
+        ? Stream.concat(Stream.of(source, target), indexes.stream()).distinct().toList()
+        : indexes;
   }
 
   private static Pattern compileIdName(String roles) {
     return Pattern.compile(
-        "(?i)(.*[ _.-])?("
+        "(?i)(.*[ _.:(-])?("
             + roles
-            + ")([ _.-].*|id|node.*|vertex.*|url|page.*|(?-i)(?<=[a-z])[A-Z].*)?");
+            + ")([ _.)-].*|id|node.*|vertex.*|url|page.*|(?-i)(?<=[a-z])[A-Z].*)?");
   }
 
-  private static int findColumn(List<String> names, Pattern pattern) {
-    return IntStream.range(0, names.size())
-        .filter(index -> pattern.matcher(names.get(index)).matches())
+  private static int findColumn(FileHead head, List<Integer> indexes, Pattern pattern) {
+    return indexes.stream()
+        .filter(index -> pattern.matcher(head.columns().get(index).name()).matches())
         .findFirst()
         .orElse(-1);
+  }
+
+  private static Column.Kind getKind(FileHead head, int index) {
+    return head.columns().get(index).kind();
   }
 }

@@ -1,12 +1,14 @@
 package io.stagger.formats.edge;
 
+import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
+import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.file.OpenSplit;
 import java.util.List;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the rows of one split of a graph input. Calls may come from different threads, one at a
@@ -15,33 +17,35 @@ import java.util.Optional;
 public interface EdgeReader extends AutoCloseable {
   static EdgeReader open(FileSplit split, RowShape shape, IdType idType, ReadOptions options) {
     return OpenSplit.openReader(
-        split,
-        content -> {
-          if (content.detectFormat() instanceof EdgeFormat format) {
-            return format.createEdgeReader(content, shape, idType, options);
-          }
-          throw content.createError(
-              "the file's format holds only points; write a graph input as delimited text or Parquet");
-        });
+        split, content -> detectFormat(content).createEdgeReader(content, shape, idType, options));
   }
 
-  /** Returns the id type in {@code options}, or else that of the first file that has rows. */
-  static Optional<IdType> detectIdType(List<InputFile> files, RowShape shape, ReadOptions options) {
-    Optional<IdType> idType = Optional.ofNullable(options.idType());
-    for (int index = 0; idType.isEmpty() && index < files.size(); index++) {
-      FileSplit head = new FileSplit(files.get(index), 0, 0);
-      try (EdgeReader reader = open(head, shape, IdType.STRING, options)) {
-        idType = reader.inferIdType();
-      }
+  static FileHead readHead(InputFile file, RowShape shape, ReadOptions options) {
+    try (OpenSplit content = OpenSplit.openReader(FileSplit.of(file), split -> split)) {
+      return detectFormat(content).readEdgeHead(content, shape, options);
     }
-    return idType;
+  }
+
+  /** Returns the schema of an input that one process reads. A null {@code idType} is detected. */
+  static InputSchema resolveSchema(
+      List<InputFile> files, RowShape shape, @Nullable IdType idType, ReadOptions options) {
+    return EdgeColumns.resolveSchema(
+        FileHead.selectFirst(files, file -> readHead(file, shape, options)),
+        shape,
+        idType,
+        options);
+  }
+
+  private static EdgeFormat detectFormat(OpenSplit content) {
+    if (content.detectFormat() instanceof EdgeFormat format) {
+      return format;
+    }
+    throw content.createError(
+        "the file's format holds only points; write a graph input as delimited text or Parquet");
   }
 
   /** Replaces the rows of {@code batch}. Returns false, with an empty batch, after the last row. */
   boolean read(EdgeBatch batch);
-
-  /** Returns the type that the file's schema or first rows suggest; empty if it has no rows. */
-  Optional<IdType> inferIdType();
 
   @Override
   void close();

@@ -1,5 +1,7 @@
 package io.stagger.formats.edge;
 
+import java.util.List;
+
 /** The columns of a row of a graph input. */
 public enum RowShape {
   EDGE(2, false),
@@ -37,9 +39,9 @@ public enum RowShape {
     return this == WEIGHTED_EDGE ? "a finite, non-negative weight" : "a number";
   }
 
-  public String getExtraColumnAdvice() {
-    return this == EDGE
-        ? "; pass --weighted if the third column is a weight, or select columns with --columns 1,2"
-        : "; select columns with --columns";
+  /** Returns the meaning of each column. */
+  List<String> listRoles() {
+    return (idCount == 2 ? List.of("source", "target", "weight") : List.of("id", "value"))
+        .subList(0, getColumnCount());
   }
 }

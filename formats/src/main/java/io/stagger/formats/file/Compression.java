@@ -1,17 +1,23 @@
 package io.stagger.formats.file;
 
 import com.github.luben.zstd.ZstdInputStream;
+import java.io.BufferedInputStream;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 
 /** The compression of a whole file. */
 enum Compression {
   NONE,
   GZIP,
-  ZSTD;
+  ZSTD,
+  BZIP2;
 
-  private static final Pattern SUFFIX = Pattern.compile("(?i)\\.(gz|gzip|zst|zstd)$");
+  private static final Pattern SUFFIX = Pattern.compile("(?i)\\.(gz|gzip|zst|zstd|bz2)$");
   private static final int ZSTD_MAGIC = 0xFD2FB528;
+
+  /** "BZh" and the high bits of a digit. */
+  private static final int BZIP2_MAGIC = 0x30685A42;
 
   /** Parallel zstd compressors start with a skippable frame, whose low four bits are arbitrary. */
   private static final int ZSTD_SKIPPABLE_MAGIC = 0x184D2A50;
@@ -20,6 +26,9 @@ enum Compression {
   static Compression detect(int magic) {
     if ((magic & 0xFFFFFF) == (GZIPInputStream.GZIP_MAGIC | 8 << 16)) {
       return GZIP;
+    }
+    if ((magic & 0xF0FFFFFF) == BZIP2_MAGIC) {
+      return BZIP2;
     }
     return magic == ZSTD_MAGIC || (magic & ~0xF) == ZSTD_SKIPPABLE_MAGIC ? ZSTD : NONE;
   }
@@ -34,6 +43,10 @@ enum Compression {
       case NONE -> stored;
       case GZIP -> new DecompressedSource(stored, StrictGzipStream::new);
       case ZSTD -> new DecompressedSource(stored, ZstdInputStream::new);
+      case BZIP2 ->
+          new DecompressedSource(
+              stored,
+              input -> new BZip2CompressorInputStream(new BufferedInputStream(input), true));
     };
   }
 }

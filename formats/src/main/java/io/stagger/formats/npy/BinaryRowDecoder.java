@@ -1,12 +1,21 @@
 package io.stagger.formats.npy;
 
+import io.stagger.formats.Column;
+import io.stagger.formats.FileHead;
+import io.stagger.formats.IdSink;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.point.RowDecoder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the fixed-size rows of a {@link BinaryLayout}. */
 final class BinaryRowDecoder implements RowDecoder {
+  private static final int SAMPLE_ROW_COUNT = 32;
+  private static final int MAX_BUFFERED_BYTES = 256 << 20;
+
   private final OpenSplit split;
   private final BinaryLayout layout;
   private final NpyHeader array;
@@ -16,9 +25,12 @@ final class BinaryRowDecoder implements RowDecoder {
   private long nextRow;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
+  /** All elements of a compressed column-major array, whose stream cannot seek. */
+  private byte @Nullable [] bufferedElements;
+
   BinaryRowDecoder(OpenSplit split, BinaryLayout layout, ReadOptions options) {
-    if (!options.columns().isEmpty()) {
-      throw split.createError("--columns applies only to delimited text and Parquet");
+    if (!options.columns().isEmpty() || options.idColumn() != null) {
+      throw split.createError("--columns and --id-column apply only to delimited text and Parquet");
     }
     this.split = split;
     this.layout = layout;
@@ -27,6 +39,34 @@ final class BinaryRowDecoder implements RowDecoder {
     firstRow = layout.findRow(split.getStart());
     endRow = layout.findRow(split.getEnd());
     nextRow = firstRow;
+  }
+
+  /** Describes the columns, from the first rows if the elements are wider than float32. */
+  FileHead readHead() {
+    int elementBytes = array.getElementBytes();
+    boolean isExact = elementBytes < Float.BYTES || array.typeCode().equals("f4");
+    int rowCount = isExact ? 0 : (int) Math.min(SAMPLE_ROW_COUNT, layout.getRowCount());
+    double[] sample = new double[rowCount];
+    List<Column> columns = new ArrayList<>();
+    for (int column = 0; column < dimensionCount; column++) {
+      if (rowCount > 0 && array.isFortranOrder()) {
+        readColumn(column, rowCount);
+      } else if (rowCount > 0 && column == 0) {
+        decodeRowMajor(new float[rowCount * dimensionCount], rowCount);
+      }
+      for (int row = 0; row < rowCount; row++) {
+        int element = array.isFortranOrder() ? row : row * dimensionCount + column;
+        sample[row] =
+            convertElement(
+                buffer, element * elementBytes, array.typeCode().charAt(0), elementBytes);
+      }
+      columns.add(Column.of("", Column.Kind.REAL, Column.Role.DATA, sample));
+    }
+    return new FileHead(
+        split.getName(),
+        endRow == 0 || columns.isEmpty() ? FileHead.Evidence.NO_ROWS : FileHead.Evidence.ROWS,
+        FileHead.Header.NONE,
+        columns);
   }
 
   @Override
@@ -40,7 +80,7 @@ final class BinaryRowDecoder implements RowDecoder {
   }
 
   @Override
-  public int decodeRows(float[] target, int maxRowCount) {
+  public int decodeRows(float[] target, int maxRowCount, IdSink ids) {
     int rowCount = (int) Math.min(maxRowCount, endRow - nextRow);
     if (array.isFortranOrder()) {
       decodeColumnMajor(target, rowCount);
@@ -82,15 +122,35 @@ final class BinaryRowDecoder implements RowDecoder {
   }
 
   private void decodeColumnMajor(float[] target, int rowCount) {
-    int elementBytes = array.getElementBytes();
     for (int column = 0; column < dimensionCount; column++) {
-      long element = column * layout.getRowCount() + nextRow;
-      int byteCount = rowCount * elementBytes;
-      if (readBytes(array.dataStart() + element * elementBytes, byteCount) < byteCount) {
-        throw split.createError("the file is truncated in column index " + column);
-      }
+      readColumn(column, rowCount);
       convertElements(target, column, dimensionCount, rowCount);
     }
+  }
+
+  private void readColumn(int column, int rowCount) {
+    long offset = (column * layout.getRowCount() + nextRow) * array.getElementBytes();
+    int byteCount = rowCount * array.getElementBytes();
+    if (split.isCompressed()) {
+      bufferedElements = bufferedElements == null ? readAllElements() : bufferedElements;
+      buffer =
+          ByteBuffer.wrap(bufferedElements).slice((int) offset, byteCount).order(array.byteOrder());
+    } else if (readBytes(array.dataStart() + offset, byteCount) < byteCount) {
+      throw split.createError("the file is truncated in column index " + column);
+    }
+  }
+
+  private byte[] readAllElements() {
+    long byteCount = layout.getRowCount() * layout.getRowBytes();
+    if (byteCount > MAX_BUFFERED_BYTES) {
+      throw split.createError(
+          "an array with fortran_order of more than %d bytes must not be compressed"
+              .formatted(MAX_BUFFERED_BYTES));
+    }
+    if (readBytes(array.dataStart(), (int) byteCount + 1) != byteCount) {
+      throw split.createError("the file is truncated or longer than its array");
+    }
+    return buffer.array();
   }
 
   private int readBytes(long position, int byteCount) {
@@ -111,19 +171,28 @@ final class BinaryRowDecoder implements RowDecoder {
     } else {
       for (int index = 0; index < count; index++) {
         target[start + index * stride] =
-            convertElement(source, offset + index * elementBytes, kind, elementBytes);
+            (float) convertElement(source, offset + index * elementBytes, kind, elementBytes);
       }
     }
     source.position(offset + count * elementBytes);
   }
 
-  private static float convertElement(ByteBuffer source, int offset, char kind, int elementBytes) {
+  private static double convertElement(ByteBuffer source, int offset, char kind, int elementBytes) {
+    long bits =
+        switch (elementBytes) {
+          case 1 -> source.get(offset);
+          case 2 -> source.getShort(offset);
+          case 4 -> source.getInt(offset);
+          default -> source.getLong(offset);
+        };
+    if (kind != 'f') {
+      return (double) bits
+          + (kind == 'u' ? (bits >>> 63) * Math.scalb(1.0, Byte.SIZE * elementBytes) : 0);
+    }
     return switch (elementBytes) {
-      case 1 -> kind == 'u' ? Byte.toUnsignedInt(source.get(offset)) : source.get(offset);
-      case 2 ->
-          kind == 'f' ? Float.float16ToFloat(source.getShort(offset)) : source.getShort(offset);
-      case 4 -> kind == 'f' ? source.getFloat(offset) : (float) source.getInt(offset);
-      default -> kind == 'f' ? (float) source.getDouble(offset) : (float) source.getLong(offset);
+      case 2 -> Float.float16ToFloat((short) bits);
+      case 4 -> Float.intBitsToFloat((int) bits);
+      default -> Double.longBitsToDouble(bits);
     };
   }
 

@@ -1,21 +1,19 @@
 package io.stagger.formats.npy;
 
-import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
-import io.stagger.formats.point.PointFormat;
 import io.stagger.formats.point.RowDecoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** Rows of an int32 length and float32 values, little-endian. It has no magic number. */
-public final class FvecsFormat implements PointFormat {
+public final class FvecsFormat extends BinaryFormat {
   @Override
   public boolean matchesFile(String fileName, int magic) {
     return fileName.endsWith(".fvecs");
   }
 
   @Override
-  public RowDecoder createRowDecoder(OpenSplit split, ReadOptions options) {
+  BinaryLayout readLayout(OpenSplit split) {
     ByteBuffer prefix = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     split.read(0, prefix);
     int dimensionCount =
@@ -26,6 +24,6 @@ public final class FvecsFormat implements PointFormat {
             : Math.ceilDiv(split.getStoredSize(), Float.BYTES * (dimensionCount + 1));
     long[] shape = {rowCount, dimensionCount};
     var array = new NpyHeader("f4", ByteOrder.LITTLE_ENDIAN, false, shape, 0);
-    return new BinaryRowDecoder(split, new BinaryLayout(array, Integer.BYTES), options);
+    return new BinaryLayout(array, Integer.BYTES);
   }
 }

@@ -2,15 +2,13 @@ package io.stagger.formats.npy;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
-import io.stagger.formats.point.PointFormat;
 import io.stagger.formats.point.RowDecoder;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** A 2-D NumPy array with one point a row. */
-public final class NpyFormat implements PointFormat {
+public final class NpyFormat extends BinaryFormat {
   private static final int MAGIC = 0x4D554E93;
 
   @Override
@@ -25,16 +23,14 @@ public final class NpyFormat implements PointFormat {
   }
 
   @Override
-  public RowDecoder createRowDecoder(OpenSplit split, ReadOptions options) {
+  BinaryLayout readLayout(OpenSplit split) {
     NpyHeader header = NpyHeader.read(split);
     if (header.shape().length != 2) {
       throw split.createError(
           "expected a 2-D array of points, but the shape is " + Arrays.toString(header.shape()));
     }
     RowDecoder.checkDimensionCount(split, header.shape()[1]);
-    if (header.isFortranOrder() && split.isCompressed()) {
-      throw split.createError("an array with fortran_order must not be compressed");
-    }
-    return new BinaryRowDecoder(split, new BinaryLayout(header, 0), options);
+
+    return new BinaryLayout(header, 0);
   }
 }

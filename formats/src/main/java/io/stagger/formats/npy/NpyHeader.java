@@ -25,7 +25,7 @@ public record NpyHeader(
   private static final String MAGIC = "\u0093NUMPY";
   private static final int MAX_DICTIONARY_BYTES = 65_535;
   private static final Pattern DESCR = Pattern.compile("['\"]descr['\"]\\s*:\\s*['\"]?([^'\"]*)");
-  private static final Pattern NUMERIC_TYPE = Pattern.compile("[<>|=](f[248]|i[1248]|u1)");
+  private static final Pattern NUMERIC_TYPE = Pattern.compile("[<>|=](f[248]|[iu][1248]|b1)");
   private static final Pattern ORDER =
       Pattern.compile("['\"]fortran_order['\"]\\s*:\\s*(True|False)");
   private static final Pattern SHAPE = Pattern.compile("['\"]shape['\"]\\s*:\\s*\\(([\\dL, ]*)\\)");

@@ -1,5 +1,6 @@
 package io.stagger.formats.parquet;
 
+import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.EdgeFormat;
@@ -31,6 +32,16 @@ public final class ParquetFormat implements EdgeFormat, PointFormat {
   }
 
   @Override
+  public FileHead readEdgeHead(OpenSplit file, RowShape shape, ReadOptions options) {
+    return ParquetTable.translateErrors(file, () -> new ParquetTable(file).createHead());
+  }
+
+  @Override
+  public FileHead readPointHead(OpenSplit file, ReadOptions options) {
+    return ParquetTable.translateErrors(file, () -> ParquetRowDecoder.readHead(file));
+  }
+
+  @Override
   public EdgeReader createEdgeReader(
       OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
     return ParquetTable.translateErrors(
@@ -38,7 +49,7 @@ public final class ParquetFormat implements EdgeFormat, PointFormat {
   }
 
   @Override
-  public RowDecoder createRowDecoder(OpenSplit split, ReadOptions options) {
-    return ParquetTable.translateErrors(split, () -> new ParquetRowDecoder(split, options));
+  public RowDecoder createRowDecoder(OpenSplit split, IdType idType, ReadOptions options) {
+    return ParquetTable.translateErrors(split, () -> new ParquetRowDecoder(split, idType, options));
   }
 }

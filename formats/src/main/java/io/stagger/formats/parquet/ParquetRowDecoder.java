@@ -1,53 +1,82 @@
 package io.stagger.formats.parquet;
 
-import io.stagger.formats.ColumnSelection;
+import io.stagger.formats.BadRowException;
+import io.stagger.formats.Column;
+import io.stagger.formats.FileHead;
+import io.stagger.formats.IdSink;
+import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.point.PointColumns;
 import io.stagger.formats.point.RowDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes points from Parquet: the concatenation of numeric columns and lists of numbers. */
 final class ParquetRowDecoder implements RowDecoder {
   private final OpenSplit split;
+  private final IdType idType;
+  private final ReadOptions options;
   private final ParquetTable table;
-  private final List<ParquetColumn> columns;
-  private final int[] valueCounts;
+  private final @Nullable ParquetColumn idColumn;
+  private final CoordinateColumn[] columns;
+  private final int[] lengths;
   private final int dimensionCount;
+  private long badRowCount;
 
-  ParquetRowDecoder(OpenSplit split, ReadOptions options) {
+  ParquetRowDecoder(OpenSplit split, IdType idType, ReadOptions options) {
     this.split = split;
+    this.idType = idType;
+    this.options = options;
     table = new ParquetTable(split);
-    boolean readsAllColumns = options.columns().isEmpty();
-    List<String> names = readsAllColumns ? table.listDataColumnNames() : table.listColumnNames();
-    if (readsAllColumns) {
-      RowDecoder.checkNoKeyColumn(split, names, table::isPandasIndex);
-    }
+    List<Integer> selection = PointColumns.matchColumns(table.createHead(), options);
+    idColumn =
+        options.idColumn() == null || selection.isEmpty()
+            ? null
+            : table.openIdColumn(selection.getFirst(), idType);
+    List<Integer> fields = selection.subList(idColumn == null ? 0 : 1, selection.size());
+    lengths = fields.stream().mapToInt(this::findLength).toArray();
     columns =
-        table.selectColumns(
-            names,
-            readsAllColumns
-                ? IntStream.range(0, names.size()).toArray()
-                : ColumnSelection.resolveIndexes(
-                    options.columns(), split.getName(), names, names.size()));
-    for (ParquetColumn column : columns) {
-      if (!column.isNumeric()) {
-        throw table.createTypeError(column, "numbers");
-      }
-      if (readsAllColumns && column.isList() && columns.size() > 1) {
-        throw split.createError(
-            "the file has other columns beside the list '%s'; select the coordinates with --columns"
-                .formatted(column.getName()));
-      }
-    }
-    valueCounts =
-        columns.stream()
-            .mapToInt(column -> Math.toIntExact(table.getValuesPerRow(column)))
-            .toArray();
+        fields.stream()
+            .map(table::openLeaves)
+            .map(CoordinateColumn::new)
+            .toArray(CoordinateColumn[]::new);
     dimensionCount =
         table.getRowCount() == 0
             ? 0
-            : RowDecoder.checkDimensionCount(split, IntStream.of(valueCounts).asLongStream().sum());
+            : RowDecoder.checkDimensionCount(split, IntStream.of(lengths).asLongStream().sum());
+  }
+
+  private int findLength(int field) {
+    Column.Kind kind = table.listFields().get(field).kind();
+    if (kind == Column.Kind.VECTOR) {
+      return CoordinateColumn.findUsualLength(CoordinateColumn.sampleRows(table, field));
+    }
+    if (!kind.isNumeric()) {
+      throw table.createTypeError(field, "numbers");
+    }
+    return 1;
+  }
+
+  /** Returns the head with a sample of each column that is wider than float32. */
+  static FileHead readHead(OpenSplit file) {
+    ParquetTable table = new ParquetTable(file);
+    FileHead head = table.createHead();
+    List<Column> columns = new ArrayList<>(head.columns());
+    for (int index = 0; index < columns.size(); index++) {
+      ParquetField field = table.listFields().get(index);
+      if ((field.kind().isNumeric() || field.kind() == Column.Kind.VECTOR)
+          && field.leaves().getLast().getPrimitiveType().getPrimitiveTypeName()
+              != PrimitiveTypeName.FLOAT) {
+        columns.set(
+            index,
+            CoordinateColumn.describeSample(field, CoordinateColumn.sampleRows(table, index)));
+      }
+    }
+    return new FileHead(head.fileName(), head.evidence(), head.header(), columns);
   }
 
   @Override
@@ -57,48 +86,47 @@ final class ParquetRowDecoder implements RowDecoder {
 
   @Override
   public long getRowCount() {
-    return table.getRowCount();
+    return options.maxBadRowCount() > 0 ? -1 : table.getRowCount();
   }
 
   @Override
-  public List<String> listColumnNames() {
-    return columns.stream().map(ParquetColumn::getName).toList();
+  public long getBadRowCount() {
+    return badRowCount;
   }
 
   @Override
-  public int decodeRows(float[] target, int maxRowCount) {
-    return ParquetTable.translateErrors(split, () -> readRows(target, maxRowCount));
+  public int decodeRows(float[] target, int maxRowCount, IdSink ids) {
+    return ParquetTable.translateErrors(split, () -> readRows(target, maxRowCount, ids));
   }
 
-  private int readRows(float[] target, int maxRowCount) {
+  private int readRows(float[] target, int maxRowCount, IdSink ids) {
     int rowCount = 0;
-    for (int offset = 0; rowCount < maxRowCount && table.startRow(); rowCount++) {
-      for (int index = 0; index < valueCounts.length; index++) {
-        readValues(columns.get(index), valueCounts[index], target, offset);
-        offset += valueCounts[index];
+    while (rowCount < maxRowCount && table.startRow()) {
+      try {
+        readCoordinates(target, rowCount * dimensionCount);
+        if (idColumn != null) {
+          idColumn.readId(idType, 0, ids);
+        }
+        rowCount++;
+      } catch (BadRowException e) {
+        table.checkBadRowCount(++badRowCount, e, options);
+      }
+      if (idColumn != null) {
+        idColumn.consumeValue();
       }
     }
     return rowCount;
   }
 
-  private void readValues(ParquetColumn column, int expectedCount, float[] target, int offset) {
-    int count = 0;
-    do {
-      float value = column.isNull() ? Float.NaN : (float) column.getDouble();
-      if (!Float.isFinite(value)) {
-        throw table.createValueError(
-            column,
-            column.isNull() ? "null or empty" : column.getDouble(),
-            "a finite float32 number");
-      }
-      target[offset + Math.min(count++, expectedCount - 1)] = value;
-      column.consumeValue();
-    } while (column.continuesRow());
-    if (count != expectedCount) {
-      throw table.createValueError(
-          column,
-          "a list of length " + count,
-          "of one length in all rows (the mean is %d)".formatted(expectedCount));
+  /** Consumes the row in every column, even if it is bad. */
+  private void readCoordinates(float[] target, int offset) {
+    BadRowException firstDefect = null;
+    for (int index = 0; index < columns.length; offset += lengths[index++]) {
+      BadRowException defect = columns[index].readRow(target, offset, lengths[index]);
+      firstDefect = firstDefect == null ? defect : firstDefect;
+    }
+    if (firstDefect != null) {
+      throw firstDefect;
     }
   }
 }

@@ -2,65 +2,84 @@ package io.stagger.formats.parquet;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.formats.BadRowException;
+import io.stagger.formats.Column;
+import io.stagger.formats.FileHead;
+import io.stagger.formats.IdType;
+import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnPath;
 import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.schema.Type;
 
 /** The row groups of a Parquet file that belong to a split. */
 final class ParquetTable {
-  private static final List<String> SPARK_VECTOR_FIELDS =
-      List.of("type", "size", "indices", "values");
-  private static final String SPARK_DENSE_TYPE = "1";
 
   private final OpenSplit split;
-  private final ParquetFileReader file;
-  private final MessageType schema;
-  private final PandasIndex pandasIndex;
-  private final List<BlockMetaData> groups = new ArrayList<>();
 
-  /** The file's index of each unread element of {@link #groups}. */
-  private final Queue<Integer> unreadGroupIndexes = new ArrayDeque<>();
+  private record Footer(
+      List<BlockMetaData> groups,
+      long rowCount,
+      PandasIndex pandasIndex,
+      List<ParquetField> fields) {}
 
-  private List<ParquetColumn> columns = List.of();
+  private final Footer footer;
+  private final Queue<BlockMetaData> unreadGroups = new ArrayDeque<>();
+  private final List<ParquetColumn> columns = new ArrayList<>();
+  private long rowCount;
   private long rowIndex = -1;
   private long remainingGroupRowCount;
 
   /** Reads the footer. Call this and every other method inside {@link #translateErrors}. */
   ParquetTable(OpenSplit split) {
+    this(split, readFooter(split));
+  }
+
+  private ParquetTable(OpenSplit split, Footer footer) {
+    this.split = split;
+    this.footer = footer;
+    selectRowGroups();
+  }
+
+  /** Returns a table that is before the split's first row, and has no open column. */
+  ParquetTable copyTable() {
+    return new ParquetTable(split, footer);
+  }
+
+  private static Footer readFooter(OpenSplit split) {
     if (split.isCompressed()) {
       throw split.createError("a Parquet file must not be compressed as a whole");
     }
-    this.split = split;
-
     ParquetReadOptions options =
-        ParquetReadOptions.builder(new PlainParquetConfiguration())
-            .withCodecFactory(new PageCodecs())
-            .usePageChecksumVerification()
-            .build();
-    try {
-      file = ParquetFileReader.open(new SplitInputFile(split), options);
+        ParquetReadOptions.builder(new PlainParquetConfiguration()).build();
+    try (ParquetFileReader file = ParquetFileReader.open(new SplitInputFile(split), options)) {
+      MessageType schema = file.getFileMetaData().getSchema();
+      PandasIndex index =
+          PandasIndex.parse(
+              file.getFileMetaData().getKeyValueMetaData(), schema, file.getRecordCount());
+      return new Footer(
+          file.getRowGroups(),
+          file.getRecordCount(),
+          index,
+          ParquetField.listFields(schema, index));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    schema = file.getFileMetaData().getSchema();
-    pandasIndex = PandasIndex.parse(file.getFileMetaData().getKeyValueMetaData());
-    selectRowGroups();
   }
 
   /**
@@ -69,18 +88,17 @@ final class ParquetTable {
    * reorder groups.
    */
   private void selectRowGroups() {
-    double rowBytes = (double) split.getStoredSize() / file.getRecordCount();
+    double rowBytes = (double) split.getStoredSize() / footer.rowCount;
     long firstRow = 0;
-    for (int index = 0; index < file.getRowGroups().size(); index++) {
-      BlockMetaData group = file.getRowGroups().get(index);
+    for (BlockMetaData group : footer.groups) {
       long middleRow = firstRow + group.getRowCount() / 2;
       long position = Math.min((long) (middleRow * rowBytes), split.getStoredSize() - 1);
       firstRow += group.getRowCount();
       if (position < split.getStart()) {
         rowIndex = firstRow - 1;
       } else if (position < split.getEnd() && group.getRowCount() > 0) {
-        groups.add(group);
-        unreadGroupIndexes.add(index);
+        unreadGroups.add(group);
+        rowCount += group.getRowCount();
       }
     }
   }
@@ -106,78 +124,42 @@ final class ParquetTable {
     }
   }
 
-  List<String> listColumnNames() {
-    return schema.getFields().stream().map(Type::getName).toList();
+  List<ParquetField> listFields() {
+    return footer.fields;
   }
 
-  /** Returns the columns that are read without {@code --columns}. */
-  List<String> listDataColumnNames() {
-    return pandasIndex.listDataColumnNames(listColumnNames());
-  }
-
-  /** Returns whether pandas stored the row labels of a data frame in the column {@code name}. */
-  boolean isPandasIndex(String name) {
-    return pandasIndex.columnNames().contains(name);
+  FileHead createHead() {
+    return new FileHead(
+        split.getName(),
+        footer.rowCount == 0 ? FileHead.Evidence.NO_ROWS : FileHead.Evidence.ROWS,
+        FileHead.Header.DECLARED,
+        footer.fields.stream()
+            .map(field -> Column.of(field.name(), field.kind(), field.role()))
+            .toList());
   }
 
   /** Returns the number of rows in the split. */
   long getRowCount() {
-    return groups.stream().mapToLong(BlockMetaData::getRowCount).sum();
+    return rowCount;
   }
 
-  /** Returns the cursors of the columns at {@code indexes} of {@code names}. No other is read. */
-  List<ParquetColumn> selectColumns(List<String> names, int[] indexes) {
-    List<String> selectedNames = IntStream.of(indexes).mapToObj(names::get).toList();
-    columns = selectedNames.stream().map(name -> new ParquetColumn(findLeaf(name))).toList();
-    List<Type> fields =
-        selectedNames.stream().distinct().map(name -> schema.getType(name)).toList();
-    // Two cursors on one column would share its page reader, and each would skip the other's pages.
-    if (fields.size() < indexes.length) {
-      throw split.createError("--columns selects a column more than once");
-    }
-    file.setRequestedSchema(new MessageType(schema.getName(), fields));
-    return columns;
+  /** Returns a cursor for each primitive column of a field. Call it before the first row. */
+  List<ParquetColumn> openLeaves(int fieldIndex) {
+    ParquetField field = footer.fields.get(fieldIndex);
+    List<ParquetColumn> leaves =
+        field.leaves().stream().map(leaf -> new ParquetColumn(field.name(), leaf)).toList();
+    columns.addAll(leaves);
+    return leaves;
   }
 
-  private ColumnDescriptor findLeaf(String name) {
-    List<ColumnDescriptor> leaves =
-        schema.getColumns().stream().filter(leaf -> leaf.getPath()[0].equals(name)).toList();
-    if (leaves.size() == 1 && leaves.getFirst().getMaxRepetitionLevel() <= 1) {
-      return leaves.getFirst();
+  ParquetColumn openIdColumn(int fieldIndex, IdType idType) {
+    Column.Kind kind = footer.fields.get(fieldIndex).kind();
+    if (kind == Column.Kind.TEXT ? idType == IdType.INTEGER : !kind.isNumeric()) {
+      throw createTypeError(
+          fieldIndex,
+          kind == Column.Kind.TEXT ? "integers, unless --ids is string" : "integers or strings");
     }
-    if (!leaves.stream().map(leaf -> leaf.getPath()[1]).toList().equals(SPARK_VECTOR_FIELDS)) {
-      throw split.createError(
-          "column '%s' is nested, but must be a primitive or a list of numbers".formatted(name));
-    }
-    for (BlockMetaData group : groups) {
-      if (!SPARK_DENSE_TYPE.equals(
-          findChunk(group, leaves.getFirst()).getStatistics().minAsString())) {
-        throw split.createError(
-            "column '%s' has sparse Spark vectors; convert it with vector_to_array"
-                .formatted(name));
-      }
-    }
-    return leaves.getLast();
-  }
-
-  private static ColumnChunkMetaData findChunk(BlockMetaData group, ColumnDescriptor leaf) {
-    ColumnPath path = ColumnPath.get(leaf.getPath());
-    return group.getColumns().stream()
-        .filter(chunk -> chunk.getPath().equals(path))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  /** Returns the rounded mean number of values that a row of the split has in {@code column}. */
-  long getValuesPerRow(ParquetColumn column) {
-    if (!column.isList()) {
-      return 1;
-    }
-    long valueCount =
-        groups.stream()
-            .mapToLong(group -> findChunk(group, column.getDescriptor()).getValueCount())
-            .sum();
-    return Math.round((double) valueCount / Math.max(1, getRowCount()));
+    return openLeaves(fieldIndex).getFirst();
   }
 
   /** Starts the next row, once all values of the previous one have been consumed. */
@@ -191,13 +173,27 @@ final class ParquetTable {
   }
 
   private boolean startRowGroup() {
-    if (unreadGroupIndexes.isEmpty()) {
+    BlockMetaData group = unreadGroups.poll();
+    if (group == null) {
       return false;
     }
+    Map<ColumnPath, ColumnChunkMetaData> chunks = new HashMap<>();
+    group.getColumns().forEach(chunk -> chunks.put(chunk.getPath(), chunk));
     try {
-      PageReadStore pages = file.readRowGroup(unreadGroupIndexes.remove());
-      columns.forEach(column -> column.startRowGroup(pages));
-      remainingGroupRowCount = pages.getRowCount();
+      for (ParquetColumn column : columns) {
+        ColumnDescriptor leaf = column.getDescriptor();
+        PandasIndex.Range range = footer.pandasIndex.ranges().get(leaf);
+        column.startRowGroup(
+            range != null
+                ? range.createReader(rowIndex + 1)
+                : new PageDecoder(
+                        leaf,
+                        new ChunkPages(
+                            split,
+                            Objects.requireNonNull(chunks.get(ColumnPath.get(leaf.getPath())))))
+                    ::readBatch);
+      }
+      remainingGroupRowCount = group.getRowCount();
 
       return true;
     } catch (IOException e) {
@@ -205,21 +201,26 @@ final class ParquetTable {
     }
   }
 
-  /** Returns an input error for a value of the current row that is not {@code expected}. */
-  StaggerException createValueError(ParquetColumn column, Object value, String expected) {
-    return split.createError(
-        "row index %d, column '%s' is %s, but must be %s"
-            .formatted(rowIndex, column.getName(), value, expected));
+  /**
+   * Throws an input error for the current row if {@code badRowCount}, which includes it, exceeds
+   * the limit.
+   */
+  void checkBadRowCount(long badRowCount, BadRowException cause, ReadOptions options) {
+    if (badRowCount > options.maxBadRowCount()) {
+      throw split.createError(
+          "row index %d, %s".formatted(rowIndex, cause.describeProblem(options)));
+    }
   }
 
-  /** Returns an input error for a column whose type is not {@code expected}. */
-  StaggerException createTypeError(ParquetColumn column, String expected) {
+  /** Returns an input error for a field whose type is not {@code expected}. */
+  StaggerException createTypeError(int fieldIndex, String expected) {
+    ParquetField field = footer.fields.get(fieldIndex);
     return split.createError(
         "column '%s' has type %s, but must hold %s; select columns of %s with --columns"
             .formatted(
-                column.getName(),
-                column.describeType(),
+                field.name(),
+                field.describeType(),
                 expected,
-                listColumnNames().stream().limit(20).toList()));
+                footer.fields.stream().limit(20).map(ParquetField::name).toList()));
   }
 }

@@ -13,7 +13,8 @@ public record PointMatrix(int rowCount, int dimensionCount, float[] values) {
   private static final int MAX_VALUE_COUNT = Integer.MAX_VALUE - 8;
 
   /** Concatenates the rows of {@code files}. Both counts are 0 if there are none. */
-  public static PointMatrix read(List<InputFile> files, ReadOptions options) {
+  public static PointMatrix read(List<InputFile> files, ReadOptions statedOptions) {
+    ReadOptions options = statedOptions.withSchema(PointReader.resolveSchema(files, statedOptions));
     float[] batch = new float[4 * PointDataset.MAX_DIMENSION_COUNT];
     float[] values = new float[0];
     int valueCount = 0;

@@ -3,10 +3,15 @@ package io.stagger.formats.point;
 import io.stagger.api.StaggerException;
 import io.stagger.api.graph.VertexIds;
 import io.stagger.api.points.ExponentRange;
+import io.stagger.formats.FileHead;
 import io.stagger.formats.IdSigns;
+import io.stagger.formats.IdType;
+import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileSplit;
+import io.stagger.formats.file.InputFile;
 import io.stagger.formats.file.OpenSplit;
+import java.util.List;
 
 /**
  * Reads the points of one split. Calls may come from different threads, one at a time. Bad input
@@ -18,20 +23,41 @@ public final class PointReader implements AutoCloseable {
   private final PointSchema schema;
   private ExponentRange exponentRange = ExponentRange.EMPTY;
 
-  private PointReader(OpenSplit split, ReadOptions options) {
+  private final IdType idType;
+  private final PointIds ids = new PointIds();
+
+  private PointReader(OpenSplit split, IdType idType, ReadOptions options) {
     this.split = split;
-    if (!(split.detectFormat() instanceof PointFormat format)) {
-      throw split.createError("the file's format cannot hold points");
-    }
-    decoder = format.createRowDecoder(split, options);
-    schema = PointSchema.of(decoder.getDimensionCount(), decoder.listColumnNames());
+    this.idType = idType;
+    decoder = detectFormat(split).createRowDecoder(split, idType, options);
+    schema = PointSchema.of(decoder.getDimensionCount(), List.of());
   }
 
+  /** Opens {@code split} with the schema in {@code options}, or else with that of its own file. */
   public static PointReader open(FileSplit split, ReadOptions options) {
-    if (options.weighted()) {
-      throw StaggerException.invalidInput("--weighted applies to edges; points have no weights");
+    InputSchema schema =
+        options.schema() != null ? options.schema() : resolveSchema(List.of(split.file()), options);
+    return OpenSplit.openReader(
+        split, content -> new PointReader(content, schema.idType(), options.withSchema(schema)));
+  }
+
+  public static FileHead readHead(InputFile file, ReadOptions options) {
+    try (OpenSplit content = OpenSplit.openReader(FileSplit.of(file), split -> split)) {
+      return detectFormat(content).readPointHead(content, options);
     }
-    return OpenSplit.openReader(split, content -> new PointReader(content, options));
+  }
+
+  /** Returns the schema of an input that one process reads. */
+  public static InputSchema resolveSchema(List<InputFile> files, ReadOptions options) {
+    return PointColumns.resolveSchema(
+        FileHead.selectFirst(files, file -> readHead(file, options)), options);
+  }
+
+  private static PointFormat detectFormat(OpenSplit content) {
+    if (content.detectFormat() instanceof PointFormat format) {
+      return format;
+    }
+    throw content.createError("the file's format cannot hold points");
   }
 
   public PointSchema getSchema() {
@@ -50,7 +76,8 @@ public final class PointReader implements AutoCloseable {
 
   /** Fills {@code target} with up to {@code maxRowCount} rows. Returns 0 after the last row. */
   public int readRows(float[] target, int maxRowCount) {
-    int rowCount = decoder.decodeRows(target, maxRowCount);
+    ids.clear();
+    int rowCount = decoder.decodeRows(target, maxRowCount, ids);
     int dimensionCount = getDimensionCount();
     ExponentRange range = ExponentRange.of(target, 0, rowCount * dimensionCount);
     if (range.maxExponent() > ExponentRange.FLOAT32.maxExponent()) {
@@ -70,12 +97,17 @@ public final class PointReader implements AutoCloseable {
   /** Returns a copy of the {@link ReadOptions#idColumn} of the rows of the last read. */
   @SuppressWarnings("DoNotCallSuggester")
   public VertexIds getIds() {
-    throw split.createError("the file's format has no id column");
+    return ids.copyIds(idType);
   }
 
   /** Returns the signs of the integer ids read so far. */
   public IdSigns getIdSigns() {
-    return IdSigns.NONE;
+    return ids.getSigns();
+  }
+
+  /** Returns the number of rows that {@code --max-bad-rows} has skipped so far. */
+  public long getBadRowCount() {
+    return decoder.getBadRowCount();
   }
 
   /** Returns the range of the values read so far. */

@@ -4,34 +4,49 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.stagger.formats.Delimiter;
-import java.math.BigDecimal;
+import io.stagger.formats.Quoting;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
  * The fields of one line, as ranges of its bytes. Reusable.
  *
- * <p>Blanks around a field are dropped. A field may be in double quotes, inside which two quotes
- * stand for one. Quotes never span lines, because a split must be able to start at any line.
+ * <p>Blanks around a field are dropped. A field may be in quotes. Quotes never span lines, because
+ * a split must be able to start at any line.
  */
 final class Fields {
   private static final int MAX_QUOTED_LENGTH = 60;
-  private static final Pattern FLOAT_ID =
-      Pattern.compile("(?!\\d{1,3}\\.000$)\\d{1,16}(\\.\\d{1,20})?([eE]\\+?\\d{1,2})?");
 
   private final Delimiter delimiter;
   private final byte separator;
+  private final Quoting quoting;
+  private final boolean hasBrackets;
   private byte[] bytes = new byte[0];
   private int[] starts = new int[4];
   private int[] ends = new int[4];
+  private boolean[] quotedFlags = new boolean[4];
   private int count;
+  private long parsedInteger;
 
-  Fields(Delimiter delimiter) {
-    this.delimiter = delimiter;
+  Fields(Dialect dialect) {
+    delimiter = dialect.delimiter();
     separator = delimiter.getCharacter();
+    quoting = dialect.quoting();
+    hasBrackets = dialect.hasBrackets();
+  }
+
+  /** Returns the fields of {@code line}, which has no terminator. */
+  static Fields splitText(Dialect dialect, String line) {
+    Fields fields = new Fields(dialect);
+    fields.splitLine((line + "\n".repeat(1 + Long.BYTES)).getBytes(UTF_8), 0);
+    return fields;
+  }
+
+  boolean startsWithHash(byte[] line, int position) {
+    bytes = line;
+    return line[skipBlanks(position)] == '#';
   }
 
   Delimiter getDelimiter() {
@@ -39,8 +54,9 @@ final class Fields {
   }
 
   /**
-   * Splits the terminated line at {@code position}, and removes escapes by overwriting it. A
-   * comment, or a line whose fields are all empty, has no fields.
+   * Splits the terminated line at {@code position}, and removes escapes by overwriting it. Eight
+   * readable bytes must follow it. A malformed line, or one whose fields are all empty, has no
+   * fields.
    *
    * @return the index after the terminator, or -1 if the quotes are malformed
    */
@@ -48,21 +64,22 @@ final class Fields {
     bytes = line;
     count = 0;
     position = skipBlanks(position);
-    if (line[position] == '#') {
-      while (!LineBuffer.isTerminator(line[position])) {
-        position++;
-      }
-      return position + 1;
+    if (hasBrackets && (line[position] == '(' || line[position] == '[')) {
+      position = removeBrackets(position);
     }
     boolean hasContent = false;
     while (true) {
       if (count == starts.length) {
         starts = Arrays.copyOf(starts, 2 * count);
         ends = Arrays.copyOf(ends, 2 * count);
+        quotedFlags = Arrays.copyOf(quotedFlags, 2 * count);
       }
-      position = line[position] == '"' ? readQuotedField(position + 1) : readPlainField(position);
+      quotedFlags[count] =
+          (line[position] == '"' || (hasBrackets && line[position] == '\''))
+              && quoting != Quoting.NONE;
+      position = quotedFlags[count] ? readQuotedField(position + 1) : readPlainField(position);
       if (position < 0) {
-        return -1;
+        break;
       }
       hasContent |= ends[count] > starts[count];
       count++;
@@ -72,10 +89,24 @@ final class Fields {
         return next + 1;
       }
       if (separator == ' ' ? next == position : line[next] != separator) {
-        return -1;
+        break;
       }
       position = separator == ' ' ? next : skipBlanks(next + 1);
     }
+    count = 0;
+    return -1;
+  }
+
+  /** Overwrites the closing bracket with a blank, and returns the start of the first field. */
+  private int removeBrackets(int start) {
+    int last = start;
+    for (int index = start; !LineBuffer.isTerminator(bytes[index]); index++) {
+      last = isBlank(bytes[index]) ? last : index;
+    }
+    if (bytes[last] == ')' || bytes[last] == ']') {
+      bytes[last] = ' ';
+    }
+    return skipBlanks(start + 1);
   }
 
   private int readPlainField(int start) {
@@ -97,9 +128,15 @@ final class Fields {
   }
 
   private int readQuotedField(int start) {
+    byte quote = bytes[start - 1];
     int end = start;
     for (int position = start; !LineBuffer.isTerminator(bytes[position]); position++) {
-      if (bytes[position] == '"' && bytes[++position] != '"') {
+      if (quoting == Quoting.BACKSLASH
+          && bytes[position] == '\\'
+          && (bytes[position + 1] == quote || bytes[position + 1] == '\\')) {
+        position++;
+      } else if (bytes[position] == quote
+          && (bytes[++position] != quote || quoting == Quoting.BACKSLASH)) {
         starts[count] = start;
         ends[count] = end;
         return position;
@@ -145,6 +182,10 @@ final class Fields {
     return ends[field] - starts[field];
   }
 
+  boolean isQuoted(int field) {
+    return quotedFlags[field];
+  }
+
   String getText(int field) {
     return new String(bytes, starts[field], getLength(field), UTF_8);
   }
@@ -167,32 +208,43 @@ final class Fields {
         : "'" + text + "'";
   }
 
-  /** Returns the value of a field of decimal digits, or -1 if it is no non-negative long. */
-  long parseId(int field) {
-    long value = getLength(field) == 0 ? -1 : 0;
-    for (int index = starts[field]; index < ends[field] && value >= 0; index++) {
-      int digit = bytes[index] - '0';
-      value = digit < 0 || digit > 9 || value > Long.MAX_VALUE / 10 ? -1 : value * 10 + digit;
+  /**
+   * Returns whether the field is a signed or unsigned 64-bit integer in its shortest spelling. If
+   * so, {@link #getParsedInteger} has its bits.
+   */
+  boolean parseInteger(int field) {
+    int end = ends[field];
+    boolean isNegative = bytes[starts[field]] == '-';
+    int start = starts[field] + (isNegative ? 1 : 0);
+    if (start >= end || (bytes[start] == '0' && getLength(field) > 1)) {
+      return false;
     }
-    return Math.max(-1, value);
+    long value = 0;
+    for (int index = start; index < end; index++) {
+      int digit = bytes[index] - '0';
+      if (digit < 0
+          || digit > 9
+          || (index - start >= 19
+              && Long.compareUnsigned(value, Long.divideUnsigned(-1L - digit, 10)) > 0)) {
+        return false;
+      }
+      value = value * 10 + digit;
+    }
+    parsedInteger = isNegative ? -value : value;
+    return !isNegative || parsedInteger < 0;
   }
 
-  /**
-   * Returns an id that was written as a float64, as {@code numpy.savetxt} does; or -1 if digits may
-   * be lost, as in {@code 1.23457E+11}, or if the point may separate thousands, as in {@code
-   * 45.000}.
-   */
-  long parseFloatId(int field) {
-    String text = getText(field);
-    if (!FLOAT_ID.matcher(text).matches()) {
-      return -1;
+  long getParsedInteger() {
+    return parsedInteger;
+  }
+
+  /** Returns whether a field that is a number has only digits after its first character. */
+  boolean hasOnlyDigits(int field) {
+    int index = starts[field] + 1;
+    while (index < ends[field] && bytes[index] >= '0' && bytes[index] <= '9') {
+      index++;
     }
-    var value = new BigDecimal(text);
-    boolean isExact =
-        value.scale() >= 0
-            && value.doubleValue() < 0x1p53
-            && value.compareTo(BigDecimal.valueOf(value.longValue())) == 0;
-    return isExact ? value.longValue() : -1;
+    return index == ends[field] && bytes[starts[field]] != '.';
   }
 
   /** Returns the field's value, or NaN if it is no decimal number. */
@@ -211,12 +263,5 @@ final class Fields {
     } catch (NumberFormatException e) {
       return Double.NaN;
     }
-  }
-
-  /** Returns whether the field is meant as a number, even one that a reader rejects. */
-  boolean isNumeric(int field) {
-    return parseId(field) >= 0
-        || !Double.isNaN(parseDouble(field))
-        || getText(field).equalsIgnoreCase("nan");
   }
 }

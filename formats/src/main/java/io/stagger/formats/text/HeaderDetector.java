@@ -1,131 +1,234 @@
 package io.stagger.formats.text;
 
+import io.stagger.formats.Column;
+import io.stagger.formats.Delimiter;
+import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
+import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
-import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.edge.RowShape;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.regex.Matcher;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Decides whether the first row of a file holds column names, and throws if that is ambiguous. */
-final class HeaderDetector {
+/**
+ * Decides whether the first row of a file holds column names, by comparing it with the rows below.
+ * journal/input-schema.md has the reasons.
+ *
+ * @param shape null for points
+ * @param largeSample more rows below {@code first}, which are read on demand
+ */
+record HeaderDetector(
+    Fields first,
+    List<Fields> others,
+    Supplier<List<Fields>> largeSample,
+    @Nullable RowShape shape,
+    ReadOptions options) {
+  enum Verdict {
+    DATA,
+    /** Data, unless another file of the input starts with the same {@code 0 1}. */
+    NUMBERED_DATA,
+    HEADER,
+    AMBIGUOUS
+  }
+
   private static final Pattern ID_COLUMN_NAME =
       Pattern.compile(
           "(?i)(?=.)(source|src|from|target|dst|dest|destination|to)?[ _.-]?"
               + "(node|vertex|page|url|host|domain|user)?[ _.-]?(id|name)?");
-  private static final Pattern IDENTIFIER = Pattern.compile("[\\p{L}_].*");
-  private static final Pattern WORDS = Pattern.compile("[\\p{L}_ ()-]+");
+  private static final Pattern NUMBER = Pattern.compile("\\d+");
+  private static final Pattern TWO_DIGITS = Pattern.compile("\\d\\D*\\d");
+  private static final Pattern ADDRESS = Pattern.compile("^/|://|\\w@\\w");
 
-  /** A generated name of a first column, such as {@code _c0} of Spark or {@code V1} of R. */
-  private static final Pattern FIRST_NUMBERED_NAME = Pattern.compile("([\\p{L}_ ]+)([01])");
-
-  private HeaderDetector() {}
-
-  /** {@code idCount} is the number of leading columns that may hold strings. */
-  static boolean hasHeader(
-      OpenSplit file, TextSample sample, List<Fields> rows, ReadOptions options, int idCount) {
-    if (options.hasHeader() != null) {
-      return options.hasHeader();
+  Verdict classifyRow(boolean followsComment) {
+    List<String> texts = first.listTexts();
+    int[] numberColumns = listColumns(column -> Numbers.classifyField(first, column).isNumeric());
+    if (namesSchemaColumns(texts)
+        || IntStream.range(0, texts.size()).anyMatch(this::isNamedByOption)) {
+      return Verdict.HEADER;
     }
-    if (sample.hasNoHeaderComment()) {
-      return false;
+    if (numberColumns.length > 0) {
+      return classifyNumbers(numberColumns, followsComment);
     }
-    Fields first = rows.getFirst();
-    List<Fields> others = rows.subList(1, rows.size());
-    int columnCount = first.getTrimmedCount();
-    if (!others.isEmpty() && NumberedRow.isNumbered(first, 0)) {
-      return switch (NumberedRow.classifyRow(first, others, idCount, sample.hasLeadingComment())) {
-        case DATA -> false;
-        case HEADER -> true;
-        case AMBIGUOUS -> throw createAmbiguityError(file, first, "the numbered header of pandas");
-      };
+    if (texts.stream().limit(2).allMatch(ID_COLUMN_NAME.asMatchPredicate())) {
+      return Verdict.HEADER;
     }
-    // pandas leaves its index unnamed. With two ids, ",0" is an edge that lacks its source.
-    if (first.getLength(0) == 0 && columnCount > idCount && NumberedRow.isNumbered(first, 1)) {
-      return true;
+    if (shape != null && (hasFormOfIds() || recursIn(others))) {
+      return Verdict.DATA;
     }
-    if (IntStream.range(0, columnCount).anyMatch(first::isNumeric)
-        || (!others.isEmpty()
-            && others.stream()
-                .allMatch(
-                    row -> row.getTrimmedCount() > columnCount || row.getCount() < columnCount))) {
-      return false;
+    int[] namedNumbers =
+        listColumns(column -> isName(column) && Numbers.classifyColumn(others, column).isNumeric());
+    if (shape == null || shape.hasValue()) {
+      Verdict withoutNumbers =
+          others.isEmpty() && texts.getLast().matches("[\\p{L}_].*")
+              ? Verdict.AMBIGUOUS
+              : Verdict.DATA;
+      return namedNumbers.length > 0 ? Verdict.HEADER : withoutNumbers;
     }
-    if (matchesAll(Math.min(2, columnCount), column -> matchesField(ID_COLUMN_NAME, first, column))
-        || (first.getLength(0) == 0 && isMostlyNumeric(others, 0))
-        || first.listTexts().stream().anyMatch(options.columns()::contains)
-        || IntStream.range(idCount, columnCount)
-            .anyMatch(column ->
-                others.isEmpty()
-                    ? matchesField(IDENTIFIER, first, column)
-                    : isMostlyNumeric(others, column))) {
-      return true;
+    if (namedNumbers.length > 0 && texts.get(namedNumbers[0]).isEmpty()) {
+      return Verdict.HEADER;
     }
-    boolean hasNumericIds = matchesAll(columnCount, column -> isMostlyNumeric(others, column));
-    if (hasNumericIds ? options.idType() == IdType.STRING : mayNameStringIds(first, others)) {
-      throw createAmbiguityError(file, first, "a header");
+    boolean namesIntegerIds =
+        namedNumbers.length >= shape.getIdCount()
+            && options.idType() != IdType.STRING
+            && IntStream.of(namedNumbers)
+                .noneMatch(column -> TWO_DIGITS.matcher(texts.get(column)).find());
+    if (recursIn(largeSample.get())) {
+      return Verdict.DATA;
     }
-    return hasNumericIds;
+    return namesIntegerIds ? Verdict.HEADER : Verdict.AMBIGUOUS;
   }
 
-  private static boolean mayNameStringIds(Fields first, List<Fields> others) {
+  private boolean namesSchemaColumns(List<String> texts) {
+    InputSchema schema = options.schema();
+    if (schema == null || schema.head().header() != FileHead.Header.DECLARED) {
+      return false;
+    }
+    Set<String> names = Set.copyOf(texts);
+    return schema.selection().stream()
+        .allMatch(index -> names.contains(schema.head().columns().get(index).name()));
+  }
+
+  private boolean isNamedByOption(int column) {
+    String text = first.getText(column);
+    return (options.columns().contains(text) || text.equals(options.idColumn()))
+        && !text.matches("[\\d-]*");
+  }
+
+  /** Only the first column, the index of a data frame, may have an empty name. */
+  private boolean isName(int column) {
+    return Numbers.classifyField(first, column) == Column.Kind.TEXT
+        || (column == 0 && first.getLength(0) == 0);
+  }
+
+  /** pandas names columns 0, 1, 2 and so on, which is also a common first row. */
+  private Verdict classifyNumbers(int[] columns, boolean followsComment) {
+    double firstNumber = first.parseDouble(columns[0]);
+    for (int index = 0; index < columns.length; index++) {
+      if (!first.parseInteger(columns[index])
+          || first.parseDouble(columns[index]) != firstNumber + index) {
+        return Verdict.DATA;
+      }
+    }
+    long realColumnCount =
+        IntStream.of(columns).filter(column -> isColumnOf(Column.Kind.REAL, column)).count();
+    if (firstNumber != 0) {
+      return shape == null
+              && columns.length > 2
+              && others.size() > 2
+              && realColumnCount == columns.length
+          ? Verdict.AMBIGUOUS
+          : Verdict.DATA;
+    }
+    int idCount = shape == null ? 0 : shape.getIdCount();
+    if (columns.length < first.getTrimmedCount()) {
+      // With two ids, ",0" may be an edge that lacks its source.
+      if (columns.length >= idCount
+          && listColumns(column ->
+                  isName(column)
+                      && (first.getLength(column) == 0
+                          || Numbers.classifyColumn(others, column).isNumeric()))
+                  .length
+              > 0) {
+        return Verdict.HEADER;
+      }
+      boolean isFirstId = columns.length == 1 && columns[0] == 0;
+      return realColumnCount == 0
+              && (isFirstId || others.isEmpty() || hasFormOfIds() || recursIn(largeSample.get()))
+          ? Verdict.DATA
+          : Verdict.AMBIGUOUS;
+    }
+    if (others.isEmpty()) {
+      return Verdict.NUMBERED_DATA;
+    }
+    boolean hasSpaces = first.getDelimiter() == Delimiter.SPACE && columns.length > 1;
+    if (idCount > 0
+        && IntStream.range(0, idCount).anyMatch(column -> isColumnOf(Column.Kind.TEXT, column))) {
+      return others.size() > 1 && !followsComment && !hasSpaces
+          ? Verdict.HEADER
+          : Verdict.AMBIGUOUS;
+    }
+    if (realColumnCount > 0 || columns.length > RowShape.WEIGHTED_EDGE.getColumnCount()) {
+      return Verdict.AMBIGUOUS;
+    }
+    // pandas writes no comment. The default format has no header, and its ids continue from 0 and
+    // 1.
+    boolean hasDefaultShape = idCount > 0 && columns.length <= 2;
+    if (followsComment || (hasDefaultShape && hasSpaces)) {
+      return Verdict.DATA;
+    }
+    return hasDefaultShape
+            && first.getDelimiter() == Delimiter.TAB
+            && (hasSmallId(others) || hasSmallId(largeSample.get()))
+        ? Verdict.NUMBERED_DATA
+        : Verdict.AMBIGUOUS;
+  }
+
+  /**
+   * Returns whether an id is so small that the ids may be dense, as those of a graph with vertex 0
+   * are.
+   */
+  private static boolean hasSmallId(List<Fields> rows) {
+    return rows.stream()
+        .anyMatch(row ->
+            IntStream.range(0, row.getCount())
+                .anyMatch(column -> Math.abs(row.parseDouble(column)) < 1 << 20));
+  }
+
+  private boolean isColumnOf(Column.Kind kind, int column) {
     return !others.isEmpty()
-        && (hasOnlyUniqueWords(first, others)
-            || hasUniqueNumberedNames(first, others)
-            || (others.size() > 1
-                && IntStream.range(0, first.getTrimmedCount())
-                    .anyMatch(column -> others.stream().allMatch(row -> isNumeric(row, column)))));
+        && others.stream().allMatch(row -> Numbers.classifyField(row, column) == kind);
   }
 
-  /** A word that a later row repeats is an id. Without one, a row of words may be a header. */
-  private static boolean hasOnlyUniqueWords(Fields first, List<Fields> others) {
-    List<String> words = first.listTexts();
-    return words.stream().allMatch(WORDS.asMatchPredicate())
-        && streamTexts(others).noneMatch(words::contains);
+  /** A text that another row repeats is an id, unless that row repeats the whole header. */
+  private boolean recursIn(List<Fields> rows) {
+    List<String> texts = first.listTexts();
+    List<String> words = IntStream.of(listTextColumns()).mapToObj(texts::get).toList();
+    return rows.stream()
+        .map(Fields::listTexts)
+        .anyMatch(row -> !Collections.disjoint(row, words) && !row.equals(texts));
   }
 
-  /** A row such as {@code node1,node2} may be a header, unless a later id has the same prefix. */
-  private static boolean hasUniqueNumberedNames(Fields first, List<Fields> others) {
-    Matcher name = FIRST_NUMBERED_NAME.matcher(first.getText(0));
-    if (!name.matches()) {
+  private boolean hasFormOfIds() {
+    int[] columns = listTextColumns();
+    return IntStream.of(columns).anyMatch(column -> ADDRESS.matcher(first.getText(column)).find())
+        || IntStream.of(columns)
+            .allMatch(column ->
+                others.stream()
+                    .flatMap(row -> row.listTexts().stream())
+                    .anyMatch(text -> hasSameForm(first.getText(column), text)));
+  }
+
+  /**
+   * Returns whether two texts are hosts of one top-level domain, or codes such as {@code Q42} and
+   * hashes.
+   */
+  private static boolean hasSameForm(String text, String other) {
+    int dot = text.lastIndexOf('.');
+    if (text.equals(other) || NUMBER.matcher(other).matches()) {
       return false;
     }
-    String prefix = name.group(1);
-    int firstNumber = Integer.parseInt(name.group(2));
-    return matchesAll(
-            first.getTrimmedCount(),
-            column -> first.getText(column).equals(prefix + (firstNumber + column)))
-        && streamTexts(others).noneMatch(text -> text.startsWith(prefix));
+    return (dot > 0 && other.endsWith(text.substring(dot)))
+        || (text.contains("/") && other.contains("/"))
+        || (TWO_DIGITS.matcher(text).find()
+            && NUMBER.matcher(other).find()
+            && (text.length() == other.length()
+                || NUMBER
+                    .matcher(text)
+                    .replaceAll("0")
+                    .equals(NUMBER.matcher(other).replaceAll("0"))));
   }
 
-  private static Stream<String> streamTexts(List<Fields> rows) {
-    return rows.stream().flatMap(row -> row.listTexts().stream());
+  private int[] listTextColumns() {
+    return listColumns(column -> Numbers.classifyField(first, column) == Column.Kind.TEXT);
   }
 
-  private static boolean isMostlyNumeric(List<Fields> rows, int column) {
-    return 2 * rows.stream().filter(row -> isNumeric(row, column)).count() > rows.size();
-  }
-
-  private static boolean isNumeric(Fields row, int column) {
-    return column < row.getCount() && row.isNumeric(column);
-  }
-
-  private static boolean matchesField(Pattern pattern, Fields row, int column) {
-    return pattern.matcher(row.getText(column)).matches();
-  }
-
-  private static boolean matchesAll(int columnCount, IntPredicate predicate) {
-    return IntStream.range(0, columnCount).allMatch(predicate);
-  }
-
-  private static RuntimeException createAmbiguityError(
-      OpenSplit file, Fields first, String header) {
-    return file.createError(
-        ("the first row, which starts with %s, may be %s or data; pass --header true or false for --input,"
-                + " or in any file put '# ' before a header or the line '%s' before data")
-            .formatted(first.quoteField(0), header, TextSample.NO_HEADER_COMMENT));
+  private int[] listColumns(IntPredicate predicate) {
+    return IntStream.range(0, first.getTrimmedCount()).filter(predicate).toArray();
   }
 }

@@ -1,18 +1,20 @@
 package io.stagger.formats.text;
 
+import io.stagger.formats.IdSigns;
 import io.stagger.formats.edge.EdgeBatch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Parses lines of the form {@code digits separator digits}, eight bytes at a time in a long. It
+ * Parses lines of the form {@code integer separator integer}, eight bytes at a time in a long. It
  * stops at any other line, and the general parser accepts or rejects that one.
  */
 final class IntegerPairParser {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ZEROS = 0x3030303030303030L;
+  private static final long MAX_UNSIGNED_PREFIX = Long.divideUnsigned(-1, 10_000);
   private static final long[] POWERS_OF_TEN = {
     1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
   };
@@ -20,7 +22,10 @@ final class IntegerPairParser {
   private IntegerPairParser() {}
 
   /** Moves lines from {@code lines} to {@code batch}, and returns whether there was any. */
-  static boolean parseLines(LineBuffer lines, byte separator, EdgeBatch batch) {
+  static boolean parseLines(
+      LineBuffer lines, byte separator, boolean isTargetFirst, EdgeBatch batch) {
+    long[] firstIds = isTargetFirst ? batch.targets : batch.sources;
+    long[] secondIds = isTargetFirst ? batch.sources : batch.targets;
     byte[] bytes = lines.getBytes();
     int limit = lines.getLimit();
     int position = lines.getPosition();
@@ -36,9 +41,9 @@ final class IntegerPairParser {
       long first = (long) WORDS.get(bytes, position);
       long second = (long) WORDS.get(bytes, position + 8);
       if (prefixLength <= 16 && (((first ^ head) & headMask) | ((second ^ tail) & tailMask)) == 0) {
-        batch.sources[row] = batch.sources[row - 1];
+        firstIds[row] = firstIds[row - 1];
       } else {
-        prefixLength = parseId(bytes, position, batch.sources, row) - position + 1;
+        prefixLength = parseId(bytes, position, firstIds, row, batch) - position + 1;
         if (prefixLength == 1 || bytes[position + prefixLength - 1] != separator) {
           break;
         }
@@ -48,7 +53,7 @@ final class IntegerPairParser {
         tailMask = prefixLength <= 8 ? 0 : -1L >>> (128 - 8 * prefixLength);
       }
       int middle = position + prefixLength - 1;
-      int end = parseId(bytes, middle + 1, batch.targets, row);
+      int end = parseId(bytes, middle + 1, secondIds, row, batch);
       int lineFeed = bytes[end] == '\r' ? end + 1 : end;
       if (end == middle + 1 || bytes[lineFeed] != '\n' || lineFeed >= limit) {
         break;
@@ -60,27 +65,53 @@ final class IntegerPairParser {
     return row > firstRow;
   }
 
-  /** Returns the index after the digits, or {@code start} if they are no non-negative long. */
-  private static int parseId(byte[] bytes, int start, long[] ids, int row) {
+  /**
+   * Returns the index after the id, or {@code start} if {@link Fields#parseInteger} may reject it.
+   */
+  private static int parseId(byte[] bytes, int start, long[] ids, int row, EdgeBatch batch) {
     long first = (long) WORDS.get(bytes, start) ^ ZEROS;
     int length = countDigits(first);
-    if (length < 8) {
+    if ((first & 0xFF) == 0 && length > 1) {
+      return start;
+    }
+    if (length > 0 && length < 8) {
       ids[row] = convertDigits(first, length);
       return start + length;
     }
-    long second = (long) WORDS.get(bytes, start + 8) ^ ZEROS;
-    length = countDigits(second);
-    long id = convertDigits(first, 8) * POWERS_OF_TEN[length] + convertDigits(second, length);
-    if (length < 8) {
-      ids[row] = id;
-      return start + 8 + length;
+    return parseLongId(bytes, start, ids, row, batch);
+  }
+
+  /**
+   * Parses an id with a sign or with 8 or more digits. No branch depends on a hash's random sign.
+   */
+  private static int parseLongId(byte[] bytes, int start, long[] ids, int row, EdgeBatch batch) {
+    int signLength = (((bytes[start] & 0xFF) ^ '-') - 1) >>> 31;
+    int position = start + signLength;
+    long word = (long) WORDS.get(bytes, position) ^ ZEROS;
+    int length = countDigits(word);
+    if (length == 0 || (word & 0xFF) == 0) {
+      return start;
     }
-    long third = (long) WORDS.get(bytes, start + 16) ^ ZEROS;
-    length = countDigits(third);
-    // 19 digits are below 2^64, so a value that is too large wraps to a negative one.
-    id = id * POWERS_OF_TEN[length] + convertDigits(third, length);
-    ids[row] = id;
-    return length > 3 || id < 0 ? start : start + 16 + length;
+    long id = convertDigits(word, length);
+    if (length == 8) {
+      word = (long) WORDS.get(bytes, position += 8) ^ ZEROS;
+      length = countDigits(word);
+      id = id * POWERS_OF_TEN[length] + convertDigits(word, length);
+      if (length == 8) {
+        word = (long) WORDS.get(bytes, position += 8) ^ ZEROS;
+        length = countDigits(word);
+        // A 20th digit fits only after a smaller prefix than that of 2^64.
+        if (length > 3 + ((id - MAX_UNSIGNED_PREFIX) >>> 63)) {
+          return start;
+        }
+        id = id * POWERS_OF_TEN[length] + convertDigits(word, length);
+      }
+    }
+    // The general parser takes the first id of each sign, and records it.
+    long allowedSigns =
+        (batch.idSigns == IdSigns.NEGATIVE ? 1 : 0) | (batch.idSigns == IdSigns.UNSIGNED ? 2 : 0);
+    ids[row] = (id ^ -signLength) + signLength;
+    return ((signLength | (id >>> 63) << 1) & ~allowedSigns) == 0 ? position + length : start;
   }
 
   /** Counts the leading bytes below 10. A carry only reaches bytes after the first other one. */

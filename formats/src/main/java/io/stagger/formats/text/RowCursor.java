@@ -1,43 +1,38 @@
 package io.stagger.formats.text;
 
 import io.stagger.api.StaggerException;
+import io.stagger.formats.BadRowException;
 import io.stagger.formats.Delimiter;
+import io.stagger.formats.IdType;
+import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
-import java.nio.charset.StandardCharsets;
 import java.util.Locale;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Iterates over the rows of a split of delimited text, and checks their column count. */
 final class RowCursor {
-  private static final Pattern SPREADSHEET_ERROR = Pattern.compile("\\s*(#N/A|#[A-Z]+(/0)?[!?])");
-  private static final Pattern HASHTAG = Pattern.compile("\\s*(#[^\\s#=,;-]{1,60})");
+  private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#N/A|#[A-Z]+(/0)?[!?]");
+  private static final Pattern HASHTAG = Pattern.compile("#+[^\\s#=*-].*");
 
   private final LineBuffer lines;
-
-  /** The start of a line that may be a row, although it has the syntax of a comment. */
-  private final Pattern ambiguousComment;
-
-  private final Delimiter delimiter;
   private final Fields fields;
   private final int columnCount;
-  private final String extraColumnAdvice;
+  private final IdType idType;
+  private final ReadOptions options;
   private long rowPosition;
 
-  /** {@code extraColumnAdvice} ends the message for a row with too many columns. */
   RowCursor(
       OpenSplit split,
       long dataStart,
-      Delimiter delimiter,
+      Dialect dialect,
       int columnCount,
-      boolean hasStringIds,
-      String extraColumnAdvice) {
-    ambiguousComment = hasStringIds ? HASHTAG : SPREADSHEET_ERROR;
-    this.delimiter = delimiter;
+      IdType idType,
+      ReadOptions options) {
     this.columnCount = columnCount;
-    this.extraColumnAdvice = extraColumnAdvice;
+    this.idType = idType;
+    this.options = options;
     lines = new LineBuffer(split, dataStart, split.getStart(), split.getEnd());
-    fields = new Fields(delimiter);
+    fields = new Fields(dialect);
   }
 
   /** Returns the underlying lines, which a specialized parser may consume between rows. */
@@ -54,44 +49,75 @@ final class RowCursor {
   boolean readLine() {
     rowPosition = lines.getFilePosition();
     int start = lines.getPosition();
+    boolean isComment =
+        fields.startsWithHash(lines.getBytes(), start)
+            && !Boolean.FALSE.equals(options.hasComments());
     int next = fields.splitLine(lines.getBytes(), start);
-    if (next < 0) {
-      throw createError("a quoted field must end with '\"' before a delimiter or the line's end");
-    }
-    lines.setPosition(next);
-    if (fields.getCount() == 0) {
-      if (next - start > 2) {
-        checkComment(new String(lines.getBytes(), start, next - start, StandardCharsets.UTF_8));
-      }
+    lines.setPosition(next < 0 ? lines.findNextLine(start) : next);
+    if (isComment) {
+      checkComment();
       return false;
     }
-    if (fields.getCount() < columnCount || fields.getTrimmedCount() > columnCount) {
-      throw createError(
-          "expected %d %s-separated columns, but found %d in the row that starts with %s%s"
+    if (next < 0) {
+      throw new BadRowException(
+          "a quoted field must end with '\"' before a delimiter or the line's end; pass %s if \\\" escapes a quote, as in Spark, or %s if quotes are ordinary characters"
+              .formatted(
+                  options.formatOption("quotes", "backslash"),
+                  options.formatOption("quotes", "none")));
+    }
+    if (fields.getCount() > 0 && !hasColumnCount()) {
+      throw new BadRowException(
+          "expected %d %s-separated columns, but found %d in the row that starts with %s"
               .formatted(
                   columnCount,
-                  delimiter.name().toLowerCase(Locale.ROOT),
+                  fields.getDelimiter().name().toLowerCase(Locale.ROOT),
                   fields.getTrimmedCount(),
-                  fields.quoteField(0),
-                  fields.getCount() > columnCount ? extraColumnAdvice : ""));
+                  fields.quoteField(0)));
     }
-    return true;
+    return fields.getCount() > 0;
   }
 
-  private void checkComment(String line) {
-    Matcher matcher = ambiguousComment.matcher(line);
-    if (matcher.lookingAt()) {
+  private boolean hasColumnCount() {
+    return fields.getCount() >= columnCount && fields.getTrimmedCount() <= columnCount;
+  }
+
+  /** Rejects a comment that also has the form of a row. */
+  private void checkComment() {
+    if (options.hasComments() != null || fields.getCount() == 0) {
+      return;
+    }
+    String first = fields.getText(0);
+    boolean mayBeId =
+        HASHTAG.matcher(first).matches()
+            || (first.equals("#")
+                && fields.getTrimmedCount() > 1
+                && fields.getDelimiter() != Delimiter.SPACE);
+    if (SPREADSHEET_ERROR.matcher(first).lookingAt()
+        || (idType == IdType.STRING && mayBeId && hasColumnCount())) {
       throw createError(
-          "'%s' may start a comment or a row; add a space after '#', or put the id in quotes"
-              .formatted(matcher.group(1)));
+          "%s may start a comment or a row; pass %s if it is a comment, or else %s"
+              .formatted(
+                  fields.quoteField(0),
+                  options.formatOption("comments", "true"),
+                  options.formatOption("comments", "false")));
     }
   }
 
-  /** Returns an input error for a value of the current row that is not {@code expected}. */
-  StaggerException createFieldError(int column, String expected) {
-    return createError(
+  /** Returns the exception for a value of the current row that is not {@code expected}. */
+  BadRowException createFieldError(int column, String expected) {
+    return new BadRowException(
         "column %d is %s, but must be %s"
             .formatted(column + 1, fields.quoteField(column), expected));
+  }
+
+  /**
+   * Throws an input error for the current row if {@code badRowCount}, which includes it, exceeds
+   * the limit.
+   */
+  void checkBadRowCount(long badRowCount, BadRowException cause) {
+    if (badRowCount > options.maxBadRowCount()) {
+      throw createError(cause.describeProblem(options));
+    }
   }
 
   /** Returns an input error for the current row. */

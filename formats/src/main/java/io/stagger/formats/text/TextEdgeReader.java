@@ -2,7 +2,9 @@ package io.stagger.formats.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stagger.formats.BadRowException;
 import io.stagger.formats.Delimiter;
+import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.EdgeBatch;
@@ -10,78 +12,70 @@ import io.stagger.formats.edge.EdgeColumns;
 import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
-import java.util.List;
-import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 
 /** Reads delimited text. {@link IntegerPairParser} takes the lines of the most common form. */
 final class TextEdgeReader implements EdgeReader {
   private final OpenSplit split;
   private final RowShape shape;
-  private final IdType idType;
-  private final TextLayout layout;
   private final int[] columns;
+  private final TextIdColumn[] idColumns;
   private final RowCursor rows;
+  private final byte separator;
   private final boolean hasIntegerPairs;
 
-  /** The header's names of the id columns, if ids are strings. */
+  /** The header's names of the id columns. */
   private final byte[][] idColumnNames;
 
   TextEdgeReader(OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
     this.split = split;
     this.shape = shape;
-    this.idType = idType;
-    layout = TextLayout.detect(split, options, shape.getIdCount(), shape.getColumnCount());
-    boolean readsAllColumns = options.columns().isEmpty();
-    // In two columns, the index of a pandas Series holds the ids.
-    int indexColumnCount =
-        readsAllColumns
-                && layout.hasIndexColumn()
-                && layout.columnCount() > Math.min(2, shape.getColumnCount())
-            ? 1
-            : 0;
-    List<String> names =
-        layout.columnNames().subList(indexColumnCount, layout.columnNames().size());
+    TextLayout layout = new TextLayout(split, shape, options);
+    layout.checkFirstRow();
+    FileHead head = layout.createHead();
     columns =
-        IntStream.of(EdgeColumns.resolveIndexes(split, shape, options, names, layout.columnCount()))
-            .map(column -> indexColumnCount + column)
+        EdgeColumns.matchColumns(head, shape, idType, options).stream()
+            .mapToInt(index -> index)
             .toArray();
-    int columnCount = readsAllColumns ? indexColumnCount + columns.length : layout.columnCount();
+    Dialect dialect = layout.getDialect();
+    separator = dialect.delimiter().getCharacter();
+    boolean hasOnlyNumbers = idType == IdType.INTEGER && columns.length == head.columns().size();
     // No number contains a blank, so a file of numbers may mix tabs and spaces.
-    Delimiter delimiter =
-        layout.delimiter() == Delimiter.TAB && idType == IdType.INTEGER && readsAllColumns
-            ? Delimiter.SPACE
-            : layout.delimiter();
+    if (hasOnlyNumbers && dialect.delimiter() == Delimiter.TAB) {
+      dialect = new Dialect(Delimiter.SPACE, dialect.quoting(), false);
+    }
     rows =
         new RowCursor(
-            split,
-            layout.dataStart(),
-            delimiter,
-            columnCount,
-            idType == IdType.STRING,
-            shape.getExtraColumnAdvice());
+            split, layout.getDataStart(), dialect, head.columns().size(), idType, options);
+    idColumns = new TextIdColumn[Math.min(columns.length, shape.getIdCount())];
+    idColumnNames = new byte[head.header() == FileHead.Header.DECLARED ? idColumns.length : 0][];
+    Arrays.setAll(
+        idColumns,
+        index -> new TextIdColumn(rows, columns[index], layout.listDataRows(), idType, options));
+    Arrays.setAll(
+        idColumnNames, index -> head.columns().get(columns[index]).name().getBytes(UTF_8));
     hasIntegerPairs =
         shape == RowShape.EDGE
-            && idType == IdType.INTEGER
-            && columnCount == 2
-            && columns[0] < columns[1];
-    idColumnNames =
-        IntStream.of(columns)
-            .limit(idType == IdType.STRING ? shape.getIdCount() : 0)
-            .filter(column -> column < layout.columnNames().size())
-            .mapToObj(column -> layout.columnNames().get(column).getBytes(UTF_8))
-            .toArray(byte[][]::new);
+            && hasOnlyNumbers
+            && columns.length == 2
+            && idColumns[0].acceptsIntegers()
+            && idColumns[1].acceptsIntegers();
   }
 
   @Override
   public boolean read(EdgeBatch batch) {
     batch.clear();
     LineBuffer lines = rows.getLines();
-    byte separator = layout.delimiter().getCharacter();
     while (!batch.isFull() && lines.hasLine()) {
-      if (!(hasIntegerPairs && IntegerPairParser.parseLines(lines, separator, batch))
-          && rows.readLine()) {
-        appendRow(rows.getFields(), batch);
+      try {
+        if (!(hasIntegerPairs
+                && IntegerPairParser.parseLines(lines, separator, columns[0] > columns[1], batch))
+            && rows.readLine()) {
+          appendRow(rows.getFields(), batch);
+        }
+      } catch (BadRowException e) {
+        batch.discardRow(shape);
+        rows.checkBadRowCount(batch.badRowCount, e);
       }
     }
     return batch.count > 0;
@@ -95,50 +89,27 @@ final class TextEdgeReader implements EdgeReader {
   }
 
   private void appendRow(Fields fields, EdgeBatch batch) {
+    if (columns.length == 0) {
+      throw rows.createError("the rows above are malformed, so the columns are unknown");
+    }
     if (repeatsHeader(fields)) {
-      throw rows.createError(
-          "the row repeats the header; remove it, or put '# ' before the header if the row is an edge");
+      throw new BadRowException(
+          "the row repeats the header; remove it, skip it with --max-bad-rows, or put '# ' before the header if the row is an edge");
     }
-    for (int idIndex = 0; idIndex < shape.getIdCount(); idIndex++) {
-      int column = columns[idIndex];
-      if (idType == IdType.INTEGER) {
-        long plainId = fields.parseId(column);
-        long id = plainId >= 0 ? plainId : fields.parseFloatId(column);
-        if (id < 0) {
-          throw rows.createFieldError(column, EdgeColumns.VALID_INTEGER_ID);
-        }
-        batch.setId(idIndex, id);
-      } else if (fields.getLength(column) > 0) {
-        batch.appendTextId(fields.getBytes(), fields.getStart(column), fields.getLength(column));
-      } else {
-        throw rows.createFieldError(column, "a non-empty id");
-      }
+    for (int idIndex = 0; idIndex < idColumns.length; idIndex++) {
+      idColumns[idIndex].readId(idIndex, batch);
     }
-    if (shape.hasValue()) {
-      int column = columns[shape.getIdCount()];
+    if (columns.length > idColumns.length) {
+      int column = columns[idColumns.length];
       double value = fields.parseDouble(column);
       if (!shape.isValidValue(value)) {
         throw rows.createFieldError(column, shape.describeValidValue());
       }
       batch.values[batch.count] = value;
+    } else {
+      batch.values[batch.count] = 1;
     }
     batch.count++;
-  }
-
-  /** A majority decides, so that one malformed line of integers is an error and not a string id. */
-  @Override
-  public Optional<IdType> inferIdType() {
-    int numericMargin = 0;
-    for (Fields row : layout.sampleRows()) {
-      for (int idIndex = 0; idIndex < shape.getIdCount(); idIndex++) {
-        if (columns[idIndex] < row.getCount()) {
-          numericMargin += row.isNumeric(columns[idIndex]) ? 1 : -1;
-        }
-      }
-    }
-    return layout.sampleRows().isEmpty()
-        ? Optional.empty()
-        : Optional.of(numericMargin >= 0 ? IdType.INTEGER : IdType.STRING);
   }
 
   @Override

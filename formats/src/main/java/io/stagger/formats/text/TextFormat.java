@@ -1,5 +1,6 @@
 package io.stagger.formats.text;
 
+import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.EdgeFormat;
@@ -17,13 +18,32 @@ public final class TextFormat implements EdgeFormat, PointFormat {
   }
 
   @Override
+  public FileHead readEdgeHead(OpenSplit file, RowShape shape, ReadOptions options) {
+    return readHead(new TextLayout(file, shape, options));
+  }
+
+  @Override
+  public FileHead readPointHead(OpenSplit file, ReadOptions options) {
+    return readHead(new TextLayout(file, null, options));
+  }
+
+  /** Another file may show that a single line is a header. */
+  private static FileHead readHead(TextLayout layout) {
+    FileHead head = layout.createHead();
+    if (head.evidence() == FileHead.Evidence.ROWS) {
+      layout.checkFirstRow();
+    }
+    return head;
+  }
+
+  @Override
   public EdgeReader createEdgeReader(
       OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
     return new TextEdgeReader(split, shape, idType, options);
   }
 
   @Override
-  public RowDecoder createRowDecoder(OpenSplit split, ReadOptions options) {
-    return new TextRowDecoder(split, options);
+  public RowDecoder createRowDecoder(OpenSplit split, IdType idType, ReadOptions options) {
+    return new TextRowDecoder(split, idType, options);
   }
 }

@@ -1,49 +1,205 @@
 package io.stagger.formats.text;
 
+import io.stagger.formats.Column;
 import io.stagger.formats.Delimiter;
+import io.stagger.formats.FileHead;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.text.HeaderDetector.Verdict;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The structure of a delimited file. Every split derives the same one from the file's first lines.
- *
- * @param dataStart the file position after the byte order mark and the header
- * @param columnNames empty if the file has no header
- * @param columnCount the number of columns of the first line; 0 if the file has no line
- * @param sampleRows the first rows after the header
  */
-record TextLayout(
-    Delimiter delimiter,
-    long dataStart,
-    List<String> columnNames,
-    int columnCount,
-    List<Fields> sampleRows) {
+final class TextLayout {
+  /** Resolves an ambiguous first row in one file, where {@code --header} applies to all. */
+  private static final String NO_HEADER_COMMENT = "# no header";
 
-  /**
-   * Detects each setting that is null in {@code options}, for rows that start with {@code idCount}
-   * ids and probably have {@code minColumnCount} or more columns.
-   */
-  static TextLayout detect(OpenSplit file, ReadOptions options, int idCount, int minColumnCount) {
-    TextSample sample = new TextSample(file);
-    Delimiter delimiter =
-        options.delimiter() != null ? options.delimiter() : sample.detectDelimiter(minColumnCount);
-    List<TextSample.Row> rows = sample.splitRows(delimiter);
-    List<Fields> fields = rows.stream().map(TextSample.Row::fields).toList();
-    int columnCount = rows.isEmpty() ? 0 : fields.getFirst().getTrimmedCount();
-    if (rows.isEmpty() || !HeaderDetector.hasHeader(file, sample, fields, options, idCount)) {
-      return new TextLayout(delimiter, sample.getTextStart(), List.of(), columnCount, fields);
-    }
-    return new TextLayout(
-        delimiter,
-        rows.getFirst().end(),
-        fields.getFirst().listTexts(),
-        columnCount,
-        fields.subList(1, fields.size()));
+  private static final int SAMPLE_LINE_COUNT = 32;
+  private static final int MIN_INTEGER_COLUMN_ROW_COUNT = 6;
+
+  private final OpenSplit file;
+  private final @Nullable RowShape shape;
+  private final ReadOptions options;
+  private final TextSample sample;
+  private final Dialect dialect;
+  private final List<Fields> rows;
+  private final Verdict verdict;
+
+  /** Detects each setting that is null in {@code options}. {@code shape} is null for points. */
+  TextLayout(OpenSplit file, @Nullable RowShape shape, ReadOptions options) {
+    this.file = file;
+    this.shape = shape;
+    this.options = options;
+    sample = new TextSample(file, options, SAMPLE_LINE_COUNT);
+    sample.checkBanner(shape != null && shape.getIdCount() == 2);
+    dialect = sample.detectDialect(shape == null ? 2 : shape.getColumnCount());
+    rows = sample.splitRows(dialect);
+    verdict = classifyFirstRow();
   }
 
-  /** Returns whether the first column is the unnamed row index that pandas and R write. */
-  boolean hasIndexColumn() {
-    return columnNames.size() > 1 && columnNames.getFirst().matches("(Unnamed: 0)?");
+  private Verdict classifyFirstRow() {
+    if (rows.isEmpty()
+        || rows.getFirst().getCount() == 0
+        || sample.listLeadingComments().contains(NO_HEADER_COMMENT)) {
+      return Verdict.DATA;
+    }
+    if (options.hasHeader() != null || dialect.hasBrackets()) {
+      return Boolean.TRUE.equals(options.hasHeader()) ? Verdict.HEADER : Verdict.DATA;
+    }
+    Supplier<List<Fields>> largeSample =
+        () ->
+            new TextSample(file, options, Integer.MAX_VALUE)
+                .splitRows(dialect).stream().skip(1).toList();
+    Verdict detected =
+        new HeaderDetector(
+                rows.getFirst(), rows.subList(1, rows.size()), largeSample, shape, options)
+            .classifyRow(!sample.listLeadingComments().isEmpty());
+    FileHead schemaHead = options.schema() == null ? FileHead.EMPTY : options.schema().head();
+    if (detected == Verdict.NUMBERED_DATA
+        && schemaHead.header() == FileHead.Header.NUMBERED_ROW
+        && !schemaHead.fileName().equals(file.getName())) {
+      detected = Verdict.AMBIGUOUS;
+    }
+    Boolean inherited =
+        options.sideInput() == null ? null : options.sideInput().mainOptions().hasHeader();
+    if (detected == Verdict.AMBIGUOUS && inherited != null) {
+      return inherited ? Verdict.HEADER : Verdict.DATA;
+    }
+    return detected;
+  }
+
+  /** Throws if the first row may be a header or data. */
+  void checkFirstRow() {
+    if (verdict == Verdict.AMBIGUOUS) {
+      Fields first = rows.getFirst();
+      boolean isNumbered = first.parseInteger(first.getTrimmedCount() - 1);
+      boolean needsStringIds =
+          shape != null
+              && options.sideInput() == null
+              && options.idType() == null
+              && !first.parseInteger(0)
+              && Numbers.classifyColumn(rows, 0).isNumeric();
+      throw file.createError(
+          "the first row, which starts with %s, may be %s or data; pass %s if it is a header, or else %s%s"
+              .formatted(
+                  first.quoteField(0),
+                  isNumbered ? "the numbered header of pandas" : "a header",
+                  options.formatOption("header", "true"),
+                  options.formatOption("header", "false"),
+                  needsStringIds ? " --ids string" : ""));
+    }
+  }
+
+  Dialect getDialect() {
+    return dialect;
+  }
+
+  /** Returns the file position after the byte order mark and the header. */
+  long getDataStart() {
+    return verdict == Verdict.HEADER ? sample.getFirstLineEnd() : sample.getTextStart();
+  }
+
+  /** Returns the first well-formed rows after the header. */
+  List<Fields> listDataRows() {
+    return rows.stream()
+        .skip(verdict == Verdict.HEADER ? 1 : 0)
+        .filter(row -> row.getCount() > 0)
+        .toList();
+  }
+
+  FileHead createHead() {
+    List<Fields> dataRows = listDataRows();
+    int columnCount = dataRows.isEmpty() ? 0 : findUsualColumnCount(dataRows);
+    List<String> names =
+        verdict == Verdict.HEADER
+            ? listHeaderNames(dataRows, columnCount)
+            : listCommentNames(columnCount);
+    List<Column> columns = new ArrayList<>();
+    for (int index = 0; index < (names.isEmpty() ? columnCount : names.size()); index++) {
+      columns.add(describeColumn(dataRows, index, names));
+    }
+    FileHead.Header header =
+        switch (verdict) {
+          case HEADER -> FileHead.Header.DECLARED;
+          case NUMBERED_DATA -> FileHead.Header.NUMBERED_ROW;
+          case DATA, AMBIGUOUS -> names.isEmpty() ? FileHead.Header.NONE : FileHead.Header.COMMENT;
+        };
+    FileHead.Evidence evidence =
+        rows.size() == 1 ? FileHead.Evidence.ONE_LINE : FileHead.Evidence.ROWS;
+    return new FileHead(
+        file.getName(), dataRows.isEmpty() ? FileHead.Evidence.NO_ROWS : evidence, header, columns);
+  }
+
+  /**
+   * Returns the median, so that a bad first row is reported as such. A tie goes to the first row.
+   */
+  private int findUsualColumnCount(List<Fields> dataRows) {
+    int[] counts = dataRows.stream().mapToInt(Fields::getTrimmedCount).sorted().toArray();
+    int preferredCount =
+        shape == null ? dataRows.getFirst().getTrimmedCount() : shape.getColumnCount();
+    return Math.clamp(preferredCount, counts[(counts.length - 1) / 2], counts[counts.length / 2]);
+  }
+
+  /** R's write.table has no header field for its row names, which are quoted or count from 1. */
+  private List<String> listHeaderNames(List<Fields> dataRows, int columnCount) {
+    List<String> names = new ArrayList<>(rows.getFirst().listTexts());
+    if (columnCount == names.size() + 1
+        && IntStream.range(0, dataRows.size())
+            .allMatch(row ->
+                dataRows.get(row).isQuoted(0) || dataRows.get(row).parseDouble(0) == row + 1)) {
+      names.addFirst("");
+    }
+    return names;
+  }
+
+  /** NumPy's savetxt and the SNAP collection write the header as the last comment. */
+  private List<String> listCommentNames(int columnCount) {
+    List<String> comments = sample.listLeadingComments();
+    if (comments.isEmpty()
+        || !comments.getLast().startsWith("#")
+        || comments.contains(NO_HEADER_COMMENT)
+        || options.hasHeader() != null) {
+      return List.of();
+    }
+    return Stream.of(dialect.delimiter(), Delimiter.COMMA, Delimiter.SPACE)
+        .map(delimiter ->
+            Fields.splitText(
+                new Dialect(delimiter, dialect.quoting(), false), comments.getLast().substring(1)))
+        .filter(row ->
+            columnCount > 0
+                && row.getTrimmedCount() == columnCount
+                && !Numbers.classifyField(row, 0).isNumeric())
+        .map(Fields::listTexts)
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private Column describeColumn(List<Fields> dataRows, int index, List<String> names) {
+    String name = names.isEmpty() ? "" : names.get(index);
+    Column.Kind kind = Numbers.classifyColumn(dataRows, index);
+    boolean isRowIndex =
+        names.size() > 1 && ((index == 0 && name.isEmpty()) || name.startsWith("Unnamed: 0"));
+    Column.Role role = isRowIndex ? Column.Role.ROW_INDEX : Column.Role.DATA;
+    if (shape != null || !kind.isNumeric()) {
+      return Column.of(name, kind, role);
+    }
+    double[] values = new double[dataRows.size()];
+    Arrays.setAll(
+        values,
+        row ->
+            index < dataRows.get(row).getCount()
+                ? dataRows.get(row).parseDouble(index)
+                : Double.NaN);
+    boolean isUncertain =
+        kind == Column.Kind.INTEGER && values.length < MIN_INTEGER_COLUMN_ROW_COUNT;
+    return Column.of(name, isUncertain ? Column.Kind.NUMBER : kind, role, values);
   }
 }

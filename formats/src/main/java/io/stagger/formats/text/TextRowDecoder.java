@@ -1,39 +1,44 @@
 package io.stagger.formats.text;
 
-import io.stagger.formats.ColumnSelection;
+import io.stagger.formats.BadRowException;
+import io.stagger.formats.FileHead;
+import io.stagger.formats.IdSink;
+import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.point.PointColumns;
 import io.stagger.formats.point.RowDecoder;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes one point a line. A value is rounded to float64 and then to float32, as NumPy does. */
 final class TextRowDecoder implements RowDecoder {
   private final int[] columns;
-  private final List<String> headerNames;
   private final RowCursor rows;
+  private final @Nullable TextIdColumn idColumn;
+  private long badRowCount;
 
-  TextRowDecoder(OpenSplit split, ReadOptions options) {
-    TextLayout layout = TextLayout.detect(split, options, 0, 2);
-    if (options.columns().isEmpty() || layout.columnCount() == 0) {
-      int firstColumn = layout.hasIndexColumn() ? 1 : 0;
-      RowDecoder.checkNoKeyColumn(
-          split,
-          layout.columnNames().subList(firstColumn, layout.columnNames().size()),
-          _ -> false);
-      columns = IntStream.range(firstColumn, layout.columnCount()).toArray();
-    } else {
-      columns =
-          ColumnSelection.resolveIndexes(
-              options.columns(), split.getName(), layout.columnNames(), layout.columnCount());
-    }
-    headerNames = layout.columnNames();
+  TextRowDecoder(OpenSplit split, IdType idType, ReadOptions options) {
+    TextLayout layout = new TextLayout(split, null, options);
+    layout.checkFirstRow();
+    FileHead head = layout.createHead();
+    List<Integer> selection = PointColumns.matchColumns(head, options);
+    rows =
+        new RowCursor(
+            split,
+            layout.getDataStart(),
+            layout.getDialect(),
+            head.isEmpty() ? 0 : head.columns().size(),
+            idType,
+            options);
+    idColumn =
+        options.idColumn() == null || head.isEmpty()
+            ? null
+            : new TextIdColumn(rows, selection.getFirst(), layout.listDataRows(), idType, options);
+    columns = selection.stream().skip(idColumn == null ? 0 : 1).mapToInt(index -> index).toArray();
     if (columns.length > 0) {
       RowDecoder.checkDimensionCount(split, columns.length);
     }
-    rows =
-        new RowCursor(
-            split, layout.dataStart(), layout.delimiter(), layout.columnCount(), false, "");
   }
 
   @Override
@@ -42,19 +47,24 @@ final class TextRowDecoder implements RowDecoder {
   }
 
   @Override
-  public List<String> listColumnNames() {
-    return IntStream.of(columns)
-        .filter(column -> column < headerNames.size())
-        .mapToObj(headerNames::get)
-        .toList();
+  public long getBadRowCount() {
+    return badRowCount;
   }
 
   @Override
-  public int decodeRows(float[] target, int maxRowCount) {
+  public int decodeRows(float[] target, int maxRowCount, IdSink ids) {
     int rowCount = 0;
     while (rowCount < maxRowCount && rows.getLines().hasLine()) {
-      if (rows.readLine()) {
-        decodeRow(rows.getFields(), target, rowCount++ * columns.length);
+      try {
+        if (rows.readLine()) {
+          decodeRow(rows.getFields(), target, rowCount * columns.length);
+          if (idColumn != null) {
+            idColumn.readId(0, ids);
+          }
+          rowCount++;
+        }
+      } catch (BadRowException e) {
+        rows.checkBadRowCount(++badRowCount, e);
       }
     }
     return rowCount;

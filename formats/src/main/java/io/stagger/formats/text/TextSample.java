@@ -1,34 +1,43 @@
 package io.stagger.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stagger.formats.Delimiter;
+import io.stagger.formats.Quoting;
+import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** The first lines of a text file that are neither blank nor comments. */
+/**
+ * The first lines of a text file that are neither blank nor comments, and the comments above them.
+ */
 final class TextSample {
-  /** Resolves an ambiguous first row in a file that {@code --header} does not apply to. */
-  static final String NO_HEADER_COMMENT = "# no header";
-
-  private static final int MAX_LINE_COUNT = 24;
-  private static final int MAX_BYTES = 32 * 1024;
+  private static final int MAX_BYTES = 128 * 1024;
   private static final int UTF8_BOM = 0xEFBBBF;
 
-  /** A line with its terminator. */
-  private record Line(long filePosition, byte[] bytes) {}
+  /** A comment of Matrix Market or KONECT. A percent-encoded id has no such start. */
+  private static final Pattern PERCENT_COMMENT =
+      Pattern.compile("%(\\s|$|%MatrixMarket |a?sym |bip )");
 
-  /** A line with at least one field. {@code end} is the file position of the next line. */
-  record Row(long end, Fields fields) {}
+  /** A line with its terminator and padding. {@code end} is the file position of the next line. */
+  private record Line(long end, byte[] bytes) {}
 
+  private final OpenSplit file;
+  private final ReadOptions options;
   private final List<Line> lines = new ArrayList<>();
-  private final int textStart;
-  private boolean hasNoHeaderComment;
+  private final List<String> leadingComments = new ArrayList<>();
+  private long textStart;
 
-  TextSample(OpenSplit file) {
+  TextSample(OpenSplit file, ReadOptions options, int maxLineCount) {
+    this.file = file;
+    this.options = options;
     ByteBuffer head = ByteBuffer.allocate(Integer.BYTES);
     file.read(0, head);
     if (head.getChar(0) == 0xFEFF || head.getChar(0) == 0xFFFE) {
@@ -37,83 +46,156 @@ final class TextSample {
     textStart = head.getInt(0) >>> 8 == UTF8_BOM ? 3 : 0;
     LineBuffer buffer = new LineBuffer(file, textStart, 0, Long.MAX_VALUE);
     int byteCount = 0;
-    while (lines.size() < (byteCount < MAX_BYTES ? MAX_LINE_COUNT : 2) && buffer.hasLine()) {
-      int next = buffer.findNextLine(buffer.getPosition());
-      byte[] bytes = Arrays.copyOfRange(buffer.getBytes(), buffer.getPosition(), next);
-      if (hasContent(bytes)) {
-        lines.add(new Line(buffer.getFilePosition(), bytes));
-        byteCount += bytes.length;
-      } else if (lines.isEmpty()) {
-        hasNoHeaderComment |=
-            new String(bytes, StandardCharsets.UTF_8).strip().equals(NO_HEADER_COMMENT);
+    while (lines.size() < (byteCount < MAX_BYTES ? maxLineCount : 3) && buffer.hasLine()) {
+      int start = buffer.getPosition();
+      int length = buffer.findNextLine(start) - start;
+      String text = new String(buffer.getBytes(), start, length, UTF_8);
+      if (text.indexOf(0) >= 0) {
+        throw buffer.createError(
+            buffer.getFilePosition(),
+            "found a NUL byte; expected UTF-8 text, .npy, .fvecs or Parquet, or gzip, zstd or bzip2");
       }
-      for (byte character : bytes) {
-        if (character == 0) {
-          throw buffer.createError(
-              buffer.getFilePosition(),
-              "found a NUL byte; expected UTF-8 text, .npy, .fvecs or Parquet, or gzip or zstd");
+      buffer.setPosition(start + length);
+      if (lines.isEmpty() && isPreamble(text.strip())) {
+        leadingComments.add(text.strip());
+        textStart = buffer.getFilePosition();
+      } else if (text.stripLeading().startsWith("#")
+          && !Boolean.FALSE.equals(options.hasComments())) {
+        if (lines.isEmpty()) {
+          leadingComments.add(text.strip());
         }
+      } else if (!text.chars().allMatch(character -> " \t,;\r\n".indexOf(character) >= 0)) {
+        lines.add(
+            new Line(
+                buffer.getFilePosition(),
+                Arrays.copyOfRange(buffer.getBytes(), start, start + length + Long.BYTES)));
+        byteCount += length;
       }
-      buffer.setPosition(next);
     }
   }
 
-  private static boolean hasContent(byte[] line) {
-    for (byte character : line) {
-      if (" \t,;\r\n".indexOf(character) < 0) {
-        return character != '#';
-      }
+  /** The preamble of a Matrix Market file ends with the line that has the matrix's size. */
+  private boolean isPreamble(String line) {
+    if (getBanner().startsWith("%%matrixmarket")) {
+      return !line.isEmpty() && leadingComments.getLast().startsWith("%");
     }
-    return false;
+    return PERCENT_COMMENT.matcher(line).lookingAt()
+        && !Boolean.FALSE.equals(options.hasComments());
   }
 
-  /** Returns the file position after the byte order mark. */
-  int getTextStart() {
+  private String getBanner() {
+    return leadingComments.isEmpty() ? "" : leadingComments.getFirst().toLowerCase(Locale.ROOT);
+  }
+
+  /**
+   * Rejects a file of Matrix Market or KONECT whose rows do not mean what {@code options} state.
+   */
+  void checkBanner(boolean holdsEdges) {
+    String banner = getBanner();
+    if (!banner.startsWith("%")) {
+      return;
+    }
+    boolean isMatrix = banner.startsWith("%%matrixmarket");
+    if (isMatrix && !(holdsEdges && banner.contains(" coordinate "))) {
+      throw file.createError("a Matrix Market file must have the coordinate format and hold edges");
+    }
+    if (isMatrix
+        ? !leadingComments.getLast().matches("(\\d+)\\s+\\1\\s+\\d+")
+        : banner.matches("% ?bip .*")) {
+      throw file.createError(
+          "the preamble declares no square matrix, so equal source and target ids are different vertices; give them distinct ids");
+    }
+    if (holdsEdges
+        && !options.undirected()
+        && banner.matches("% ?sym .*|%%.*(symmetric|hermitian)")) {
+      throw file.createError(
+          "the first line declares a symmetric graph, which stores each edge once; pass --undirected");
+    }
+  }
+
+  /** Returns the file position after the byte order mark and the preamble. */
+  long getTextStart() {
     return textStart;
   }
 
-  boolean hasNoHeaderComment() {
-    return hasNoHeaderComment;
+  long getFirstLineEnd() {
+    return lines.getFirst().end();
   }
 
-  /** Returns whether a comment or a blank line precedes the first row. */
-  boolean hasLeadingComment() {
-    return !lines.isEmpty() && lines.getFirst().filePosition() > textStart;
+  List<String> listLeadingComments() {
+    return leadingComments;
   }
 
-  /** Returns the lines that are well-formed with {@code delimiter}. */
-  List<Row> splitRows(Delimiter delimiter) {
-    List<Row> rows = new ArrayList<>();
+  /** Returns the fields of each line. A line with malformed quotes has none. */
+  List<Fields> splitRows(Dialect dialect) {
+    List<Fields> rows = new ArrayList<>();
     for (Line line : lines) {
-      Fields fields = new Fields(delimiter);
-      if (fields.splitLine(line.bytes().clone(), 0) >= 0 && fields.getCount() > 0) {
-        rows.add(new Row(line.filePosition() + line.bytes().length, fields));
-      }
+      Fields fields = new Fields(dialect);
+      fields.splitLine(line.bytes().clone(), 0);
+      rows.add(fields);
     }
     return rows;
   }
 
   /**
-   * Returns the delimiter that splits the most lines. A file that may have one column needs every
-   * line to agree, since a URL can contain a comma.
+   * Returns the dialect whose delimiter splits the most lines. A file that may have one column
+   * needs every line to agree, since a URL can contain a comma.
    */
-  Delimiter detectDelimiter(int minColumnCount) {
-    Delimiter best = Delimiter.TAB;
+  Dialect detectDialect(int minColumnCount) {
+    Quoting quoting = Objects.requireNonNullElse(options.quoting(), Quoting.DOUBLE);
+    if (options.delimiter() == null || options.delimiter() == Delimiter.COMMA) {
+      List<Fields> rows = splitRows(new Dialect(Delimiter.COMMA, Quoting.NONE, false));
+      if (!rows.isEmpty() && rows.stream().allMatch(TextSample::isRecord)) {
+        if (!rows.getFirst().getText(0).matches("[(\\[].*")) {
+          throw file.createError(
+              "each line is a record such as %s, not delimited text; write the columns as CSV or Parquet"
+                  .formatted(rows.getFirst().quoteField(0)));
+        }
+        return new Dialect(
+            Delimiter.COMMA, options.quoting() == null ? Quoting.BACKSLASH : quoting, true);
+      }
+    }
+    if (options.delimiter() != null) {
+      return new Dialect(options.delimiter(), quoting, false);
+    }
+    List<Delimiter> candidates = new ArrayList<>(List.of(Delimiter.values()));
+    Delimiter inherited =
+        options.sideInput() == null ? null : options.sideInput().mainOptions().delimiter();
+    if (inherited != null && inherited != Delimiter.SPACE) {
+      candidates.add(1, inherited);
+    }
+    Dialect best = new Dialect(Delimiter.TAB, quoting, false);
     int bestCount = minColumnCount > 1 ? 0 : lines.size() - 1;
-    for (Delimiter candidate : Delimiter.values()) {
+    for (Delimiter candidate :
+        inherited != null && minColumnCount == 1 ? List.of(inherited) : candidates) {
+      Dialect dialect = new Dialect(candidate, quoting, false);
       int splitCount = 0;
-      for (Row row : bestCount < lines.size() ? splitRows(candidate) : List.<Row>of()) {
-        boolean isInsideUrl = candidate != Delimiter.TAB && hasUrlAndSpace(row.fields());
-        int fieldCount =
-            minColumnCount > 1 ? row.fields().getTrimmedCount() : row.fields().getCount();
-        splitCount += fieldCount > 1 && !isInsideUrl ? 1 : 0;
+      for (Fields row : bestCount < lines.size() ? splitRows(dialect) : List.<Fields>of()) {
+        int fieldCount = minColumnCount > 1 ? row.getTrimmedCount() : row.getCount();
+        splitCount +=
+            fieldCount > 1 && (candidate == Delimiter.TAB || !hasUrlAndSpace(row)) ? 1 : 0;
       }
       if (splitCount > bestCount) {
-        best = candidate;
+        best = dialect;
         bestCount = splitCount;
       }
     }
     return best;
+  }
+
+  /** Returns whether a bracket opens in the first field and closes after the last, as in JSON. */
+  private static boolean isRecord(Fields row) {
+    int last = row.getCount() - 1;
+    if (last < 1 || row.getLength(last) == 0) {
+      return false;
+    }
+    String first = row.getText(0);
+    byte closer = row.getBytes()[row.getStart(last) + row.getLength(last) - 1];
+    int bracket = ")]}".indexOf(closer);
+    return bracket >= 0
+        && !String.join("", row.listTexts()).contains("\t")
+        && first.chars().filter(character -> character == "([{".charAt(bracket)).count()
+            > first.chars().filter(character -> character == closer).count();
   }
 
   /**

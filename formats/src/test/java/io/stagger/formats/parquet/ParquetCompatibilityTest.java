@@ -38,7 +38,6 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.stream.LongStream;
 import java.util.zip.ZipException;
-import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.junit.jupiter.api.Test;
@@ -95,9 +94,8 @@ class ParquetCompatibilityTest {
   void verifiesTheChecksumOfAGzipPage() throws IOException {
     byte[] page = compressGzip(new byte[8]);
     page[page.length - 8] ^= 1;
-    var decompressor = new PageCodecs().getDecompressor(CompressionCodecName.GZIP);
 
-    assertThatThrownBy(() -> decompressor.decompress(BytesInput.from(page), 8))
+    assertThatThrownBy(() -> PageCodecs.decompressPage(CompressionCodecName.GZIP, page, 0, 8))
         .isInstanceOf(ZipException.class);
   }
 
@@ -141,7 +139,7 @@ class ParquetCompatibilityTest {
   @ValueSource(strings = {"__index_level_0__", "index"})
   void skipsTheUnnamedIndexOfADataFrameUnlessItHoldsTheIds(String name) throws SQLException {
     String metadata = ", KV_METADATA {pandas: '{\"index_columns\": [\"%s\"]}'}".formatted(name);
-    InputFile series = writeQuery("SELECT 2 AS b, 7 AS " + name, metadata);
+    InputFile series = writeQuery("SELECT 2.0 AS b, 7 AS " + name, metadata);
     assertThat(readEdges(series, RowShape.VERTEX_VALUE, Map.of(), 100)).containsExactly("7|2.0");
     InputFile file = writeQuery("SELECT 1 AS a, 2 AS b, 7 AS " + name, metadata);
 
@@ -155,7 +153,7 @@ class ParquetCompatibilityTest {
   void doesNotReadRowLabelsAsCoordinates() throws SQLException {
     String metadata =
         ", KV_METADATA {pandas: '{\"index_columns\": [\"doc\", \"a\\u00f1o\", \"d[x]\"]}'}";
-    for (String name : List.of("doc", "a\u00f1o", "d[x]", "docId", "Unnamed: 0")) {
+    for (String name : List.of("doc", "a\u00f1o", "d[x]", "docId", "url_hash")) {
       InputFile file = writeQuery("SELECT 0.5 AS acid, 7 AS \"%s\"".formatted(name), metadata);
       assertThatThrownBy(() -> readPoints(file, Map.of(), 100))
           .hasMessageContaining("'%s' does not look like a coordinate", name);
@@ -199,8 +197,7 @@ class ParquetCompatibilityTest {
                 10_000))
         .containsExactly("1|2");
     InputFile sparse = createFile("points", readResource("spark-sparse-vectors.parquet"));
-    assertThatThrownBy(() -> readPoints(sparse, Map.of(), 100))
-        .hasMessageContaining("sparse Spark vectors");
+    assertThat(readPoints(sparse, Map.of(), 100)).containsExactly("[0.0, 2.0, 0.0]");
   }
 
   @Test

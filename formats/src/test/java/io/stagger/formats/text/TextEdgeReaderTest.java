@@ -43,7 +43,7 @@ class TextEdgeReaderTest {
         "\t0\t1\n0\t1\t2\n1\t30\t4\n",
         "\"\",\"dst\",\"src\"\n\"1\",2,1\n\"2\",4,30\n",
         "from page\tto page\n1\t2\n30\t4\n",
-        "0000000000000000000000001|2\n30|4\n"
+        "1|2\n30|4\n"
       })
   void readsEveryDialectThroughAnySplitSize(String text) {
     for (int splitBytes = 1; splitBytes < text.length() + 4; splitBytes++) {
@@ -95,13 +95,10 @@ class TextEdgeReaderTest {
       value = {
         "3 x|column 2 is 'x', but must be an integer",
         "#DIV/0! 4|'#DIV/0!' may start a comment or a row",
-        "-3 4|column 1 is '-3'",
         "3 4.5|column 2 is '4.5'",
         "3 45.000|column 2 is '45.000'",
         "3 1.23457E+11|column 2 is '1.23457E+11'",
         "3 9007199254740992.0|column 2 is '9007199254740992.0'",
-        "3 9223372036854775808|column 2 is '9223372036854775808'",
-        "18446744073709551617 3|column 1 is '18446744073709551617'",
         "3|expected 2 space-separated columns, but found 1",
         "3 4 5|expected 2 space-separated columns, but found 3",
         "\"3 4|a quoted field must end"
@@ -166,7 +163,7 @@ class TextEdgeReaderTest {
         "0,1\n0,1\n0,2\n",
         "0,1\n57,12\n33,0\n",
         "0 1\na b\nb c\n",
-        "0\t1\n0.0\t5.0\n"
+        "0\t1\n7046029254386353131\t-4658895280553007687\n"
       })
   void rejectsZeroOneThatMayBeAHeader(String text) {
     assertThatThrownBy(() -> readText(text, RowShape.EDGE))
@@ -192,6 +189,8 @@ class TextEdgeReaderTest {
         "column_0,column_1",
         "V1,V2",
         "node1,node2",
+        ":START_ID,:END_ID",
+        "linking.host,linked.host",
         "linking-page,linked-page"
       })
   void neverReadsColumnNamesAsAnEdgeOfStringIds(String header) {
@@ -203,11 +202,6 @@ class TextEdgeReaderTest {
   void neverReadsANameAboveNumbersAsAStringId() {
     assertThatThrownBy(() -> readText("user.name,item.id\na,1\nb,2\n", RowShape.EDGE))
         .hasMessageContaining("may be a header or data");
-  }
-
-  @Test
-  void readsNumberedNamesAsIdsIfLaterRowsShareTheirPrefix() {
-    assertThat(readText("v0,v1\nv7,v9\n", RowShape.EDGE)).containsExactly("v0|v1", "v7|v9");
   }
 
   @Test
@@ -232,7 +226,7 @@ class TextEdgeReaderTest {
     assertThat(readText(",0\n7,0.5\n", RowShape.VERTEX_VALUE)).containsExactly("7|0.5");
     assertThat(readText(",0,1,2\n0,7,8,0.5\n", RowShape.WEIGHTED_EDGE)).containsExactly("7|8|0.5");
     assertThatThrownBy(() -> readText(",src,dst\n0,7,8\n", RowShape.WEIGHTED_EDGE))
-        .hasMessageContaining("expected 4 comma-separated columns");
+        .hasMessageContaining("expected 3 columns (source, target, weight), but found 2");
   }
 
   @Test
@@ -293,7 +287,7 @@ class TextEdgeReaderTest {
 
   @Test
   void neverDropsARowOfStringIdsAsACommentOrHeader() {
-    assertThatThrownBy(() -> readText("# tags\na b\n#java b\n", RowShape.EDGE))
+    assertThatThrownBy(() -> readText("# tags\na b\n#java b\nb c\n", RowShape.EDGE))
         .hasMessageContaining("line 3: '#java'");
     assertThatThrownBy(() -> readText("follower followed\nalice bob\n", RowShape.EDGE))
         .hasMessageContaining("may be a header or data");

@@ -52,10 +52,11 @@ public final class KMeansVerifier {
   /** Also appends each row's id to {@code ids}, if {@code options} name an id column. */
   public static float[][] readPoints(List<InputFile> files, ReadOptions options, List<String> ids) {
     List<float[]> points = new ArrayList<>();
+    ReadOptions resolved = options.withSchema(PointReader.resolveSchema(files, options));
     PointSchema schema = PointSchema.EMPTY;
     float[] batch = new float[4 * PointDataset.MAX_DIMENSION_COUNT];
     for (InputFile file : files) {
-      try (PointReader reader = PointReader.open(FileSplit.of(file), options)) {
+      try (PointReader reader = PointReader.open(FileSplit.of(file), resolved)) {
         int length = Math.max(1, reader.getDimensionCount());
         int rowCount;
         while ((rowCount = reader.readRows(batch, batch.length / length)) > 0) {
@@ -167,7 +168,8 @@ public final class KMeansVerifier {
     return array;
   }
 
-  private static float[][] splitRows(float[] values, int rowCount, int rowLength) {
+  /** Returns the rows of a row-major matrix. */
+  public static float[][] splitRows(float[] values, int rowCount, int rowLength) {
     float[][] rows = new float[rowCount][];
     Arrays.setAll(rows, row -> Arrays.copyOfRange(values, row * rowLength, (row + 1) * rowLength));
     return rows;

@@ -1,6 +1,5 @@
 package io.stagger.reference.pagerank;
 
-import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.InputFile;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
@@ -49,10 +48,13 @@ public final class ExpectedRanks {
 
   /** Reads the result of another job, for graphs that are too large for the reference. */
   public static ExpectedRanks readRanks(List<InputFile> rankFiles, double errorBound) {
-    var index = new VertexIndex(rankFiles, RowShape.VERTEX_VALUE, ReadOptions.DEFAULT);
+    var index = new VertexIndex(rankFiles, RowShape.VERTEX_VALUE, VertexIndex.RESULT_OPTIONS);
     var ranks = new DoubleArrayList();
     index.readRows(
-        rankFiles, RowShape.VERTEX_VALUE, ReadOptions.DEFAULT, (_, _, rank) -> ranks.add(rank));
+        rankFiles,
+        RowShape.VERTEX_VALUE,
+        VertexIndex.RESULT_OPTIONS,
+        (_, _, rank) -> ranks.add(rank));
     return new ExpectedRanks(index, ranks.toDoubleArray(), errorBound);
   }
 

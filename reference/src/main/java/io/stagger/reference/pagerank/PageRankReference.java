@@ -6,6 +6,7 @@ import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.InputFile;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -13,19 +14,31 @@ import java.util.stream.IntStream;
  *
  * @param vertexFiles additional vertices; may be empty
  * @param teleportFiles {@code id weight} rows; empty for a uniform teleport vector
+ * @param sideOptions returns the options of {@code vertices} or {@code teleport}
  */
 public record PageRankReference(
     List<InputFile> edgeFiles,
     ReadOptions options,
     List<InputFile> vertexFiles,
     List<InputFile> teleportFiles,
-    double damping) {
+    double damping,
+    Function<String, ReadOptions> sideOptions) {
   private static final double TARGET_ERROR_BOUND = 1e-12;
 
   public PageRankReference {
     if (!(damping >= 0 && damping < 1)) {
       throw StaggerException.invalidInput("damping must be in [0, 1), but is " + damping);
     }
+  }
+
+  /** Creates a reference whose side inputs have no options. */
+  public PageRankReference(
+      List<InputFile> edgeFiles,
+      ReadOptions options,
+      List<InputFile> vertexFiles,
+      List<InputFile> teleportFiles,
+      double damping) {
+    this(edgeFiles, options, vertexFiles, teleportFiles, damping, _ -> ReadOptions.DEFAULT);
   }
 
   /** Creates the reference of a job with default parameters. */
@@ -38,7 +51,7 @@ public record PageRankReference(
     RowShape shape = options.weighted() ? RowShape.WEIGHTED_EDGE : RowShape.EDGE;
     VertexIndex index = new VertexIndex(edgeFiles, shape, options);
     TransitionMatrix matrix = new TransitionMatrix(index, edgeFiles, shape, options);
-    index.readRows(vertexFiles, RowShape.VERTEX, ReadOptions.DEFAULT, (_, _, _) -> {});
+    index.readRows(vertexFiles, RowShape.VERTEX, sideOptions.apply("vertices"), (_, _, _) -> {});
     double[] teleport = readTeleport(index);
     double[] ranks = teleport;
     double previousBound = Double.POSITIVE_INFINITY;
@@ -69,7 +82,7 @@ public record PageRankReference(
     index.readRows(
         teleportFiles,
         RowShape.VERTEX_VALUE,
-        ReadOptions.DEFAULT,
+        sideOptions.apply("teleport"),
         (vertex, _, weight) -> {
           if (vertex < weights.length) {
             weights[vertex] = weight;

@@ -21,13 +21,16 @@ final class VertexIndex {
     void acceptRow(int source, int target, double value);
   }
 
+  static final ReadOptions RESULT_OPTIONS =
+      ReadOptions.parseSideInput("result", ReadOptions.RESULT_TABLE_OPTIONS, Map.of());
+
   private final IdType idType;
   private final Long2IntOpenHashMap integerIds = new Long2IntOpenHashMap();
   private final Map<String, Integer> stringIds = new HashMap<>();
 
   /** Creates an empty index for the id type of {@code files}. */
   VertexIndex(List<InputFile> files, RowShape shape, ReadOptions options) {
-    this(EdgeReader.detectIdType(files, shape, options).orElse(IdType.INTEGER));
+    this(EdgeReader.resolveSchema(files, shape, options.idType(), options).idType());
   }
 
   /** Creates the index that {@link #listIntegerIds} described. */
@@ -61,12 +64,17 @@ final class VertexIndex {
 
   /** Reads rows, and numbers their new ids. */
   void readRows(List<InputFile> files, RowShape shape, ReadOptions options, RowConsumer consumer) {
-    visitRows(files, shape, options, true, consumer);
+    visitRows(
+        files,
+        shape,
+        options.withSchema(EdgeReader.resolveSchema(files, shape, idType, options)),
+        true,
+        consumer);
   }
 
   /** Reads rows with -1 for each unknown id. Threads may call this concurrently. */
   void lookUpRows(InputFile file, RowShape shape, RowConsumer consumer) {
-    visitRows(List.of(file), shape, ReadOptions.DEFAULT, false, consumer);
+    visitRows(List.of(file), shape, RESULT_OPTIONS, false, consumer);
   }
 
   private void visitRows(

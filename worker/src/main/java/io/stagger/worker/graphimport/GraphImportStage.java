@@ -96,8 +96,9 @@ public final class GraphImportStage extends LaneStage {
   @Override
   CompletableFuture<?> runLane(Lane lane, InputListing listing) {
     IdType idType = listing.getIdType();
-    ReadOptions edgeOptions = ReadOptions.parse(spec.getInput().getOptionsMap());
-    ReadOptions vertexOptions = ReadOptions.parse(spec.getVertexList().getOptionsMap());
+    ReadOptions edgeOptions = listing.getReadOptions(0);
+    ReadOptions vertexOptions =
+        spec.hasVertexList() ? listing.getReadOptions(1) : ReadOptions.DEFAULT;
     GraphOptions options = GraphOptions.parse(spec, idType, lane.getGroup().getMemberCount());
     RowShape edgeShape = options.weighted() ? RowShape.WEIGHTED_EDGE : RowShape.EDGE;
     List<RowFormat> formats =

@@ -6,7 +6,6 @@ import io.stagger.api.graph.GraphPartition;
 import io.stagger.api.graph.VertexIds;
 import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdType;
-import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.InputSpec;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -55,8 +55,8 @@ public final class VertexJoinStage extends LaneStage {
     boolean textIds = GraphMetadata.decode(dataset.getMetadata().asReadOnlyByteBuffer()).textIds();
     IdType idType = textIds ? IdType.STRING : IdType.INTEGER;
     List<RowFormat> formats =
-        inputs.values().stream()
-            .map(input -> ReadOptions.parse(input.getOptionsMap()))
+        IntStream.range(0, inputs.size())
+            .mapToObj(listing::getReadOptions)
             .map(options -> new RowFormat(RowShape.VERTEX_VALUE, idType, options))
             .toList();
     IdDictionary dictionary = IdDictionary.create(textIds);

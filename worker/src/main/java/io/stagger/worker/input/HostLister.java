@@ -1,17 +1,16 @@
 package io.stagger.worker.input;
 
 import com.google.protobuf.ByteString;
-import io.stagger.formats.IdType;
+import io.stagger.formats.FileHead;
 import io.stagger.formats.ReadOptions;
-import io.stagger.formats.edge.EdgeReader;
-import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.output.StagedOutput;
+import io.stagger.formats.point.PointColumns;
 import io.stagger.formats.point.PointReader;
-import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.worker.input.proto.FileRange;
@@ -22,8 +21,8 @@ import io.stagger.worker.stage.StageContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -62,11 +61,10 @@ final class HostLister {
                 .addAllInputs(specs.stream().map(spec -> listInput(spec, nowMillis)).toList())
                 .build(),
         listing -> {
-          if (context.getAssignment().getKind() == StageKind.STAGE_KIND_IMPORT
-              && !context.getAssignment().getSpec().getListingOnly()) {
-            inspectFiles(listing, 0, onListed);
-          } else {
+          if (context.getAssignment().getSpec().getListingOnly()) {
             onListed.accept(listing);
+          } else {
+            inspectFiles(listing, 0, 0, onListed);
           }
         });
   }
@@ -104,7 +102,11 @@ final class HostLister {
               .map(UploadedContent::toFile)
               .toList();
     } else if (files.isVisible(spec.getLocation())) {
-      found = files.listFiles(spec.getLocation());
+      found = new ArrayList<>(files.listFiles(spec.getLocation()));
+      if (context.getAssignment().getKind() == StageKind.STAGE_KIND_JOIN) {
+        input.setIsJobOutput(
+            found.removeIf(file -> file.name().endsWith("/" + StagedOutput.JOB_FILE)));
+      }
     } else {
       return input
           .addMissingHosts(hosts.getFirstName(hostSet))
@@ -160,46 +162,53 @@ final class HostLister {
     return (int) checksum.getValue();
   }
 
-  /** Adds the properties of the main input's first file with rows, from {@code fileIndex} on. */
-  private void inspectFiles(Listing listing, int fileIndex, Consumer<Listing> onListed) {
-    ListedInput input = listing.getInputs(0);
-    if (fileIndex == input.getFilesCount()) {
+  /**
+   * Describes the first file with rows of each input, from {@code inputIndex} and {@code fileIndex}
+   * on.
+   */
+  private void inspectFiles(
+      Listing listing, int inputIndex, int fileIndex, Consumer<Listing> onListed) {
+    if (inputIndex == specs.size()) {
       onListed.accept(listing);
       return;
     }
-    DatasetKind kind = context.getAssignment().getSpec().getDatasetKind();
-    Consumer<Optional<ListedInput>> onInspected =
-        properties -> {
-          if (properties.isPresent()) {
-            ListedInput.Builder inspected = input.toBuilder().mergeFrom(properties.get());
-            onListed.accept(listing.toBuilder().setInputs(0, inspected).build());
-          } else {
-            inspectFiles(listing, fileIndex + 1, onListed);
-          }
-        };
+    ListedInput input = listing.getInputs(inputIndex);
+    if (fileIndex == input.getFilesCount()
+        || InputFormat.decodeHead(input).evidence() == FileHead.Evidence.ROWS) {
+      inspectFiles(listing, inputIndex + 1, 0, onListed);
+      return;
+    }
     resolver.resolveRange(
         listing,
-        FileRange.newBuilder().setFileIndex(fileIndex).build(),
-        head -> context.runBlocking(() -> inspectFile(head.file(), kind), onInspected));
+        FileRange.newBuilder().setInputIndex(inputIndex).setFileIndex(fileIndex).build(),
+        head ->
+            context.runBlocking(
+                () ->
+                    listing.toBuilder()
+                        .setInputs(inputIndex, inspectFile(head.file(), inputIndex, input))
+                        .build(),
+                inspected -> inspectFiles(inspected, inputIndex, fileIndex + 1, onListed)));
   }
 
-  private Optional<ListedInput> inspectFile(InputFile file, DatasetKind kind) {
-    ReadOptions options = ReadOptions.parse(specs.getFirst().getOptionsMap());
-    ListedInput.Builder properties = ListedInput.newBuilder();
-    if (specs.getFirst().getUploadedFilesCount() > 0) {
-      properties.setNeedsWholeFiles(FileFormat.needsWholeFile(file));
+  private ListedInput inspectFile(InputFile file, int inputIndex, ListedInput input) {
+    InputFormat format =
+        InputFormat.of(context.getAssignment(), inputIndex, specs.get(inputIndex), input);
+    FileHead head = format.readHead(file);
+    ListedInput.Builder inspected =
+        input.toBuilder()
+            .setHead(InputFormat.encodeHead(InputFormat.decodeHead(input).merge(head)));
+    if (specs.get(inputIndex).getUploadedFilesCount() > 0) {
+      inspected.setNeedsWholeFiles(FileFormat.needsWholeFile(file));
     }
-    if (kind != DatasetKind.DATASET_KIND_POINTS) {
-      RowShape shape = options.weighted() ? RowShape.WEIGHTED_EDGE : RowShape.EDGE;
-      return EdgeReader.detectIdType(List.of(file), shape, options)
-          .map(idType -> properties.setHasStringIds(idType == IdType.STRING).build());
+    if (format.shape() == null && !head.isEmpty()) {
+      ReadOptions options =
+          format.options().withSchema(PointColumns.selectColumns(head, format.options()));
+      try (PointReader reader = PointReader.open(FileSplit.of(file), options)) {
+        double valueBytes =
+            (double) reader.getRowCount() * reader.getDimensionCount() * Float.BYTES;
+        inspected.setPointExpansion(Math.max(0, valueBytes / file.size()));
+      }
     }
-    try (PointReader reader = PointReader.open(FileSplit.of(file), options)) {
-      double valueBytes = (double) reader.getRowCount() * reader.getDimensionCount() * Float.BYTES;
-      return valueBytes == 0
-          ? Optional.empty()
-          : Optional.of(
-              properties.setPointExpansion(Math.max(0, valueBytes / file.size())).build());
-    }
+    return inspected.build();
   }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,6 +47,7 @@ public final class InputListing {
   private final Listing listing;
   private final ListingRules rules;
   private final Function<InputListing, ResourceEstimate> estimator;
+  private final List<InputFormat> formats;
   private final long minSplitBytes;
   private final List<List<FileRange>> rangesByMember = new ArrayList<>();
   private final Map<ByteString, int[]> membersByHostSet = new HashMap<>();
@@ -55,6 +57,7 @@ public final class InputListing {
     this.listing = listing;
     this.rules = rules;
     this.estimator = estimator;
+    formats = InputFormat.resolveFormats(rules.assignment(), rules.specs(), listing);
     JobParameters tuning = TuningSwitches.parse(rules.assignment().getSpec());
     boolean hasPartitionCount = tuning.findString(PARTITIONS_PER_WORKER).isPresent();
     minSplitBytes =
@@ -131,12 +134,18 @@ public final class InputListing {
 
   /** Returns how to read every file of the input at {@code inputIndex}. */
   public ReadOptions getReadOptions(int inputIndex) {
-    return ReadOptions.parse(rules.specs().get(inputIndex).getOptionsMap());
+    return formats.get(inputIndex).options();
   }
 
   /** Returns the id type of the first input of a graph import. */
   public IdType getIdType() {
-    return listing.getInputs(0).getHasStringIds() ? IdType.STRING : IdType.INTEGER;
+    return formats.getFirst().getSchema().idType();
+  }
+
+  /** Returns the schema of each input in words, by the input's name. */
+  Map<String, String> describeSchemas() {
+    return formats.stream()
+        .collect(Collectors.toMap(InputFormat::name, format -> format.getSchema().description()));
   }
 
   /** Returns the names of the files of the first input. */

@@ -55,6 +55,9 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
     second.getFilesList().forEach(file -> files.merge(file.getName(), file, this::mergeFiles));
     return first.toBuilder()
         .mergeFrom(second)
+        .setHead(
+            InputFormat.encodeHead(
+                InputFormat.decodeHead(first).merge(InputFormat.decodeHead(second))))
         .clearFiles()
         .addAllFiles(files.values())
         .setMaxAgeMillis(Math.max(first.getMaxAgeMillis(), second.getMaxAgeMillis()))

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.InputMessage;
@@ -188,6 +189,7 @@ public final class StageInput {
           Committed planned = planSplits(encoded);
           return rules
               .validateListing(planned.listing())
+              .setSummary(JobSummary.newBuilder().putAllSchemas(planned.plan().describeSchemas()))
               .setEstimate(planned.plan().getEstimate())
               .build();
         },

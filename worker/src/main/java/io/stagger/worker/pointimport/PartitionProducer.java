@@ -47,7 +47,7 @@ final class PartitionProducer {
     this.context = context;
     this.input = input;
     this.listener = listener;
-    options = ReadOptions.parse(context.getAssignment().getSpec().getInput().getOptionsMap());
+    options = listing.getReadOptions(0);
     memberCount = context.getAssignment().getMembersCount();
     int member = context.getMemberIndex();
     double[] readBytes =

@@ -3,12 +3,10 @@ package io.stagger.worker.graphimport.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import io.stagger.formats.IdType;
 import io.stagger.formats.edge.EdgeBatch;
 import io.stagger.formats.edge.EdgeReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -59,11 +57,6 @@ class CancellableReaderTest {
         boolean hasRows = onRead.getAsBoolean();
         calls.add("read");
         return hasRows;
-      }
-
-      @Override
-      public Optional<IdType> inferIdType() {
-        return Optional.empty();
       }
 
       @Override

@@ -1,0 +1,98 @@
+package io.stagger.cli.job;
+
+import io.stagger.api.StaggerException;
+import io.stagger.formats.Column;
+import io.stagger.formats.FileHead;
+import io.stagger.formats.InputSchema;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.InputFile;
+import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.point.PointMatrix;
+import io.stagger.formats.point.PointReader;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the value of {@code --init}. */
+public final class InitialCentroids {
+  private InitialCentroids() {}
+
+  /**
+   * Reads a file of centroids or an output directory. Named columns take the order of those of
+   * {@code input}.
+   */
+  public static PointMatrix readCentroids(
+      String location,
+      @Nullable String input,
+      Map<String, String> inputOptions,
+      SideInputOptions sideOptions) {
+    List<InputFile> files = listFiles(location);
+    ReadOptions options =
+        ReadOptions.parseSideInput("init", sideOptions.getOptions("init"), inputOptions);
+    FileHead head = FileHead.selectFirst(files, file -> PointReader.readHead(file, options));
+    if (head.hasNames() && options.columns().isEmpty()) {
+      List<String> names = listCoordinateNames(input, inputOptions, head, options);
+      List<Integer> selection = names.stream().map(head.listNames()::indexOf).toList();
+      if (!names.isEmpty() && !selection.contains(-1) && Set.copyOf(names).size() == names.size()) {
+        return PointMatrix.read(
+            files,
+            ReadOptions.parseSideInput(
+                "init", addColumns(sideOptions, head.formatSelection(selection)), inputOptions));
+      }
+      if (!Collections.disjoint(names, head.listNames())) {
+        throw createOrderError(
+            head, "those of --input are " + names.stream().limit(20).toList(), options);
+      }
+    }
+    return PointMatrix.read(files, options);
+  }
+
+  private static Map<String, String> addColumns(SideInputOptions sideOptions, String columns) {
+    Map<String, String> options = sideOptions.getOptions("init");
+    options.put("columns", columns);
+    return options;
+  }
+
+  private static List<String> listCoordinateNames(
+      @Nullable String input,
+      Map<String, String> inputOptions,
+      FileHead head,
+      ReadOptions options) {
+    FileAccess files = FileAccess.createUnrestricted();
+    InputSchema schema =
+        PointReader.resolveSchema(
+            input != null && files.isVisible(input) ? files.listFiles(input) : List.of(),
+            ReadOptions.parse(inputOptions));
+    if (schema.head().isEmpty()
+        && head.header() == FileHead.Header.DECLARED
+        && head.listIndexes(Column.Role.DATA).size() > 1) {
+      throw createOrderError(head, "this machine cannot read those of the points", options);
+    }
+    return schema.head().hasNames()
+        ? schema.selection().stream().map(schema.head().listNames()::get).toList()
+        : List.of();
+  }
+
+  private static StaggerException createOrderError(
+      FileHead head, String conflict, ReadOptions options) {
+    return head.createError(
+        "the columns are %s, but %s; state them in the order of the points' coordinates, as in %s"
+            .formatted(
+                head.listNames().stream().limit(20).toList(),
+                conflict,
+                options.formatOption(
+                    "columns", head.formatSelection(head.listIndexes(Column.Role.DATA)))));
+  }
+
+  private static List<InputFile> listFiles(String location) {
+    FileAccess files = FileAccess.createUnrestricted();
+    if (JobFile.findJob(location).isEmpty()) {
+      return files.listFiles(location);
+    }
+    // An output on the workers' disks has a directory of parts instead of the file.
+    String array = JobFile.resolveName(location, "centroids");
+    return files.listFiles(files.isVisible(array + ".npy") ? array + ".npy" : array);
+  }
+}

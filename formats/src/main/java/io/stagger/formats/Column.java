@@ -1,0 +1,87 @@
+package io.stagger.formats;
+
+import java.util.List;
+
+/**
+ * What a file's metadata and first rows show of one column.
+ *
+ * @param name empty if the file has no names
+ * @param spread the difference between the largest and the smallest sampled number
+ * @param roundingError the largest change of a sampled number by rounding it to float32
+ */
+public record Column(String name, Kind kind, Role role, double spread, double roundingError) {
+  /** The type of the values. */
+  public enum Kind {
+    INTEGER,
+    /** Integers that 64 bits cannot return as given, such as {@code 007}. */
+    DIGITS,
+    REAL,
+    /** Too few integers in text to rule out fractions in later rows. */
+    NUMBER,
+    TEXT,
+    /** A list of numbers. */
+    VECTOR,
+    /** Only missing values. */
+    EMPTY,
+    OTHER;
+
+    public boolean isNumeric() {
+      return isInteger() || this == REAL || this == NUMBER;
+    }
+
+    public boolean isInteger() {
+      return this == INTEGER || this == DIGITS;
+    }
+
+    public IdType getIdType() {
+      return this == TEXT || this == DIGITS ? IdType.STRING : IdType.INTEGER;
+    }
+  }
+
+  /** The purpose of a column, as far as the file declares it. */
+  public enum Role {
+    /** The named index of a data frame. It precedes the other columns, wherever it is stored. */
+    KEY,
+    DATA,
+    /** The unnamed index of a data frame. */
+    ROW_INDEX,
+    /** A part of another column, which is read only by name. */
+    NESTED
+  }
+
+  /** Describes a column from {@code sample}, in which only finite values count. */
+  public static Column of(String name, Kind kind, Role role, double... sample) {
+    double min = Double.POSITIVE_INFINITY;
+    double max = Double.NEGATIVE_INFINITY;
+    double roundingError = 0;
+    for (double value : sample) {
+      if (Float.isFinite((float) value)) {
+        min = Math.min(min, value);
+        max = Math.max(max, value);
+        roundingError = Math.max(roundingError, Math.abs(value - (float) value));
+      }
+    }
+    return new Column(name, kind, role, Math.max(0, max - min), roundingError);
+  }
+
+  /**
+   * Returns the index of a coordinate that float32 distorts, or -1. Its rounding error exceeds 1%
+   * of the widest spread, as for timestamps, or both 1 and another coordinate's spread, as for
+   * hashes.
+   */
+  public static int findDistortedColumn(List<Column> coordinates) {
+    double maxSpread = 0;
+    double minSpread = Double.POSITIVE_INFINITY;
+    for (Column column : coordinates) {
+      maxSpread = Math.max(maxSpread, column.spread);
+      minSpread = column.spread > 0 ? Math.min(minSpread, column.spread) : minSpread;
+    }
+    double maxError = Math.min(maxSpread / 100, Math.max(1, minSpread));
+    for (int index = 0; index < coordinates.size(); index++) {
+      if (coordinates.get(index).spread > 0 && coordinates.get(index).roundingError > maxError) {
+        return index;
+      }
+    }
+    return -1;
+  }
+}

@@ -1,0 +1,119 @@
+package io.stagger.formats;
+
+import io.stagger.api.StaggerException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The columns of one file. Hosts exchange it, to resolve one {@link InputSchema} from the same
+ * file.
+ */
+public record FileHead(String fileName, Evidence evidence, Header header, List<Column> columns) {
+  /** The head of an input without files. */
+  public static final FileHead EMPTY = new FileHead("", Evidence.NO_ROWS, Header.NONE, List.of());
+
+  /** What the description rests on, from the most to the least reliable. */
+  public enum Evidence {
+    ROWS,
+    /** A single line of text, which may be a row or a header. */
+    ONE_LINE,
+    NO_ROWS
+  }
+
+  /** The origin of the column names. */
+  public enum Header {
+    NONE,
+    /** No names, but the first row is {@code 0 1}, which pandas also writes as a header. */
+    NUMBERED_ROW,
+    /** A comment above the rows, whose words need not be names. */
+    COMMENT,
+    DECLARED
+  }
+
+  /** Returns the head of the first of {@code files} that has the most reliable evidence. */
+  public static <T> FileHead selectFirst(List<T> files, Function<T, FileHead> headReader) {
+    FileHead best = EMPTY;
+    for (int index = 0; index < files.size() && best.evidence != Evidence.ROWS; index++) {
+      best = best.merge(headReader.apply(files.get(index)));
+    }
+    return best;
+  }
+
+  /** Returns the head that defines the schema of both files. Commutative and associative. */
+  public FileHead merge(FileHead other) {
+    int order =
+        evidence == other.evidence
+            ? fileName.compareTo(other.fileName)
+            : evidence.compareTo(other.evidence);
+    return order <= 0 ? this : other;
+  }
+
+  public boolean isEmpty() {
+    return evidence == Evidence.NO_ROWS;
+  }
+
+  public boolean hasNames() {
+    return header == Header.DECLARED || header == Header.COMMENT;
+  }
+
+  /** Returns the name of each column, or an empty list. */
+  public List<String> listNames() {
+    return hasNames() ? columns.stream().map(Column::name).toList() : List.of();
+  }
+
+  /**
+   * Returns the indexes of the columns with each of {@code roles}, in the order of {@code roles}.
+   */
+  public List<Integer> listIndexes(Column.Role... roles) {
+    List<Integer> indexes = new ArrayList<>();
+    for (Column.Role role : roles) {
+      for (int index = 0; index < columns.size(); index++) {
+        if (columns.get(index).role() == role) {
+          indexes.add(index);
+        }
+      }
+    }
+    return indexes;
+  }
+
+  /**
+   * Returns a value of {@code --columns} that selects {@code indexes}: a few names, or else ranges.
+   */
+  public String formatSelection(List<Integer> indexes) {
+    List<String> names = listNames();
+    List<String> parts = new ArrayList<>();
+    for (int start = 0, end = 1; start < indexes.size(); start = end++) {
+      int first = indexes.get(start);
+      String name = columns.get(first).name();
+      if (indexes.size() <= 8
+          && name.matches("[\\p{L}_:][\\p{L}\\w.:-]*")
+          && names.indexOf(name) == names.lastIndexOf(name)) {
+        parts.add(name);
+        continue;
+      }
+      while (end < indexes.size() && indexes.get(end) == first + end - start) {
+        end++;
+      }
+      String number = Integer.toString(first + 1);
+      parts.add(
+          end - start > 1 || names.contains(number)
+              ? number + "-" + (first + end - start)
+              : number);
+    }
+    return String.join(",", parts);
+  }
+
+  /** Returns the name in quotes, or else the 1-based index, for a message. */
+  public String describeColumn(int index) {
+    String name = columns.get(index).name();
+    return name.isEmpty()
+        ? Integer.toString(index + 1)
+        : "'%.60s'".formatted(name.replaceAll("\\p{Cc}", "?"));
+  }
+
+  /** Returns an input error whose message starts with the file's name. */
+  public StaggerException createError(String problem) {
+    return StaggerException.invalidInput(fileName + ": " + problem);
+  }
+}

@@ -1,0 +1,142 @@
+package io.stagger.formats.point;
+
+import io.stagger.api.StaggerException;
+import io.stagger.formats.Column;
+import io.stagger.formats.ColumnSelection;
+import io.stagger.formats.FileHead;
+import io.stagger.formats.IdType;
+import io.stagger.formats.InputSchema;
+import io.stagger.formats.ReadOptions;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.regex.Pattern;
+
+/** Selects the id and the coordinates among the columns of a file. */
+public final class PointColumns {
+  /** Among columns of one type, only its name shows that a column identifies or labels a row. */
+  private static final Pattern KEY_NAME =
+      Pattern.compile(".*[a-z]I[dD]|(?i:(.*[_ .])?(id|index|label|class|target|cluster))");
+
+  private PointColumns() {}
+
+  /** Returns the schema of an input whose first file with rows has {@code head}. */
+  public static InputSchema resolveSchema(FileHead head, ReadOptions options) {
+    InputSchema schema = selectColumns(head, options);
+    List<Integer> coordinates =
+        schema.selection().stream().skip(options.idColumn() == null ? 0 : 1).toList();
+    if (options.columns().isEmpty()) {
+      checkNoKeyColumn(head, coordinates, options);
+    }
+    List<Column> columns = coordinates.stream().map(head.columns()::get).toList();
+    int distorted =
+        options.allowsRounding() || options.sideInput() != null
+            ? -1
+            : Column.findDistortedColumn(columns);
+    if (distorted >= 0) {
+      throw head.createError(
+          ("float32 changes the values of column %s by up to %.3g, which distorts distances; subtract an offset from the column,"
+                  + " omit it with --columns, or pass --allow-rounding")
+              .formatted(
+                  head.describeColumn(coordinates.get(distorted)),
+                  columns.get(distorted).roundingError()));
+    }
+    return schema;
+  }
+
+  /**
+   * Returns the index in {@code file} of the id column, if there is one, and of each coordinate.
+   */
+  public static List<Integer> matchColumns(FileHead file, ReadOptions options) {
+    return InputSchema.matchColumns(file, options, head -> selectColumns(head, options));
+  }
+
+  /** Returns the schema of one file, without the checks of {@link #resolveSchema}. */
+  public static InputSchema selectColumns(FileHead head, ReadOptions options) {
+    if (options.weighted()) {
+      throw StaggerException.invalidInput("--weighted applies to edges; points have no weights");
+    }
+    String idColumn = options.idColumn();
+    if (options.maxBadRowCount() > 0 && idColumn == null) {
+      throw StaggerException.invalidInput(
+          "--max-bad-rows needs --id-column for points, since a skipped row would shift all later labels");
+    }
+    IdType idType = Objects.requireNonNullElse(options.idType(), IdType.INTEGER);
+    if (head.isEmpty()) {
+      return new InputSchema(head, List.of(), idType, "no rows");
+    }
+    List<Integer> selection =
+        options.columns().isEmpty()
+            ? head.listIndexes(Column.Role.KEY, Column.Role.DATA)
+            : ColumnSelection.resolveIndexes("--columns", options.columns(), head);
+    List<Integer> ids =
+        ColumnSelection.resolveIndexes(
+            "--id-column", idColumn == null ? List.of() : List.of(idColumn), head);
+    selection.removeAll(ids);
+    if (ids.size() > 1 || selection.isEmpty()) {
+      throw head.createError(
+          "expected at most 1 id column and at least 1 coordinate, but found %d and %d"
+              .formatted(ids.size(), selection.size()));
+    }
+    String description = "coordinates = columns " + head.formatSelection(selection);
+    if (!ids.isEmpty()) {
+      idType =
+          Objects.requireNonNullElse(
+              options.idType(), head.columns().get(ids.getFirst()).kind().getIdType());
+      description +=
+          ", id = column %s, %s ids"
+              .formatted(
+                  head.describeColumn(ids.getFirst()),
+                  idType == IdType.STRING ? "string" : "integer");
+      selection.addAll(0, ids);
+    }
+    return new InputSchema(head, selection, idType, description);
+  }
+
+  /** Rejects a column that may identify or label a row, which would distort every distance. */
+  private static void checkNoKeyColumn(FileHead head, List<Integer> indexes, ReadOptions options) {
+    List<Column.Kind> kinds =
+        indexes.stream().map(index -> head.columns().get(index).kind()).toList();
+    int realCount = Collections.frequency(kinds, Column.Kind.REAL);
+    int vectorPosition = kinds.indexOf(Column.Kind.VECTOR);
+    SequencedMap<Integer, String> reasons = new LinkedHashMap<>();
+    for (int position = 0; position < indexes.size(); position++) {
+      Column column = head.columns().get(indexes.get(position));
+      boolean isOuter = position == 0 || position == indexes.size() - 1;
+      // A matrix without names is rarely a table, so there only a single outer column counts.
+      boolean isBesideReals =
+          head.hasNames()
+              ? realCount > 0
+              : isOuter && realCount > 1 && realCount == indexes.size() - 1;
+      if (vectorPosition >= 0) {
+        if (position != vectorPosition) {
+          reasons.put(indexes.get(position), "it is beside a list of numbers");
+        }
+      } else if (column.kind() == Column.Kind.TEXT
+          && realCount + Collections.frequency(kinds, Column.Kind.INTEGER) > 0) {
+        reasons.put(indexes.get(position), "it holds text");
+      } else if (column.role() == Column.Role.KEY) {
+        reasons.put(indexes.get(position), "it is an index of the rows");
+      } else if (column.kind().isInteger() && isBesideReals) {
+        reasons.put(indexes.get(position), "it holds integers beside floating-point columns");
+      } else if (head.hasNames() && KEY_NAME.matcher(column.name()).matches()) {
+        reasons.put(indexes.get(position), "it is named like an id or a label");
+      }
+    }
+    if (!reasons.isEmpty()) {
+      List<Integer> others = indexes.stream().filter(index -> !reasons.containsKey(index)).toList();
+      throw head.createError(
+          "column %s does not look like a coordinate: %s; select the coordinates, as in %s%s"
+              .formatted(
+                  head.describeColumn(reasons.firstEntry().getKey()),
+                  reasons.firstEntry().getValue(),
+                  options.formatOption(
+                      "columns", head.formatSelection(others.isEmpty() ? indexes : others)),
+                  options.idColumn() == null && options.sideInput() == null
+                      ? ", or name an id with --id-column"
+                      : ""));
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.stagger.formats.text;
+
+import io.stagger.formats.Column;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Classifies the text of a field. */
+final class Numbers {
+  private static final Set<String> MISSING_VALUES =
+      Set.of("", "{}", "\\n", "na", "n/a", "<na>", "nan", "none", "null");
+  private static final Pattern DECIMAL_ID =
+      Pattern.compile("[+-]?(?!\\d{1,3}\\.000$)\\d{1,40}(\\.\\d{1,20})?([eE]\\+?\\d{1,2})?");
+
+  private Numbers() {}
+
+  static Column.Kind classifyField(Fields row, int field) {
+    if (field >= row.getCount()) {
+      return Column.Kind.EMPTY;
+    }
+    if (row.parseInteger(field)) {
+      return Column.Kind.INTEGER;
+    }
+    if (!Double.isNaN(row.parseDouble(field))) {
+      return row.hasOnlyDigits(field) ? Column.Kind.DIGITS : Column.Kind.REAL;
+    }
+    return row.getLength(field) <= 4
+            && MISSING_VALUES.contains(row.getText(field).toLowerCase(Locale.ROOT))
+        ? Column.Kind.EMPTY
+        : Column.Kind.TEXT;
+  }
+
+  /**
+   * A majority decides, so that one malformed number is an error and does not make the column text.
+   */
+  static Column.Kind classifyColumn(List<Fields> rows, int field) {
+    Set<Column.Kind> kinds = EnumSet.noneOf(Column.Kind.class);
+    int textMargin = 0;
+    for (Fields row : rows) {
+      Column.Kind kind = classifyField(row, field);
+      kinds.add(kind);
+      textMargin += (kind == Column.Kind.TEXT ? 1 : 0) - (kind.isNumeric() ? 1 : 0);
+    }
+    for (Column.Kind kind : List.of(Column.Kind.REAL, Column.Kind.DIGITS, Column.Kind.INTEGER)) {
+      if (textMargin <= 0 && kinds.contains(kind)) {
+        return kind;
+      }
+    }
+    return textMargin > 0 ? Column.Kind.TEXT : Column.Kind.EMPTY;
+  }
+
+  /**
+   * Returns a 64-bit integer in any notation, such as {@code 007} or the {@code 7.0} of pandas.
+   * Empty if digits may be lost, as in {@code 1.23457E+11}, or if the point may separate thousands,
+   * as in {@code 45.000}.
+   */
+  static Optional<BigInteger> parseDecimalId(String text) {
+    Matcher matcher = DECIMAL_ID.matcher(text);
+    if (!matcher.matches()) {
+      return Optional.empty();
+    }
+    var value = new BigDecimal(text);
+    BigInteger id = value.toBigInteger();
+    boolean isInRange =
+        (matcher.group(1) != null || matcher.group(2) != null)
+            ? id.abs().bitLength() <= Double.PRECISION
+            : id.bitLength() <= (id.signum() < 0 ? Long.SIZE - 1 : Long.SIZE);
+    return Optional.of(id)
+        .filter(_ -> isInRange && value.scale() >= 0 && value.compareTo(new BigDecimal(id)) == 0);
+  }
+}

@@ -1,0 +1,132 @@
+package io.stagger.formats.text;
+
+import io.stagger.formats.Column;
+import io.stagger.formats.Delimiter;
+import io.stagger.formats.IdSigns;
+import io.stagger.formats.IdSink;
+import io.stagger.formats.IdType;
+import io.stagger.formats.ReadOptions;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Reads the ids of one column. Unless an option allows it, they must keep the spelling of the
+ * file's first rows, so that two spellings, such as {@code 7} and {@code 007}, never become one id.
+ */
+final class TextIdColumn {
+  private static final Set<String> NULL_MARKERS = Set.of("\\N", "NA", "NULL", "null");
+
+  private final RowCursor rows;
+  private final Fields fields;
+  private final int column;
+  private final IdType idType;
+  private final ReadOptions options;
+  private final boolean acceptsIntegers;
+  private final boolean acceptsFloats;
+
+  /**
+   * Whether quotes may be part of an id. RFC 4180 defines them for CSV, but nothing does for TSV.
+   */
+  private final boolean checksQuotes;
+
+  private final boolean quotesAllIds;
+
+  TextIdColumn(
+      RowCursor rows, int column, List<Fields> sampleRows, IdType idType, ReadOptions options) {
+    this.rows = rows;
+    this.column = column;
+    this.idType = idType;
+    this.options = options;
+    fields = rows.getFields();
+    long floatCount =
+        sampleRows.stream()
+            .filter(row -> Numbers.classifyField(row, column) == Column.Kind.REAL)
+            .count();
+    boolean hasFloats = 2 * floatCount > sampleRows.size();
+    acceptsIntegers = !hasFloats || options.idType() != null;
+    acceptsFloats = hasFloats || options.idType() != null;
+    checksQuotes =
+        options.quoting() == null
+            && (fields.getDelimiter() == Delimiter.TAB || fields.getDelimiter() == Delimiter.SPACE);
+    quotesAllIds = sampleRows.stream().allMatch(TextIdColumn::quotesAllText);
+  }
+
+  private static boolean quotesAllText(Fields row) {
+    return IntStream.range(0, row.getCount()).anyMatch(row::isQuoted)
+        && IntStream.range(0, row.getCount())
+            .allMatch(field ->
+                row.isQuoted(field) || Numbers.classifyField(row, field) != Column.Kind.TEXT);
+  }
+
+  boolean acceptsIntegers() {
+    return acceptsIntegers;
+  }
+
+  /** Passes the id of the current row to {@code sink}. */
+  void readId(int idIndex, IdSink sink) {
+    if (idType == IdType.STRING) {
+      checkTextId();
+      sink.appendTextId(fields.getBytes(), fields.getStart(column), fields.getLength(column));
+    } else if (acceptsIntegers && fields.parseInteger(column)) {
+      long id = fields.getParsedInteger();
+      sink.setId(idIndex, id, IdSigns.of(id, fields.getBytes()[fields.getStart(column)] != '-'));
+    } else {
+      BigInteger id = parseOtherSpelling();
+      sink.setId(idIndex, id.longValue(), IdSigns.of(id.longValue(), id.signum() > 0));
+    }
+  }
+
+  private BigInteger parseOtherSpelling() {
+    BigInteger id =
+        Numbers.parseDecimalId(fields.getText(column))
+            .orElseThrow(() ->
+                rows.createFieldError(
+                    column, "an integer of 64 bits (pass --ids string for other ids)"));
+    if (fields.hasOnlyDigits(column) ? options.idType() == null : !acceptsFloats) {
+      throw rows.createError(
+          "column %d is %s, unlike the spelling of the first ids; pass --ids string to keep ids as given, or --ids integer to read it as %s"
+              .formatted(column + 1, fields.quoteField(column), id));
+    }
+    return id;
+  }
+
+  private void checkTextId() {
+    int length = fields.getLength(column);
+    boolean isQuoted = fields.isQuoted(column);
+    if (length == 0) {
+      throw rows.createFieldError(column, "a non-empty id");
+    }
+    if (length <= 4
+        && "\\Nn".indexOf(fields.getBytes()[fields.getStart(column)]) >= 0
+        && !isQuoted
+        && options.idType() == null
+        && NULL_MARKERS.contains(fields.getText(column))) {
+      throw rows.createFieldError(column, "present (pass --ids string if that is an id)");
+    }
+    if (checksQuotes
+        && isQuoted != quotesAllIds
+        && (isQuoted
+            ? !needsQuotes()
+            : Numbers.classifyField(fields, column) == Column.Kind.TEXT)) {
+      throw rows.createError(
+          "the id %s is %s, unlike other ids; pass %s if quotes are part of an id, or else %s"
+              .formatted(
+                  fields.quoteField(column),
+                  isQuoted ? "in quotes" : "not in quotes",
+                  options.formatOption("quotes", "none"),
+                  options.formatOption("quotes", "double")));
+    }
+  }
+
+  /** Returns whether a writer that quotes only where necessary would quote the current id. */
+  private boolean needsQuotes() {
+    String id = fields.getText(column);
+    return id.contains("\"")
+        || id.contains("\t")
+        || id.indexOf(fields.getDelimiter().getCharacter()) >= 0
+        || id.startsWith("#")
+        || !id.strip().equals(id);
+  }
+}
