@@ -99,6 +99,33 @@ public final class ColumnReader {
     }
   }
 
+  public int[] readPackedInts() {
+    int[] values = new int[buffer.getInt(buffer.position())];
+    readPackedInts(values, 0);
+    return values;
+  }
+
+  /** Reads packed ints into {@code values} from index {@code from} on, and returns their count. */
+  public int readPackedInts(int[] values, int from) {
+    int to = from + readInt();
+    BitPacker packer = new BitPacker();
+    for (int start = from; start < to; start += BitPacker.FRAME_VALUE_COUNT) {
+      packer.unpackInts(buffer, values, start, Math.min(BitPacker.FRAME_VALUE_COUNT, to - start));
+    }
+    return to - from;
+  }
+
+  public long[] readPackedLongs() {
+    long[] values = new long[readInt()];
+    BitPacker packer = new BitPacker();
+    for (int start = 0; start < values.length; start += BitPacker.FRAME_VALUE_COUNT) {
+      int count = Math.min(BitPacker.FRAME_VALUE_COUNT, values.length - start);
+      packer.unpackFrame(buffer, count);
+      System.arraycopy(packer.frame, 0, values, start, count);
+    }
+    return values;
+  }
+
   public double[] readDoubles() {
     double[] values = new double[readInt()];
     buffer.asDoubleBuffer().get(values);

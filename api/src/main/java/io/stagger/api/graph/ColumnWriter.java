@@ -94,6 +94,36 @@ public final class ColumnWriter {
     return usedBits;
   }
 
+  /** Bit-packs a range of {@code values}. This suits ascending, small and uniformly random ones. */
+  public ColumnWriter writePackedInts(int[] values, int from, int to) {
+    writeInt(to - from);
+    BitPacker packer = new BitPacker();
+    for (int start = from; start < to; start += BitPacker.FRAME_VALUE_COUNT) {
+      int count = Math.min(BitPacker.FRAME_VALUE_COUNT, to - start);
+      packer.packInts(values, start, count, reserveBytes(BitPacker.MAX_FRAME_BYTES));
+    }
+    return this;
+  }
+
+  /** Like {@link #writePackedInts}. */
+  public ColumnWriter writePackedLongs(long[] values, int from, int to) {
+    writeInt(to - from);
+    BitPacker packer = new BitPacker();
+    for (int start = from; start < to; start += BitPacker.FRAME_VALUE_COUNT) {
+      int count = Math.min(BitPacker.FRAME_VALUE_COUNT, to - start);
+      System.arraycopy(values, start, packer.frame, 0, count);
+      packer.packFrame(count, reserveBytes(BitPacker.MAX_FRAME_BYTES));
+    }
+    return this;
+  }
+
+  /** Returns a copy of the bytes written so far, and empties this writer for reuse. */
+  public ByteBuffer drainBuffer() {
+    ByteBuffer copy = allocateBuffer(buffer.position()).put(buffer.flip()).flip();
+    buffer.clear();
+    return copy;
+  }
+
   public ColumnWriter writeDoubles(double[] values) {
     writeInt(values.length);
     reserveBytes((long) Double.BYTES * values.length).asDoubleBuffer().put(values);

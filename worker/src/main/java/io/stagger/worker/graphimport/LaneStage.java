@@ -2,39 +2,42 @@ package io.stagger.worker.graphimport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.formats.IdSigns;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.exchange.LaneGroup;
 import io.stagger.worker.graphimport.ids.IdDictionary;
-import io.stagger.worker.graphimport.proto.GraphImportMessage;
 import io.stagger.worker.graphimport.rows.CancellableReader;
 import io.stagger.worker.graphimport.rows.LaneRows;
 import io.stagger.worker.graphimport.rows.RowLoader;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.StageInput;
-import io.stagger.worker.stage.Stage;
+import io.stagger.worker.input.proto.InputMessage;
+import io.stagger.worker.runtime.RuntimeStage;
+import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A stage that lists its input files and then runs the same program on every lane. */
-abstract class LaneStage implements Stage {
-  final StageContext context;
+abstract class LaneStage extends RuntimeStage {
   private final LaneGroup lanes;
   private final StageInput input;
 
   LaneStage(StageContext context, List<InputSpec> inputs) {
-    this.context = context;
-    lanes =
-        new LaneGroup(
-            context, header -> GraphImportMessage.newBuilder().setExchange(header).build());
+    super(context);
+    lanes = new LaneGroup(context, topology, messenger, executor);
     input =
         new StageInput(
-            context, inputs, message -> GraphImportMessage.newBuilder().setInput(message).build());
+            context,
+            inputs,
+            message ->
+                Envelope.newBuilder()
+                    .setChannel(Envelope.Channel.INPUT)
+                    .setBody(message.toByteString())
+                    .build());
   }
 
   abstract ResourceEstimate estimateResources(InputListing listing);
@@ -50,17 +53,7 @@ abstract class LaneStage implements Stage {
             lane.failJobOnError(runLane(lane, listing));
           }
         });
-  }
-
-  @Override
-  public final void onMessage(int sender, byte[] header, ByteBuffer payload)
-      throws InvalidProtocolBufferException {
-    GraphImportMessage message = GraphImportMessage.parseFrom(header);
-    if (message.hasExchange()) {
-      lanes.onMessage(message.getExchange(), payload);
-    } else {
-      input.onMessage(sender, message.getInput(), payload);
-    }
+    messenger.setReceiver(Envelope.Channel.INPUT, InputMessage.parser(), input::onMessage);
   }
 
   /** Parses the inputs, adding their ids to {@code dictionary}. This is a collective operation. */

@@ -48,10 +48,13 @@ final class ClusterMerger {
 
   /** Returns each owned vertex's cluster at each level, from fine to coarse. Collective. */
   CompletableFuture<List<int[]>> mergeClusters(LabelPropagation propagation) {
-    return lane.compute("number clusters", () -> numberClusters(propagation.listLabelOrigins()))
+    return lane.compute("number clusters", () -> numberClusters(propagation.listOwnedOrigins()))
         .thenCompose(clusters -> {
           levels.add(clusters);
-          return mergeLevel(propagation.getAdjacency(), clusters);
+          return mergeLevel(
+              propagation.getAdjacency(),
+              clusters,
+              lane.compute("number clusters", () -> numberClusters(propagation.listKeyOrigins())));
         });
   }
 
@@ -64,10 +67,9 @@ final class ClusterMerger {
     return origins;
   }
 
-  private CompletableFuture<List<int[]>> mergeLevel(Adjacency nodes, int[] nodeClusters) {
-    return nodes
-        .subscription()
-        .pullValues(() -> nodeClusters)
+  private CompletableFuture<List<int[]>> mergeLevel(
+      Adjacency nodes, int[] nodeClusters, CompletableFuture<int[]> neighborClusters) {
+    return neighborClusters
         .thenCompose(keyClusters ->
             lane.computeAllToAll(
                 "contract clusters", () -> contractEdges(nodes, nodeClusters, keyClusters)))
@@ -86,7 +88,9 @@ final class ClusterMerger {
           return levels.size() == LEVEL_COUNT
               ? CompletableFuture.completedFuture(levels)
               : Adjacency.subscribe(lane, firstClusters, rows)
-                  .thenCompose(clusters -> mergeLevel(clusters, roots));
+                  .thenCompose(clusters ->
+                      mergeLevel(
+                          clusters, roots, clusters.subscription().pullChanges(() -> roots)));
         });
   }
 

@@ -27,6 +27,8 @@ final class LabelPropagation {
   private final int hubDegree;
   private final int[] labels;
 
+  private int[] keyLabels = new int[0];
+  private Fraction agreement = new Fraction(0, 0);
   private int round;
 
   LabelPropagation(IdDirectory directory, NeighborSample sample, double meanDegree) {
@@ -46,23 +48,50 @@ final class LabelPropagation {
     return sample.adjacency();
   }
 
-  /** Runs rounds until {@code roundCount} have run in all. This is a collective operation. */
-  CompletableFuture<Fraction> runUntilRound(int roundCount) {
-    return getAdjacency()
-        .subscription()
-        .pullValues(this::publishLabels)
-        .thenCompose(keyLabels -> lane.compute("propagate labels", () -> updateLabels(keyLabels)))
-        .thenCompose(agreement ->
-            ++round < roundCount
-                ? runUntilRound(roundCount)
-                : CompletableFuture.completedFuture(agreement));
+  int getRoundCount() {
+    return round;
+  }
+
+  /**
+   * Fetches the neighbors' labels, and returns the share of edges whose ends had the same label
+   * before the last round. This is one collective operation.
+   */
+  CompletableFuture<Double> exchangeLabels() {
+    lane.fuseNextOperations(2);
+    return agreement
+        .sumOverLanes(lane)
+        .thenCombine(
+            getAdjacency().subscription().pullChanges(this::publishLabels),
+            (fraction, values) -> {
+              keyLabels = values;
+              return fraction;
+            });
+  }
+
+  /** Runs one round and {@link #exchangeLabels}. */
+  CompletableFuture<Double> runRound() {
+    return lane.compute("propagate labels", this::updateLabels)
+        .thenCompose(fraction -> {
+          agreement = fraction;
+          round++;
+          return exchangeLabels();
+        });
   }
 
   /** Returns for each owned vertex the global index of the vertex whose label it has. */
-  int[] listLabelOrigins() {
-    int[] origins = new int[labels.length];
-    for (int vertex = 0; vertex < labels.length; vertex++) {
-      origins[vertex] = labels[vertex] & ~(-1 << indexBits);
+  int[] listOwnedOrigins() {
+    return listOrigins(labels);
+  }
+
+  /** Like {@link #listOwnedOrigins} for the keys of the adjacency, once hubs no longer abstain. */
+  int[] listKeyOrigins() {
+    return listOrigins(keyLabels);
+  }
+
+  private int[] listOrigins(int[] values) {
+    int[] origins = new int[values.length];
+    for (int i = 0; i < values.length; i++) {
+      origins[i] = values[i] & ~(-1 << indexBits);
     }
     return origins;
   }
@@ -94,7 +123,7 @@ final class LabelPropagation {
   }
 
   /** Runs one round, and returns the share of edges whose ends had the same label before it. */
-  private Fraction updateLabels(int[] keyLabels) {
+  private Fraction updateLabels() {
     VoteCounter counter = new VoteCounter();
     getAdjacency()
         .visitNodes(

@@ -26,7 +26,7 @@ final class NeighborSampler {
    * A vertex of level {@code n} keeps an edge with probability {@code 2^(-n / LEVELS_PER_OCTAVE)}.
    * A level fits in a byte, so that the levels of many vertices fit in the CPU cache.
    */
-  private static final int LEVELS_PER_OCTAVE = 8;
+  private static final int LEVELS_PER_OCTAVE = 2;
 
   /** For each level, the largest 31-bit draw that keeps an edge. */
   private static final int[] MAX_DRAWS =

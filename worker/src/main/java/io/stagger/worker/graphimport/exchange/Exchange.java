@@ -4,6 +4,7 @@ import io.stagger.worker.graphimport.proto.ExchangeHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,12 +14,12 @@ import java.util.TreeMap;
  * pass from local lanes to the row hop, from the row's members to the column hop, and from the
  * column's members to the inbox. Each of the three closes when all its senders have closed.
  *
- * <p>A lane that sends much of its data to a few members, as with sorted input, bypasses their
- * relays with direct links, and announces those over the grid.
+ * <p>A relay sends each byte a second time. So packets bypass it on a direct link when that costs
+ * less, and the lane announces the link over the grid.
  */
 final class Exchange {
-  /** A direct link carries at least the lane's bytes divided by this. */
-  private static final int MAX_DIRECT_LINK_COUNT = 8;
+  /** Relaying fewer bytes costs less than one more message. */
+  private static final int MIN_DIRECT_MESSAGE_BYTES = 8 << 10;
 
   /** Fewer bytes do not pay for a new connection. */
   private static final int MIN_DIRECT_LINK_BYTES = 128 << 10;
@@ -71,18 +72,20 @@ final class Exchange {
 
   private Map<Integer, FragmentSink> openDirectLinks(int sourceLane, List<Packet> packets) {
     long[] bytesByMember = new long[group.getMemberCount()];
-    long totalBytes = 0;
+
     for (Packet packet : packets) {
       if (packet.lane() != Packet.ALL_LANES) {
         bytesByMember[getTargetMember(packet)] += packet.content().remaining();
-        totalBytes += packet.content().remaining();
       }
     }
-    long minBytes = Math.max(MIN_DIRECT_LINK_BYTES, totalBytes / MAX_DIRECT_LINK_COUNT);
+    BitSet connectedMembers = group.getConnectedMembers();
     Map<Integer, FragmentSink> links = new TreeMap<>();
     for (int member = 0; member < bytesByMember.length; member++) {
       int relay = group.getGrid().getRelay(member);
+      int minBytes =
+          connectedMembers.get(member) ? MIN_DIRECT_MESSAGE_BYTES : MIN_DIRECT_LINK_BYTES;
       if (bytesByMember[member] >= minBytes && relay != member && relay != group.getMemberIndex()) {
+        connectedMembers.set(member);
         links.put(member, openLink(member, ExchangeHeader.Hop.HOP_DIRECT));
         rowHop.addFragment(Fragment.announceDirectLink(sourceLane, group.getFirstLane(member)));
       }

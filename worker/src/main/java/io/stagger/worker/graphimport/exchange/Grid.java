@@ -1,6 +1,6 @@
 package io.stagger.worker.graphimport.exchange;
 
-import io.stagger.worker.stage.PartitionGroups;
+import io.stagger.worker.runtime.Topology;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -17,8 +17,11 @@ final class Grid {
 
   private final int[] columnMembers;
 
-  private Grid(List<int[]> rows, int row, int member) {
-    rowMembers = rows.get(row);
+  Grid(Topology topology) {
+    int member = topology.getLocalWorker();
+    List<int[]> rows =
+        IntStream.range(0, topology.getGroupCount()).mapToObj(topology::listGroupWorkers).toList();
+    rowMembers = rows.get(topology.getGroup(member));
     rowCount = rows.size();
     relays = new int[rows.getLast()[0] + rows.getLast().length];
     for (int targetRow = 0; targetRow < rowCount; targetRow++) {
@@ -32,19 +35,6 @@ final class Grid {
     }
     columnMembers =
         IntStream.range(0, relays.length).filter(target -> relays[target] == member).toArray();
-  }
-
-  static Grid ofGroups(PartitionGroups groups, int member) {
-    return new Grid(
-        IntStream.range(0, groups.getGroupCount()).mapToObj(groups::listMembers).toList(),
-        groups.getGroup(member),
-        member);
-  }
-
-  /** Returns a grid of one column, in which every route has one hop. */
-  static Grid ofDirectLinks(int memberCount, int member) {
-    return new Grid(
-        IntStream.range(0, memberCount).mapToObj(row -> new int[] {row}).toList(), member, member);
   }
 
   int getRelay(int target) {

@@ -1,6 +1,7 @@
 package io.stagger.worker.graphimport.exchange;
 
 import io.stagger.transport.proto.StageProgress;
+import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class Lane {
   private record Operation(Batch batch, int index) {}
 
   private final StageContext context;
+  private final TaskExecutor executor;
   private final LaneGroup group;
   private final int index;
   private final SiblingGroup siblings;
@@ -45,7 +47,13 @@ public final class Lane {
   private int exchangeNumber;
   private int siblingOperationNumber;
 
-  Lane(StageContext context, LaneGroup group, SiblingGroup siblings, int index) {
+  Lane(
+      StageContext context,
+      TaskExecutor executor,
+      LaneGroup group,
+      SiblingGroup siblings,
+      int index) {
+    this.executor = executor;
     this.siblings = siblings;
     this.context = context;
     this.group = group;
@@ -102,7 +110,7 @@ public final class Lane {
   /** Runs {@code task} on a compute thread, as the trace span {@code name}. */
   public <T> CompletableFuture<T> compute(String name, Callable<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    context.compute(name, task, result::complete);
+    executor.submitTask(TaskExecutor.Priority.NORMAL, name, task, result::complete);
     return result;
   }
 

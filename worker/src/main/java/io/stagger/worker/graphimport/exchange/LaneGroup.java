@@ -1,25 +1,26 @@
 package io.stagger.worker.graphimport.exchange;
 
-import com.google.protobuf.MessageLite;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.graphimport.proto.ExchangeHeader;
+import io.stagger.worker.runtime.Messenger;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.TuningSwitches;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 
 /** The lanes of one member, and the numbering of all members' lanes. Confined to the event loop. */
 public final class LaneGroup {
-  /** Above this member count, packets take two hops so that a member has O(sqrt N) links. */
-  private static final int MAX_DIRECT_MEMBER_COUNT = 64;
-
+  private final BitSet connectedMembers = new BitSet();
   private final int memberIndex;
   private final Grid grid;
   private final LinkScheduler scheduler;
@@ -32,23 +33,17 @@ public final class LaneGroup {
   private final boolean reassignsWork;
   private double[] memberSpeeds;
 
-  /** {@code wrapper} embeds a header in the stage's own message type. */
-  public LaneGroup(StageContext context, Function<ExchangeHeader, MessageLite> wrapper) {
+  public LaneGroup(
+      StageContext context, Topology topology, Messenger messenger, TaskExecutor executor) {
     List<WorkerInfo> members = context.getAssignment().getMembersList();
     int memberCount = members.size();
     memberIndex = context.getMemberIndex();
-    scheduler = new LinkScheduler(context, wrapper);
+    scheduler = new LinkScheduler(messenger.getChannel(Envelope.Channel.SHUFFLE));
     JobSpec spec = context.getAssignment().getSpec();
     reassignsWork = TuningSwitches.allowsReassignment(spec);
     memberSpeeds = new double[memberCount];
     Arrays.fill(memberSpeeds, 1);
-    // The switch predates topology, and remains for existing job files.
-    int directLimit =
-        TuningSwitches.parse(spec).getInt("import-direct-limit", MAX_DIRECT_MEMBER_COUNT);
-    grid =
-        TuningSwitches.usesGrid(context.getAssignment(), directLimit)
-            ? Grid.ofGroups(context.getGroups(), memberIndex)
-            : Grid.ofDirectLinks(memberCount, memberIndex);
+    grid = new Grid(topology);
     firstLanes = new int[memberCount + 1];
     for (int member = 0; member < memberCount; member++) {
       firstLanes[member + 1] = firstLanes[member] + members.get(member).getThreadCount();
@@ -58,12 +53,16 @@ public final class LaneGroup {
       int to = Math.min(endLane, from + SiblingGroup.MAX_LANE_COUNT);
       SiblingGroup siblings = new SiblingGroup(from, to - from);
       for (int lane = from; lane < to; lane++) {
-        localLanes.add(new Lane(context, this, siblings, lane));
+        localLanes.add(new Lane(context, executor, this, siblings, lane));
       }
     }
+    messenger.setReceiver(
+        Envelope.Channel.SHUFFLE,
+        ExchangeHeader.parser(),
+        (_, header, payload) -> onMessage(header, payload));
   }
 
-  public void onMessage(ExchangeHeader header, ByteBuffer payload) {
+  private void onMessage(ExchangeHeader header, ByteBuffer payload) {
     getExchange(header.getExchange(), header.getGather())
         .receiveMessage(header, payload.slice().order(ByteOrder.LITTLE_ENDIAN));
   }
@@ -102,6 +101,11 @@ public final class LaneGroup {
     if (reassignsWork) {
       memberSpeeds = MemberSpeeds.estimateSpeeds(this, measurements);
     }
+  }
+
+  /** Returns the members to which a direct link was opened. */
+  BitSet getConnectedMembers() {
+    return connectedMembers;
   }
 
   Grid getGrid() {

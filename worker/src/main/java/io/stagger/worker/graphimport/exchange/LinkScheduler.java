@@ -1,8 +1,7 @@
 package io.stagger.worker.graphimport.exchange;
 
-import com.google.protobuf.MessageLite;
 import io.stagger.worker.graphimport.proto.ExchangeHeader;
-import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.runtime.Channel;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
@@ -10,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Packs fragments into messages and sends them round-robin, within windows of bytes in flight. */
 final class LinkScheduler {
@@ -24,15 +22,13 @@ final class LinkScheduler {
    */
   private static final int SMALL_MESSAGE_BYTES = 32 << 10;
 
-  private final StageContext context;
-  private final Function<ExchangeHeader, MessageLite> wrapper;
+  private final Channel<ExchangeHeader> channel;
   private final Queue<Link> readyLinks = new ArrayDeque<>();
   private final Queue<CompletableFuture<Void>> capacityWaiters = new ArrayDeque<>();
   private long memberBytesInFlight;
 
-  LinkScheduler(StageContext context, Function<ExchangeHeader, MessageLite> wrapper) {
-    this.context = context;
-    this.wrapper = wrapper;
+  LinkScheduler(Channel<ExchangeHeader> channel) {
+    this.channel = channel;
   }
 
   /** Returns a future that completes when no full message waits for a window. */
@@ -115,13 +111,13 @@ final class LinkScheduler {
 
       boolean last = closed && fragments.isEmpty();
       ready = closed ? !last : queuedBytes >= MESSAGE_BYTES;
-      MessageLite message = wrapper.apply(header.toBuilder().setLast(last).build());
+      ExchangeHeader message = header.toBuilder().setLast(last).build();
       if (length <= SMALL_MESSAGE_BYTES) {
-        context.send(member, message, payload.flip());
+        channel.send(member, message, payload.flip());
         return;
       }
       addBytesInFlight(length);
-      context.send(
+      channel.send(
           member,
           message,
           payload.flip(),

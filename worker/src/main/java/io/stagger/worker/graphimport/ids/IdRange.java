@@ -22,15 +22,26 @@ public record IdRange(Lane lane, VertexIds ownedIds, Subscription subscription) 
 
   /** Sorts the ids in all lanes' segments. This is a collective operation. */
   public static CompletableFuture<IdRange> sortIds(Lane lane, IdSegment segment) {
-    VertexIds sortedIds = segment.ids();
-    int[] runStarts = new int[lane.getGroup().getLaneCount() + 1];
-    return lane.allGather(encodeSamples(lane, sortedIds))
-        .thenCombine(lane.awaitSpeeds(), (samples, _) -> samples)
-        .thenCompose(samples ->
-            lane.computeAllToAll(
-                "route ids", () -> encodeRuns(lane, sortedIds, samples, runStarts)))
-        .thenCompose(
-            runs -> lane.compute("merge ids", () -> mergeRuns(lane, segment, runs, runStarts)));
+    return findRunStarts(lane, segment.ids())
+        .thenCompose(runStarts ->
+            lane.computeAfter(
+                lane.computeAllToAll("route ids", () -> encodeRuns(segment.ids(), runStarts)),
+                "merge ids",
+                runs -> mergeRuns(lane, segment, runs, runStarts)));
+  }
+
+  /**
+   * Divides the union of all lanes' {@code sortedIds} into one range for each lane, by its speed.
+   * This is a collective operation.
+   *
+   * @return the first index of {@code sortedIds} in each range, followed by their count
+   */
+  public static CompletableFuture<int[]> findRunStarts(Lane lane, VertexIds sortedIds) {
+    return lane.computeAfter(
+        lane.allGather(encodeSamples(lane, sortedIds))
+            .thenCombine(lane.awaitSpeeds(), (samples, _) -> samples),
+        "choose splitters",
+        samples -> computeRunStarts(lane, sortedIds, samples));
   }
 
   private static ByteBuffer encodeSamples(Lane lane, VertexIds sortedIds) {
@@ -46,8 +57,8 @@ public record IdRange(Lane lane, VertexIds ownedIds, Subscription subscription) 
     return new ColumnWriter().writeInt(idCount).writeIds(sortedIds.selectIds(indexes)).toBuffer();
   }
 
-  private static List<Packet> encodeRuns(
-      Lane lane, VertexIds sortedIds, List<Packet> samplePackets, int[] runStarts) {
+  private static int[] computeRunStarts(
+      Lane lane, VertexIds sortedIds, List<Packet> samplePackets) {
     int laneCount = samplePackets.size();
     IdDictionary dictionary = IdDictionary.create(sortedIds instanceof VertexIds.Text);
     int[] idCounts = new int[laneCount];
@@ -68,7 +79,7 @@ public record IdRange(Lane lane, VertexIds ownedIds, Subscription subscription) 
         weights[sample] += (double) idCounts[source] / sampleIndexes[source].length;
       }
     }
-    List<Packet> runs = new ArrayList<>();
+    int[] runStarts = new int[laneCount + 1];
     int sample = 0;
     double missingWeight = 0;
     for (int owner = 0; owner < laneCount; owner++) {
@@ -80,9 +91,19 @@ public record IdRange(Lane lane, VertexIds ownedIds, Subscription subscription) 
       int end =
           unbounded ? sortedIds.getCount() : IdOrder.countSmallerIds(sortedIds, samples, sample);
       runStarts[owner + 1] = end;
-      if (end > runStarts[owner]) {
-        VertexIds run = sortedIds.copyRange(runStarts[owner], end);
-        runs.add(new Packet(owner, new ColumnWriter().writeIds(run).toBuffer()));
+    }
+    return runStarts;
+  }
+
+  private static List<Packet> encodeRuns(VertexIds sortedIds, int[] runStarts) {
+    ColumnWriter writer = new ColumnWriter();
+    List<Packet> runs = new ArrayList<>();
+    for (int owner = 0; owner < runStarts.length - 1; owner++) {
+      int from = runStarts[owner];
+      int to = runStarts[owner + 1];
+      if (from < to) {
+        SortedIdCodec.writeIds(sortedIds, from, to, writer);
+        runs.add(new Packet(owner, writer.drainBuffer()));
       }
     }
     return runs;
@@ -90,10 +111,12 @@ public record IdRange(Lane lane, VertexIds ownedIds, Subscription subscription) 
 
   private static IdRange mergeRuns(
       Lane lane, IdSegment segment, List<Packet> runs, int[] runStarts) {
-    IdDictionary dictionary = IdDictionary.create(segment.ids() instanceof VertexIds.Text);
+    boolean isText = segment.ids() instanceof VertexIds.Text;
+    IdDictionary dictionary = IdDictionary.create(isText);
     int[][] subscribedIndexes = new int[runStarts.length - 1][0];
     for (Packet run : runs) {
-      subscribedIndexes[run.lane()] = dictionary.addIds(new ColumnReader(run.content()).readIds());
+      subscribedIndexes[run.lane()] =
+          dictionary.addIds(SortedIdCodec.readIds(new ColumnReader(run.content()), isText));
     }
     VertexIds ownedIds = dictionary.sortIds();
     return new IdRange(

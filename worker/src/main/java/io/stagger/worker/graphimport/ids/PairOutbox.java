@@ -10,6 +10,7 @@ public final class PairOutbox {
   private static final int MIN_PACKET_PAIR_COUNT = 256;
   private static final int BUFFERED_PAIR_COUNT = 1 << 16;
 
+  private final ColumnWriter writer = new ColumnWriter();
   private final int capacity;
   private final int[] rows;
   private final int[] values;
@@ -45,9 +46,14 @@ public final class PairOutbox {
   private void encodePacket(int lane) {
     int from = lane * capacity;
     int to = from + counts[lane];
-    ColumnWriter writer = new ColumnWriter(9L * counts[lane] + 16);
+
     packets.add(
-        new Packet(lane, writer.writeInts(rows, from, to).writeInts(values, from, to).toBuffer()));
+        new Packet(
+            lane,
+            writer
+                .writePackedInts(rows, from, to)
+                .writePackedInts(values, from, to)
+                .drainBuffer()));
     counts[lane] = 0;
   }
 }

@@ -18,14 +18,15 @@ public record SparseRows(int[] offsets, int[] values) {
     List<int[]> rowColumns = new ArrayList<>();
     for (Packet packet : packets) {
       readers.add(new ColumnReader(packet.content()));
-      rowColumns.add(readers.getLast().readInts());
+      rowColumns.add(readers.getLast().readPackedInts());
       IndexArrays.countIndexes(rowColumns.getLast(), offsets);
     }
     IndexArrays.convertCountsToOffsets(offsets);
     int[] values = new int[offsets[rowCount]];
     int[] cursors = offsets.clone();
     for (int i = 0; i < readers.size(); i++) {
-      IndexArrays.scatterValues(readers.get(i).readInts(), rowColumns.get(i), cursors, values);
+      IndexArrays.scatterValues(
+          readers.get(i).readPackedInts(), rowColumns.get(i), cursors, values);
     }
     return new SparseRows(offsets, values);
   }

@@ -19,6 +19,10 @@ import java.util.function.Supplier;
  * later exchanges carry values alone. Pulls and pushes are collective operations.
  */
 public final class Subscription {
+  private interface RunEncoder {
+    void writeRun(int[] values, int count, ColumnWriter writer);
+  }
+
   private final Lane lane;
 
   private final int segmentStart;
@@ -34,6 +38,11 @@ public final class Subscription {
   private final int[][] subscribedIndexes;
 
   private final int ownedCount;
+
+  /** The state of {@link #pullChanges}: the last values of the owned keys and of the used keys. */
+  private int[] publishedValues = IntArrays.EMPTY_ARRAY;
+
+  private CompletableFuture<int[]> mirroredValues = new CompletableFuture<>();
 
   Subscription(
       Lane lane, IdSegment segment, int[] runStarts, int[][] subscribedIndexes, int ownedCount) {
@@ -67,6 +76,18 @@ public final class Subscription {
     long[] keys = ((VertexIds.Numeric) segment.ids()).values();
     Subscription subscription =
         new Subscription(lane, segment, new int[laneCount + 1], new int[laneCount][0], ownedCount);
+    subscription.mirroredValues =
+        lane.computeAfter(
+            subscription.allocateSharedValues(),
+            "subscribe",
+            values -> {
+              subscription.publishedValues =
+                  IndexArrays.fillAscending(new int[ownedCount], firstIndexes[lane.getIndex()]);
+              for (int i = 0; i < keys.length; i++) {
+                values[segment.start() + i] = (int) keys[i];
+              }
+              return values;
+            });
     return lane.computeAfter(
         lane.computeAllToAll("subscribe", () -> subscription.encodeKeys(firstIndexes, keys)),
         "add subscribers",
@@ -84,10 +105,11 @@ public final class Subscription {
       }
       runStarts[owner + 1] = position;
     }
+    ColumnWriter writer = new ColumnWriter();
     List<Packet> packets = new ArrayList<>();
     for (int owner = 0; owner < subscribedIndexes.length; owner++) {
       if (runStarts[owner] < runStarts[owner + 1]) {
-        packets.add(encodeRun(owner, ownerIndexes, runStarts[owner], runStarts[owner + 1]));
+        packets.add(encodeRun(writer, owner, ownerIndexes, runStarts[owner], runStarts[owner + 1]));
       }
     }
     return packets;
@@ -95,7 +117,7 @@ public final class Subscription {
 
   private Subscription addSubscribers(List<Packet> packets) {
     for (Packet packet : packets) {
-      subscribedIndexes[packet.lane()] = new ColumnReader(packet.content()).readInts();
+      subscribedIndexes[packet.lane()] = new ColumnReader(packet.content()).readPackedInts();
     }
     return this;
   }
@@ -113,7 +135,13 @@ public final class Subscription {
    */
   public CompletableFuture<int[]> pullValues(Supplier<int[]> ownedValues) {
     return receiveValues(
-        lane.computeAllToAll("publish values", () -> encodeOwnedValues(ownedValues.get())), _ -> 0);
+        lane.computeAllToAll(
+            "publish values",
+            () ->
+                encodeOwnedValues(
+                    ownedValues.get(),
+                    (values, count, writer) -> writer.writePackedInts(values, 0, count))),
+        _ -> 0);
   }
 
   /**
@@ -127,12 +155,46 @@ public final class Subscription {
         owner -> firstIndexes.join()[owner]);
   }
 
+  /**
+   * Like {@link #pullValues} after {@link #subscribe}, but sends only the changes since the last
+   * call, and updates the array that it returned then. A key's first value is its global index.
+   */
+  public CompletableFuture<int[]> pullChanges(Supplier<int[]> ownedValues) {
+    CompletableFuture<List<Packet>> received =
+        lane.computeAllToAll("publish changes", () -> encodeChanges(ownedValues.get()));
+    CompletableFuture<int[]> applied =
+        mirroredValues.thenCompose(values ->
+            lane.computeAfter(received, "apply changes", packets -> applyChanges(packets, values)));
+    return lane.combineWithSiblings(applied, List::getFirst);
+  }
+
+  private List<Packet> encodeChanges(int[] ownedValues) {
+    int[] changes = publishedValues;
+    for (int i = 0; i < changes.length; i++) {
+      changes[i] ^= ownedValues[i];
+    }
+    publishedValues = ownedValues.clone();
+    return encodeOwnedValues(changes, SparseRunCodec::writeChanges);
+  }
+
+  private int[] applyChanges(List<Packet> packets, int[] values) {
+    for (Packet packet : packets) {
+      SparseRunCodec.applyChanges(
+          new ColumnReader(packet.content()), values, segmentStart + runStarts[packet.lane()]);
+    }
+    return values;
+  }
+
+  private CompletableFuture<int[]> allocateSharedValues() {
+    return lane.combineWithSiblings(
+        lane.compute("receive values", () -> new int[lane.getSiblingIndex() == 0 ? keyCount : 0]),
+        List::getFirst);
+  }
+
   private CompletableFuture<int[]> receiveValues(
       CompletableFuture<List<Packet>> received, IntUnaryOperator offsetByOwner) {
-    CompletableFuture<int[]> allocated =
-        lane.compute("receive values", () -> new int[lane.getSiblingIndex() == 0 ? keyCount : 0]);
     CompletableFuture<int[]> decoded =
-        lane.combineWithSiblings(allocated, List::getFirst)
+        allocateSharedValues()
             .thenCompose(values ->
                 lane.computeAfter(
                     received,
@@ -155,7 +217,8 @@ public final class Subscription {
         this::sumValues);
   }
 
-  private List<Packet> encodeOwnedValues(int[] ownedValues) {
+  private List<Packet> encodeOwnedValues(int[] ownedValues, RunEncoder encoder) {
+    ColumnWriter writer = new ColumnWriter();
     List<Packet> packets = new ArrayList<>();
     int[] values = IntArrays.EMPTY_ARRAY;
     for (int subscriber = 0; subscriber < subscribedIndexes.length; subscriber++) {
@@ -163,18 +226,20 @@ public final class Subscription {
       if (indexes.length > 0) {
         values = IntArrays.grow(values, indexes.length, 0);
         IndexArrays.gatherValues(ownedValues, indexes, values);
-        packets.add(encodeRun(subscriber, values, 0, indexes.length));
+        encoder.writeRun(values, indexes.length, writer);
+        packets.add(new Packet(subscriber, writer.drainBuffer()));
       }
     }
     return packets;
   }
 
   private List<Packet> encodeSubscribedIndexes() {
+    ColumnWriter writer = new ColumnWriter();
     List<Packet> packets = new ArrayList<>();
     for (int subscriber = 0; subscriber < subscribedIndexes.length; subscriber++) {
       int[] indexes = subscribedIndexes[subscriber];
       if (indexes.length > 0) {
-        packets.add(encodeRun(subscriber, indexes, 0, indexes.length));
+        packets.add(encodeRun(writer, subscriber, indexes, 0, indexes.length));
       }
     }
     return packets;
@@ -184,7 +249,7 @@ public final class Subscription {
     for (Packet packet : packets) {
       int owner = packet.lane();
       int from = segmentStart + runStarts[owner];
-      new ColumnReader(packet.content()).readInts(values, from);
+      new ColumnReader(packet.content()).readPackedInts(values, from);
       IndexArrays.addOffset(
           values, from, segmentStart + runStarts[owner + 1], offsetByOwner.applyAsInt(owner));
     }
@@ -192,6 +257,7 @@ public final class Subscription {
   }
 
   private List<Packet> encodeSums(List<int[]> siblingValues) {
+    ColumnWriter writer = new ColumnWriter();
     List<Packet> packets = new ArrayList<>();
     for (int owner = 0; owner < subscribedIndexes.length; owner++) {
       int[] sums = new int[runStarts[owner + 1] - runStarts[owner]];
@@ -201,7 +267,7 @@ public final class Subscription {
       }
       // With sorted input, a lane has no out-edge of the vertices of most owners.
       if (usedBits != 0) {
-        packets.add(encodeRun(owner, sums, 0, sums.length));
+        packets.add(encodeRun(writer, owner, sums, 0, sums.length));
       }
     }
     return packets;
@@ -221,13 +287,13 @@ public final class Subscription {
   private int[] sumValues(List<Packet> packets) {
     int[] sums = new int[ownedCount];
     for (Packet packet : packets) {
-      int[] values = new ColumnReader(packet.content()).readInts();
+      int[] values = new ColumnReader(packet.content()).readPackedInts();
       IndexArrays.addValues(values, subscribedIndexes[packet.lane()], sums);
     }
     return sums;
   }
 
-  private static Packet encodeRun(int target, int[] values, int from, int to) {
-    return new Packet(target, new ColumnWriter().writeInts(values, from, to).toBuffer());
+  private static Packet encodeRun(ColumnWriter writer, int target, int[] values, int from, int to) {
+    return new Packet(target, writer.writePackedInts(values, from, to).drainBuffer());
   }
 }

@@ -40,8 +40,4 @@ public record VertexOrder(
                   new VertexOrder(laneIndexes.join(), ownedIndexes, firstIndex, sums));
             });
   }
-
-  public VertexOrder withIndexes(int[] newLaneIndexes, int[] newOwnedIndexes) {
-    return new VertexOrder(newLaneIndexes, newOwnedIndexes, rangeStart, rangeDegrees);
-  }
 }

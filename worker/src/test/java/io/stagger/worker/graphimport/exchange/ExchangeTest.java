@@ -3,11 +3,12 @@ package io.stagger.worker.graphimport.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.worker.graphimport.proto.ExchangeHeader;
 import io.stagger.worker.node.StageHarness;
+import io.stagger.worker.runtime.RuntimeStage;
+import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
@@ -34,10 +35,7 @@ class ExchangeTest {
     StageHarness harness =
         new StageHarness(memberCount, memberCount, threadCount, membersPerDomain);
     harness.startAttempt(
-        StageAssignment.newBuilder()
-            .setKind(StageKind.STAGE_KIND_IMPORT)
-            .setSpec(JobSpec.newBuilder().putTuning("topology", "grid")),
-        AllToAllStage::new);
+        StageAssignment.newBuilder().setKind(StageKind.STAGE_KIND_IMPORT), CountingStage::new);
 
     harness.runUntil(() -> packetsByLane.size() == laneCount);
 
@@ -60,11 +58,12 @@ class ExchangeTest {
     return ByteBuffer.wrap(bytes);
   }
 
-  private final class AllToAllStage implements Stage {
+  private final class AllToAllStage extends RuntimeStage {
     private final LaneGroup group;
 
     AllToAllStage(StageContext context) {
-      group = new LaneGroup(context, header -> header);
+      super(context);
+      group = new LaneGroup(context, topology, messenger, executor);
     }
 
     @Override
@@ -81,13 +80,26 @@ class ExchangeTest {
                 .thenAccept(received -> packetsByLane.put(lane.getIndex(), received)));
       }
     }
+  }
+
+  private final class CountingStage implements Stage {
+    private final Stage stage;
+
+    CountingStage(StageContext context) {
+      stage = new AllToAllStage(context);
+    }
+
+    @Override
+    public void start() {
+      stage.start();
+    }
 
     @Override
     public void onMessage(int sender, byte[] header, ByteBuffer payload)
         throws InvalidProtocolBufferException {
-      ExchangeHeader parsed = ExchangeHeader.parseFrom(header);
+      ExchangeHeader parsed = ExchangeHeader.parseFrom(Envelope.parseFrom(header).getBody());
       bytesByHop.merge(parsed.getHop(), (long) payload.remaining(), Long::sum);
-      group.onMessage(parsed, payload);
+      stage.onMessage(sender, header, payload);
     }
   }
 }
