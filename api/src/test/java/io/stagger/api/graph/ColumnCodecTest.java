@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.api.StaggerException;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,26 @@ class ColumnCodecTest {
     assertThat(reader.readLongs()).isEqualTo(longs);
     assertThat(reader.readDoubles()).isEqualTo(doubles);
     assertThat(reader.readInts()).isEqualTo(mixedInts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 63, 64, 65, 1000})
+  void roundTripsPackedValuesOfEveryWidth(int count) {
+    SplittableRandom random = new SplittableRandom(count);
+    ColumnWriter writer = new ColumnWriter();
+    for (int width = 0; width <= Long.SIZE; width++) {
+      long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - width);
+      long[] longs = random.longs(count).map(value -> value & mask).toArray();
+      long[] sortedLongs = Arrays.stream(longs).sorted().toArray();
+      int[] ints = Arrays.stream(sortedLongs).mapToInt(value -> (int) value).toArray();
+      writer.writePackedLongs(longs, 0, count).writePackedLongs(sortedLongs, 0, count);
+
+      ColumnReader reader = new ColumnReader(writer.writePackedInts(ints, 0, count).drainBuffer());
+
+      assertThat(reader.readPackedLongs()).isEqualTo(longs);
+      assertThat(reader.readPackedLongs()).isEqualTo(sortedLongs);
+      assertThat(reader.readPackedInts()).isEqualTo(ints);
+    }
   }
 
   @Test

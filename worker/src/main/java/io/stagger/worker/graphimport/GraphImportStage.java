@@ -7,7 +7,6 @@ import io.stagger.api.graph.GraphPartition;
 import io.stagger.api.graph.VertexIds;
 import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdType;
-import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.InputSpec;
@@ -19,6 +18,7 @@ import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.graphimport.clustering.Partitioner;
 import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.IdDictionary;
+import io.stagger.worker.graphimport.ids.OrderHints;
 import io.stagger.worker.graphimport.layout.CutStatistics;
 import io.stagger.worker.graphimport.layout.EdgeShuffle;
 import io.stagger.worker.graphimport.layout.GraphOptions;
@@ -29,8 +29,10 @@ import io.stagger.worker.graphimport.layout.VertexOrder;
 import io.stagger.worker.graphimport.rows.RowLoader.RowFormat;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.stage.StageContext;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 
@@ -80,9 +82,14 @@ public final class GraphImportStage extends LaneStage {
   }
 
   private static List<InputSpec> listInputs(JobSpec spec) {
-    return spec.hasVertexList()
-        ? List.of(spec.getInput(), spec.getVertexList())
-        : List.of(spec.getInput());
+    List<InputSpec> inputs = new ArrayList<>(List.of(spec.getInput()));
+    if (spec.hasVertexList()) {
+      inputs.add(spec.getVertexList());
+    }
+    if (spec.containsVertexValues(InputListing.WARM_START)) {
+      inputs.add(spec.getVertexValuesOrThrow(InputListing.WARM_START));
+    }
+    return inputs;
   }
 
   @Override
@@ -96,27 +103,37 @@ public final class GraphImportStage extends LaneStage {
   @Override
   CompletableFuture<?> runLane(Lane lane, InputListing listing) {
     IdType idType = listing.getIdType();
-    ReadOptions edgeOptions = listing.getReadOptions(0);
-    ReadOptions vertexOptions =
-        spec.hasVertexList() ? listing.getReadOptions(1) : ReadOptions.DEFAULT;
     GraphOptions options = GraphOptions.parse(spec, idType, lane.getGroup().getMemberCount());
     RowShape edgeShape = options.weighted() ? RowShape.WEIGHTED_EDGE : RowShape.EDGE;
-    List<RowFormat> formats =
-        List.of(
-            new RowFormat(edgeShape, idType, edgeOptions),
-            new RowFormat(RowShape.VERTEX, idType, vertexOptions));
+    List<RowFormat> formats = new ArrayList<>();
+    formats.add(new RowFormat(edgeShape, idType, listing.getReadOptions(0)));
+    if (spec.hasVertexList()) {
+      formats.add(new RowFormat(RowShape.VERTEX, idType, listing.getReadOptions(1)));
+    }
+    boolean hasHints = spec.containsVertexValues(InputListing.WARM_START);
+    OrderHints hints =
+        new OrderHints(
+            hasHints ? listing.listFileNames(formats.size()) : List.of(), options.textIds());
+    if (hasHints) {
+      formats.add(
+          new RowFormat(
+              RowShape.VERTEX_VALUE,
+              idType,
+              listing.getReadOptions(formats.size()),
+              Optional.of(hints)));
+    }
     return loadRows(lane, listing, formats, IdDictionary.create(options.textIds()))
         .thenCompose(rows -> {
           CompletableFuture<IdSigns> signs = mergeSigns(lane, rows.idSigns());
           return IndexedGraph.build(lane, rows, options.undirected())
-              .thenCompose(graph -> partitionGraph(graph, options))
+              .thenCompose(graph -> partitionGraph(graph, options, hints))
               .thenCombine(signs, LanePartitions::applySigns);
         })
         .thenCompose(result -> commitPartitions(lane, result, listing.getEstimate()));
   }
 
   private CompletableFuture<LanePartitions> partitionGraph(
-      IndexedGraph graph, GraphOptions options) {
+      IndexedGraph graph, GraphOptions options, OrderHints hints) {
     if (graph.directory().getIdCount() == 0) {
       throw StaggerException.invalidInput(
           "input %s contains no edges".formatted(spec.getInput().getLocation()));
@@ -124,7 +141,7 @@ public final class GraphImportStage extends LaneStage {
     graph.getLane().reportProgress(0.65);
     checkOutDegrees(graph);
     return partitioner
-        .orderVertices(graph)
+        .orderVertices(graph, hints)
         .thenCompose(order -> buildPartitions(graph, order, options));
   }
 
@@ -153,7 +170,6 @@ public final class GraphImportStage extends LaneStage {
         Manifest.newBuilder()
             .setMetadata(ByteString.copyFrom(metadata.encode()))
             .setPartitionCount(metadata.getPartitionCount())
-            .setEstimate(estimate)
             .setSummary(
                 JobSummary.newBuilder()
                     .putMetrics("vertexCount", metadata.getVertexCount())
@@ -161,7 +177,18 @@ public final class GraphImportStage extends LaneStage {
                         "inputRowCount", metadata.edgeCount() / (metadata.undirected() ? 2.0 : 1.0))
                     .putMetrics("edgeCount", (double) metadata.edgeCount()))
             .build();
-    ManifestCommitter committer = new ManifestCommitter(context, lane, template);
+    ManifestCommitter committer =
+        new ManifestCommitter(
+            context,
+            lane,
+            metrics ->
+                template.toBuilder()
+                    .setEstimate(
+                        estimate.toBuilder()
+                            .setMemoryBytes(
+                                CutStatistics.estimateIterationBytes(
+                                    metadata, metrics, topology.getWorkerCount())))
+                    .build());
     int[] memberPartitions = result.layout.listMemberPartitions(lane.getGroup());
     for (GraphPartition partition : result.partitions) {
       committer.addBlock(

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Caches and stores the blocks of one lane, and commits those of all lanes through lane 0. */
 final class ManifestCommitter {
@@ -33,12 +34,13 @@ final class ManifestCommitter {
 
   private final StageContext context;
   private final Lane lane;
-  private final Manifest template;
+  private final Function<Map<String, Double>, Manifest> template;
   private final List<Block> blocks = new ArrayList<>();
   private final JobSummary.Builder summary = JobSummary.newBuilder();
 
-  /** Creates a committer whose manifests take their other fields from {@code template}. */
-  ManifestCommitter(StageContext context, Lane lane, Manifest template) {
+  /** {@code template} gives a manifest's other fields from the merged metrics of all lanes. */
+  ManifestCommitter(
+      StageContext context, Lane lane, Function<Map<String, Double>, Manifest> template) {
     this.context = context;
     this.lane = lane;
     this.template = template;
@@ -121,7 +123,7 @@ final class ManifestCommitter {
   private Manifest mergeParts(long sequence, List<Packet> parts)
       throws InvalidProtocolBufferException {
     List<ManifestEntry> entries = new ArrayList<>();
-    Map<String, Double> metrics = new TreeMap<>(template.getSummary().getMetricsMap());
+    Map<String, Double> metrics = new TreeMap<>();
     for (Packet packet : parts) {
       Manifest part = Manifest.parseFrom(packet.content());
       entries.addAll(part.getEntriesList());
@@ -132,10 +134,10 @@ final class ManifestCommitter {
                   name, value, name.endsWith(MINIMUM_SUFFIX) ? Double::min : Double::sum));
     }
     entries.sort(Comparator.comparingInt(entry -> entry.getPartitions(0)));
-    return template.toBuilder()
+    return template.apply(metrics).toBuilder()
         .setSequence(sequence)
         .addAllEntries(entries)
-        .setSummary(JobSummary.newBuilder().putAllMetrics(metrics))
+        .mergeSummary(JobSummary.newBuilder().putAllMetrics(metrics).build())
         .build();
   }
 }

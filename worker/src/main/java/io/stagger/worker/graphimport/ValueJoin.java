@@ -49,8 +49,9 @@ final class ValueJoin {
         .thenCompose(table -> lane.compute("select values", () -> selectValues(table)));
   }
 
-  private static CompletableFuture<int[][]> exchangeAll(
+  private CompletableFuture<int[][]> exchangeAll(
       int[][] table, Function<int[], CompletableFuture<int[]>> exchange) {
+    directory.lane().fuseNextOperations(table.length);
     List<CompletableFuture<int[]>> columns = Arrays.stream(table).map(exchange).toList();
     return CompletableFuture.allOf(columns.toArray(CompletableFuture[]::new))
         .thenApply(_ -> columns.stream().map(CompletableFuture::join).toArray(int[][]::new));

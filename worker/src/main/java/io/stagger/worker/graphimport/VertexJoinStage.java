@@ -115,7 +115,7 @@ public final class VertexJoinStage extends LaneStage {
       IdDirectory directory, LaneRows rows, SortedMap<Integer, int[]> vertexColumns) {
     Manifest template =
         Manifest.newBuilder().setPartitionCount(dataset.getPartitionCount()).build();
-    ManifestCommitter committer = new ManifestCommitter(context, directory.lane(), template);
+    ManifestCommitter committer = new ManifestCommitter(context, directory.lane(), _ -> template);
     List<Integer> ordinals = List.copyOf(vertexColumns.keySet());
     List<int[]> columns = List.copyOf(vertexColumns.values());
     CompletableFuture<Void> joined = CompletableFuture.completedFuture(null);

@@ -48,13 +48,14 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
     values.putAll(spec.getOptionsMap());
     boolean isJoin = assignment.getKind() == StageKind.STAGE_KIND_JOIN;
     if (isJoin || index > 0) {
+      boolean isVertexList = !isJoin && index == 1 && job.hasVertexList();
       String name =
           isJoin
               ? List.copyOf(new TreeSet<>(job.getVertexValuesMap().keySet())).get(index)
-              : "vertices";
+              : isVertexList ? "vertices" : InputListing.WARM_START;
       return new InputFormat(
           name,
-          isJoin ? RowShape.VERTEX_VALUE : RowShape.VERTEX,
+          isVertexList ? RowShape.VERTEX : RowShape.VERTEX_VALUE,
           ReadOptions.parseSideInput(name, values, job.getInput().getOptionsMap()));
     }
     ReadOptions options = ReadOptions.parse(values);

@@ -35,6 +35,9 @@ public final class InputListing {
   /** The tuning key that sets the partition count, however small the input is. */
   public static final String PARTITIONS_PER_WORKER = "partitions-per-worker";
 
+  /** The vertex values that an import also lists, last, to reuse the order of their rows. */
+  public static final String WARM_START = "warm-start";
+
   private static final long DEFAULT_MIN_SPLIT_BYTES = 64 * 1024;
   private static final int ESTIMATED_COMPRESSION_RATIO = 4;
 
@@ -150,7 +153,11 @@ public final class InputListing {
 
   /** Returns the names of the files of the first input. */
   public List<String> listFileNames() {
-    return listing.getInputs(0).getFilesList().stream().map(ListedFile::getName).toList();
+    return listFileNames(0);
+  }
+
+  public List<String> listFileNames(int inputIndex) {
+    return listing.getInputs(inputIndex).getFilesList().stream().map(ListedFile::getName).toList();
   }
 
   /** Returns whether a range of the first input may hold far more rows than its size suggests. */

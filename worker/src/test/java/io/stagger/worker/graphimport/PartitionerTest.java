@@ -7,6 +7,7 @@ import io.stagger.generator.graph.GraphGenerator;
 import io.stagger.generator.graph.GraphShape;
 import io.stagger.transport.proto.Manifest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,7 +25,10 @@ class PartitionerTest {
   @TempDir Path directory;
 
   private record Outcome(
-      double edgeCutFraction, long propagationRoundCount, long cutCycleEdgeCount) {}
+      double edgeCutFraction,
+      long propagationRoundCount,
+      long cutCycleEdgeCount,
+      List<String> ids) {}
 
   @Test
   void findsHostsWhenIdsAreHashed() throws IOException {
@@ -45,10 +50,45 @@ class PartitionerTest {
     assertThat(outcome.edgeCutFraction).isBetween(0.86, 0.89);
   }
 
+  @Test
+  void reusesTheOrderOfAWarmStartWithNewAndDeletedVertices() throws IOException {
+    Outcome cold = importShape(GraphShape.HASHED);
+    List<String> ids = new ArrayList<>(cold.ids);
+    for (int row = 0; row < ids.size(); row += 20) {
+      ids.set(row, Integer.toString(row));
+    }
+    writeWarmStart(ids);
+
+    Outcome warm = importShape(GraphShape.HASHED);
+
+    assertThat(warm.propagationRoundCount).isZero();
+    assertThat(warm.edgeCutFraction).isLessThan(1.1 * cold.edgeCutFraction);
+    assertThat(warm.ids.stream().sorted().toList()).isEqualTo(cold.ids.stream().sorted().toList());
+  }
+
+  @Test
+  void clustersWhenAWarmStartHasNoLocality() throws IOException {
+    Outcome cold = importShape(GraphShape.HASHED);
+    writeWarmStart(cold.ids.stream().sorted().toList());
+
+    Outcome warm = importShape(GraphShape.HASHED);
+
+    assertThat(warm.propagationRoundCount).isPositive();
+    assertThat(warm.edgeCutFraction).isLessThan(1.1 * cold.edgeCutFraction);
+  }
+
+  private void writeWarmStart(List<String> ids) throws IOException {
+    Files.write(directory.resolve("ranks.tsv"), ids.stream().map(id -> id + "\t0.5").toList());
+  }
+
   private Outcome importShape(GraphShape shape) throws IOException {
-    Path input = directory.resolve(shape.name());
+    Path input = Files.createTempDirectory(directory, shape.name());
     new GraphGenerator(shape, 600_000, 5).writeShard(input, MEMBER_COUNT, 0, 1);
     ImportFixture fixture = new ImportFixture(input, MEMBER_COUNT, 1);
+    if (Files.exists(directory.resolve("ranks.tsv"))) {
+      fixture.spec.putVertexValues(
+          "warm-start", ImportFixture.createInput(directory.resolve("ranks.tsv")));
+    }
     List<String> taskNames = new ArrayList<>();
     fixture.harness.setTaskDuration(name -> {
       taskNames.add(name);
@@ -59,7 +99,11 @@ class PartitionerTest {
     return new Outcome(
         cut,
         taskNames.stream().filter("propagate labels"::equals).count() / MEMBER_COUNT,
-        countCutCycleEdges(fixture.readPartitions(manifest)));
+        countCutCycleEdges(fixture.readPartitions(manifest)),
+        fixture.readPartitions(manifest).stream()
+            .flatMap(partition ->
+                IntStream.range(0, partition.getVertexCount()).mapToObj(partition.ids()::formatId))
+            .toList());
   }
 
   /** Counts the edges between partitions that lie on a closed cycle of two pages. */

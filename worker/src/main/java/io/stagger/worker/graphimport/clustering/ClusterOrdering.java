@@ -43,7 +43,7 @@ final class ClusterOrdering {
     CompletableFuture<Double> meanDegree =
         new Fraction(2 * graph.countEdges(), directory.ownedIds().getCount()).sumOverLanes(lane);
     return new NeighborSampler(graph)
-        .sampleNeighbors()
+        .sampleNeighbors(_ -> true)
         .thenCombine(meanDegree, (sample, mean) -> new LabelPropagation(directory, sample, mean))
         .thenCompose(propagation ->
             propagation.exchangeLabels().thenCompose(_ -> propagateLabels(propagation)));

@@ -13,6 +13,7 @@ import io.stagger.worker.graphimport.rows.RowChunk;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -23,8 +24,9 @@ final class NeighborSampler {
   private static final int MIN_SAMPLE_SIZE = 8;
 
   /**
-   * A vertex of level {@code n} keeps an edge with probability {@code 2^(-n / LEVELS_PER_OCTAVE)}.
-   * A level fits in a byte, so that the levels of many vertices fit in the CPU cache.
+   * A vertex of level 0 keeps almost no edge, and one of level {@code n + 1} keeps an edge with
+   * probability {@code 2^(-n / LEVELS_PER_OCTAVE)}. A level fits in a byte, so that the levels of
+   * many vertices fit in the CPU cache.
    */
   private static final int LEVELS_PER_OCTAVE = 2;
 
@@ -32,7 +34,10 @@ final class NeighborSampler {
   private static final int[] MAX_DRAWS =
       IntStream.rangeClosed(0, Byte.MAX_VALUE)
           .map(level ->
-              (int) (Integer.MAX_VALUE * StrictMath.pow(0.5, (double) level / LEVELS_PER_OCTAVE)))
+              level == 0
+                  ? 0
+                  : (int)
+                      (Integer.MAX_VALUE * StrictMath.pow(0.5, (level - 1.0) / LEVELS_PER_OCTAVE)))
           .toArray();
 
   private static final int[] LEVELS_BY_DEGREE =
@@ -50,17 +55,18 @@ final class NeighborSampler {
     lane = graph.getLane();
   }
 
-  /** Samples the neighbors of this lane's owned vertices. This is a collective operation. */
-  CompletableFuture<NeighborSample> sampleNeighbors() {
+  /** Samples the neighbors of the owned vertices that {@code isSampled} accepts. Collective. */
+  CompletableFuture<NeighborSample> sampleNeighbors(IntPredicate isSampled) {
     return lane.compute("count degrees", this::countDegrees)
         .thenCompose(directory.subscription()::pushSums)
-        .thenCompose(this::exchangeNeighbors);
+        .thenCompose(degrees -> exchangeNeighbors(degrees, isSampled));
   }
 
-  private CompletableFuture<NeighborSample> exchangeNeighbors(int[] degrees) {
+  private CompletableFuture<NeighborSample> exchangeNeighbors(
+      int[] degrees, IntPredicate isSampled) {
     return directory
         .subscription()
-        .pullValues(() -> computeLevels(degrees))
+        .pullValues(() -> computeLevels(degrees, isSampled))
         .thenCompose(levels -> lane.computeAllToAll("sample edges", () -> sampleEdges(levels)))
         .thenCompose(packets ->
             lane.compute("sort neighbors", () -> SparseRows.decode(packets, degrees.length)))
@@ -76,10 +82,10 @@ final class NeighborSampler {
     return counts;
   }
 
-  private static int[] computeLevels(int[] degrees) {
+  private static int[] computeLevels(int[] degrees, IntPredicate isSampled) {
     int[] levels = new int[degrees.length];
     for (int i = 0; i < degrees.length; i++) {
-      int degree = degrees[i] & Integer.MAX_VALUE;
+      int degree = isSampled.test(i) ? degrees[i] & Integer.MAX_VALUE : 0;
       levels[i] =
           degree < LEVELS_BY_DEGREE.length ? LEVELS_BY_DEGREE[degree] : computeLevel(degree);
     }
@@ -88,9 +94,14 @@ final class NeighborSampler {
 
   private static int computeLevel(int degree) {
     double edgesPerSample = Math.max(1, degree / (MIN_SAMPLE_SIZE + Math.sqrt(degree)));
-    return Math.min(
-        Byte.MAX_VALUE,
-        (int) Math.round(LEVELS_PER_OCTAVE * StrictMath.log(edgesPerSample) / StrictMath.log(2)));
+    return degree == 0
+        ? 0
+        : Math.min(
+            Byte.MAX_VALUE,
+            1
+                + (int)
+                    Math.round(
+                        LEVELS_PER_OCTAVE * StrictMath.log(edgesPerSample) / StrictMath.log(2)));
   }
 
   private List<Packet> sampleEdges(int[] wideLevels) {

@@ -2,6 +2,7 @@ package io.stagger.worker.graphimport.clustering;
 
 import io.stagger.api.StaggerException;
 import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.graphimport.ids.OrderHints;
 import io.stagger.worker.graphimport.layout.IndexedGraph;
 import io.stagger.worker.graphimport.layout.VertexOrder;
 import io.stagger.worker.graphimport.rows.RowChunk;
@@ -20,10 +21,10 @@ public enum Partitioner {
   private static final int MIN_CLUSTERED_VERTEX_COUNT = 2048;
 
   /** An edge is short if it spans less than the vertex count divided by this. */
-  private static final int SHORT_EDGE_DIVISOR = 64;
+  static final int SHORT_EDGE_DIVISOR = 64;
 
   /** Random ids give 0.03, and crawls in host order 0.7 to 0.9. */
-  private static final double MIN_SHORT_EDGE_FRACTION = 0.4;
+  static final double MIN_SHORT_EDGE_FRACTION = 0.4;
 
   private static final int SAMPLE_STRIDE = 509;
 
@@ -39,18 +40,23 @@ public enum Partitioner {
   }
 
   /** Orders the vertices of {@code graph}. This is a collective operation. */
-  public CompletableFuture<VertexOrder> orderVertices(IndexedGraph graph) {
+  public CompletableFuture<VertexOrder> orderVertices(IndexedGraph graph, OrderHints hints) {
     Lane lane = graph.getLane();
     return switch (this) {
       case RANGE -> CompletableFuture.completedFuture(graph.idOrder());
-      case CLUSTER -> new ClusterOrdering(graph).orderVertices();
+      case CLUSTER ->
+          hints.hasFiles()
+              ? hints
+                  .findPositions(graph.directory())
+                  .thenCompose(positions -> new HintOrdering(graph, positions).orderVertices())
+              : new ClusterOrdering(graph).orderVertices();
       case AUTO ->
           graph.directory().getIdCount() < MIN_CLUSTERED_VERTEX_COUNT
-              ? RANGE.orderVertices(graph)
+              ? RANGE.orderVertices(graph, hints)
               : lane.compute("sample locality", () -> sampleShortEdges(graph))
                   .thenCompose(sample -> sample.sumOverLanes(lane))
                   .thenApply(fraction -> fraction < MIN_SHORT_EDGE_FRACTION ? CLUSTER : RANGE)
-                  .thenCompose(choice -> choice.orderVertices(graph));
+                  .thenCompose(choice -> choice.orderVertices(graph, hints));
     };
   }
 

@@ -2,6 +2,7 @@ package io.stagger.worker.graphimport.layout;
 
 import io.stagger.api.graph.GraphMetadata;
 import io.stagger.api.graph.GraphPartition;
+import io.stagger.api.graph.VertexIds;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,9 @@ import java.util.TreeMap;
 
 /** Measures the edges that a layout cuts. */
 public final class CutStatistics {
+  private static final String REMOTE_TARGET_COUNT = "remoteTargetCount";
+  private static final String TEXT_ID_BYTES = "textIdBytes";
+
   private CutStatistics() {}
 
   /**
@@ -21,7 +25,11 @@ public final class CutStatistics {
       GraphMetadata metadata, int[] memberPartitions, List<GraphPartition> partitions) {
     long remoteCount = 0;
     long sameWorkerCount = 0;
+    long remoteTargetCount = 0;
+    long textIdBytes = 0;
     for (GraphPartition partition : partitions) {
+      remoteTargetCount += partition.remoteTargets().length;
+      textIdBytes += partition.ids() instanceof VertexIds.Text text ? text.utf8().length : 0;
       remoteCount += partition.getEdgeCount() - partition.getLocalEdgeCount();
       for (int other : memberPartitions) {
         sameWorkerCount +=
@@ -33,7 +41,23 @@ public final class CutStatistics {
     Map<String, Double> metrics = new TreeMap<>();
     metrics.put("edgeCutFraction", (remoteCount - sameWorkerCount) / edgeCount);
     metrics.put("partitionCutFraction", remoteCount / edgeCount);
+    metrics.put(REMOTE_TARGET_COUNT, (double) remoteTargetCount);
+    metrics.put(TEXT_ID_BYTES, (double) textIdBytes);
     return metrics;
+  }
+
+  /**
+   * Returns the memory that iteration needs on all workers, from the sums of all {@code metrics}.
+   */
+  public static long estimateIterationBytes(
+      GraphMetadata metadata, Map<String, Double> metrics, int workerCount) {
+    long vertexCount = metadata.getVertexCount();
+    long remoteTargetCount = metrics.getOrDefault(REMOTE_TARGET_COUNT, 0.0).longValue();
+    return (metadata.weighted() ? 12 : 4) * metadata.edgeCount()
+        + 130 * vertexCount
+        + metrics.getOrDefault(TEXT_ID_BYTES, 0.0).longValue()
+        + 12 * remoteTargetCount
+        + 56 * Math.min(remoteTargetCount, vertexCount * workerCount);
   }
 
   /** Returns the offset of the first remote edge whose target is at least {@code vertex}. */

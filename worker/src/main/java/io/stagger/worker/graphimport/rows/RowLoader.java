@@ -8,11 +8,13 @@ import io.stagger.formats.edge.RowShape;
 import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.exchange.Packet;
 import io.stagger.worker.graphimport.ids.IdDictionary;
+import io.stagger.worker.graphimport.ids.OrderHints;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.InputSplit;
 import io.stagger.worker.input.StageInput;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -24,8 +26,17 @@ public final class RowLoader {
   private static final int MAX_TASK_ROW_COUNT = 1 << 18;
   private static final int MAX_SHARE_FACTOR = 2;
 
-  /** How to parse one of the stage's inputs. */
-  public record RowFormat(RowShape shape, IdType idType, ReadOptions options) {}
+  /**
+   * How to parse one of the stage's inputs.
+   *
+   * @param hints if present, gets the input's rows, whose ids then do not become vertices
+   */
+  public record RowFormat(
+      RowShape shape, IdType idType, ReadOptions options, Optional<OrderHints> hints) {
+    public RowFormat(RowShape shape, IdType idType, ReadOptions options) {
+      this(shape, idType, options, Optional.empty());
+    }
+  }
 
   private final Lane lane;
 
@@ -113,7 +124,9 @@ public final class RowLoader {
       }
       RowBatch rows =
           RowBatch.wrap(split.inputIndex(), batch, format.shape, format.idType, runBuffer);
-      if (distributesRows && claimedBytes > MAX_SHARE_FACTOR * shareBytes) {
+      if (format.hints.isPresent()) {
+        format.hints.get().addRows(split.fileSplit(), rows.sources(), rows.sourceCount());
+      } else if (distributesRows && claimedBytes > MAX_SHARE_FACTOR * shareBytes) {
         nextTargetLane = (nextTargetLane + 1) % lane.getGroup().getLaneCount();
         packets.add(new Packet(nextTargetLane, rows.encode()));
       } else {
