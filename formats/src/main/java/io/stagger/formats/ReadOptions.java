@@ -122,6 +122,15 @@ public record ReadOptions(
         inputSchema);
   }
 
+  /** Throws if {@code badRowCount}, the sum over all readers of the input, exceeds the limit. */
+  public void checkBadRowCount(long badRowCount) {
+    if (badRowCount > maxBadRowCount) {
+      throw StaggerException.invalidInput(
+          "the input has %d bad rows, but --max-bad-rows is %d; omit that option to see one of them"
+              .formatted(badRowCount, maxBadRowCount));
+    }
+  }
+
   /** Returns the command-line arguments that set the option {@code name} for this input. */
   public String formatOption(String name, String value) {
     return sideInput == null

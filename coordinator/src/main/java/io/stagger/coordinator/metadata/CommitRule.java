@@ -12,7 +12,6 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ShardListing;
 import io.stagger.transport.proto.StageKind;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** Decides whether a manifest commits, and applies it as one transition (P3). */
@@ -70,13 +69,6 @@ public final class CommitRule {
             .clearCommittedRequestIds()
             .addCommittedRequestIds(request.getRequestId())
             .addAllCommittedRequestIds(requestIds.stream().limit(MAX_REMEMBERED_REQUESTS).toList());
-    Map<String, String> schemas = stage.getRecord().getCheckpoint().getSummary().getSchemasMap();
-    if (!schemas.isEmpty()) {
-      manifest =
-          manifest.toBuilder()
-              .setSummary(manifest.getSummary().toBuilder().putAllSchemas(schemas))
-              .build();
-    }
     StageRecord.Builder record = stage.getRecord().toBuilder();
     switch (request.getKind()) {
       case COMMIT_KIND_CHECKPOINT ->
@@ -139,7 +131,8 @@ public final class CommitRule {
 
   /** Carries the file and byte counts of an import's listing into its dataset. */
   private static Manifest addListingSummary(JobStage stage, Manifest manifest) {
-    if (stage.getKind() != StageKind.STAGE_KIND_IMPORT
+    if ((stage.getKind() != StageKind.STAGE_KIND_IMPORT
+            && stage.getKind() != StageKind.STAGE_KIND_JOIN)
         || !stage.getRecord().getCheckpoint().hasSummary()) {
       return manifest;
     }

@@ -2,6 +2,7 @@ package io.stagger.reference.pagerank;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.EdgeBatch;
@@ -13,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Numbers vertex ids from 0, in the order in which they are first read. */
 final class VertexIndex {
@@ -25,6 +27,7 @@ final class VertexIndex {
       ReadOptions.parseSideInput("result", ReadOptions.RESULT_TABLE_OPTIONS, Map.of());
 
   private final IdType idType;
+  private final AtomicReference<IdSigns> idSigns = new AtomicReference<>(IdSigns.NONE);
   private final Long2IntOpenHashMap integerIds = new Long2IntOpenHashMap();
   private final Map<String, Integer> stringIds = new HashMap<>();
 
@@ -99,6 +102,7 @@ final class VertexIndex {
         }
       }
     }
+    idSigns.accumulateAndGet(batch.idSigns, IdSigns::merge);
   }
 
   private int findIndex(EdgeBatch batch, long integerId, int textIndex, boolean addsIds) {

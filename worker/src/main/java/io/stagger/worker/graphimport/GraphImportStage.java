@@ -32,6 +32,7 @@ import io.stagger.worker.stage.StageContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -127,9 +128,10 @@ public final class GraphImportStage extends LaneStage {
           CompletableFuture<IdSigns> signs = mergeSigns(lane, rows.idSigns());
           return IndexedGraph.build(lane, rows, options.undirected())
               .thenCompose(graph -> partitionGraph(graph, options, hints))
-              .thenCombine(signs, LanePartitions::applySigns);
-        })
-        .thenCompose(result -> commitPartitions(lane, result, listing.getEstimate()));
+              .thenCombine(signs, LanePartitions::applySigns)
+              .thenCompose(result ->
+                  commitPartitions(lane, result, listing.getEstimate(), rows.badRowCount()));
+        });
   }
 
   private CompletableFuture<LanePartitions> partitionGraph(
@@ -163,7 +165,7 @@ public final class GraphImportStage extends LaneStage {
   }
 
   private CompletableFuture<Void> commitPartitions(
-      Lane lane, LanePartitions result, ResourceEstimate estimate) {
+      Lane lane, LanePartitions result, ResourceEstimate estimate, long badRowCount) {
     lane.reportProgress(0.95);
     GraphMetadata metadata = result.layout.metadata();
     Manifest template =
@@ -172,6 +174,8 @@ public final class GraphImportStage extends LaneStage {
             .setPartitionCount(metadata.getPartitionCount())
             .setSummary(
                 JobSummary.newBuilder()
+                    .putAllMetrics(
+                        badRowCount == 0 ? Map.of() : Map.of("badRowCount", (double) badRowCount))
                     .putMetrics("vertexCount", metadata.getVertexCount())
                     .putMetrics(
                         "inputRowCount", metadata.edgeCount() / (metadata.undirected() ? 2.0 : 1.0))

@@ -189,7 +189,8 @@ public final class StageInput {
           Committed planned = planSplits(encoded);
           return rules
               .validateListing(planned.listing())
-              .setSummary(JobSummary.newBuilder().putAllSchemas(planned.plan().describeSchemas()))
+              .mergeSummary(
+                  JobSummary.newBuilder().putAllSchemas(planned.plan().describeSchemas()).build())
               .setEstimate(planned.plan().getEstimate())
               .build();
         },

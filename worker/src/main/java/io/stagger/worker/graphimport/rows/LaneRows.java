@@ -10,5 +10,7 @@ import java.util.List;
  * @param ids this lane's segment of the id table
  * @param chunksByInput the rows of each input, as indexes into the whole table
  * @param idSigns the signs of the integer ids that this lane has parsed
+ * @param badRowCount the number of rows that all lanes have skipped
  */
-public record LaneRows(IdSegment ids, List<List<RowChunk>> chunksByInput, IdSigns idSigns) {}
+public record LaneRows(
+    IdSegment ids, List<List<RowChunk>> chunksByInput, IdSigns idSigns, long badRowCount) {}

@@ -12,6 +12,7 @@ import io.stagger.worker.graphimport.ids.OrderHints;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.InputSplit;
 import io.stagger.worker.input.StageInput;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -85,10 +86,29 @@ public final class RowLoader {
               ? lane.computeAfter(lane.allToAll(List.of()), "receive rows", this::addReceivedRows)
               : CompletableFuture.completedFuture(dictionary);
       lane.shareSpeed(rowCount, parseNanos);
+      CompletableFuture<Long> badRowCount = sumBadRowCounts();
       return filled
           .thenCompose(ids -> ids.sortSharedIds(lane))
-          .thenApply(ids -> new LaneRows(ids, chunksByInput, batch.idSigns));
+          .thenCombine(
+              badRowCount, (ids, count) -> new LaneRows(ids, chunksByInput, batch.idSigns, count));
     });
+  }
+
+  /**
+   * Without {@code --max-bad-rows}, a reader throws at its first bad row, so no exchange is needed.
+   */
+  private CompletableFuture<Long> sumBadRowCounts() {
+    ReadOptions options = formats.getFirst().options();
+    if (options.maxBadRowCount() == 0) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    return lane.allGather(ByteBuffer.allocate(Long.BYTES).putLong(0, batch.badRowCount))
+        .thenApply(packets -> {
+          long total =
+              packets.stream().mapToLong(packet -> packet.content().duplicate().getLong()).sum();
+          options.checkBadRowCount(total);
+          return total;
+        });
   }
 
   private void requestSplit() {

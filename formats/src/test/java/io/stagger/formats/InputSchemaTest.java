@@ -1,0 +1,165 @@
+package io.stagger.formats;
+
+import static io.stagger.formats.TestFiles.createFile;
+import static io.stagger.formats.TestFiles.readEdges;
+import static io.stagger.formats.TestFiles.readPoints;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.InputFile;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In each case, '~' ends a line and '&' starts the next file. */
+class InputSchemaTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      value = {
+        "EDGE => parent,child & parent,child~1,2 & parent,child => 1|2",
+        "EDGE => parent,child & parent,child~a.io,b.io~b.io,c.io => a.io|b.io b.io|c.io => header=true",
+        "EDGE => parent,child~1,2 & child,parent~4,3 => 1|2 3|4",
+        "EDGE => dst,src~2,1 & 4,3 => 1|2 3|4",
+        "EDGE => src,dst~x,y~y,z & src,dst~7,8 => x|y y|z 7|8",
+        "EDGE => -5 3~3 -9223372036854775808~-1 -70 => -5|3 3|-9223372036854775808 -1|-70",
+        "EDGE => 18446744073709551615 3~18446744073709551614 9223372036854775808 => 18446744073709551615|3 18446744073709551614|9223372036854775808",
+        "EDGE => 18446744073709551616 3~3 4 => 18446744073709551616|3 3|4",
+        "EDGE => 05 5~5 050 => 05|5 5|050",
+        "EDGE => 5,6.0~6,7.0 => 5|6 6|7",
+        "EDGE => (5,6)~(6,7) => 5|6 6|7",
+        "EDGE => ('x', 'y,z')~(\"it's\", 'x') => x|y,z it's|x",
+        "EDGE => 5 6 {}~6 7 {} => 5|6 6|7",
+        "EDGE => % asym unweighted~% 2 3 3~5 6~6 7 => 5|6 6|7",
+        "EDGE => %C3%A9 x~x y => %C3%A9|x x|y",
+        "EDGE => # target source~6 5 => 5|6",
+        "EDGE => Q42 Q517~Q3 Q99 => Q42|Q517 Q3|Q99",
+        "EDGE => a.org b.com~c.com d.org => a.org|b.com c.com|d.org",
+        "EDGE => \"from\" \"to\"~\"1\" \"x\" \"y\"~\"2\" \"y\" \"z\" => x|y y|z",
+        "WEIGHTED_EDGE => %%MatrixMarket matrix coordinate real general~%note~7 7 1~5 6 0.5 => 5|6|0.5",
+        "WEIGHTED_EDGE => weight,to,from~2,y,x => x|y|2.0",
+        "EDGE => a,b~1,2 & c,d~3,4 => 1|2 3|4 => columns=1-2",
+        "EDGE => a,b~1,2 & b,n,a~4,0,3 => 1|2 3|4 => columns=a,b",
+        "EDGE => 0\t1~5\t6 & 0\t1~6\t7 => 5|6 6|7 => header=true",
+        "EDGE => A17Z B23Y~5 6~6 7 => A17Z|B23Y 5|6 6|7 => header=false ids=string",
+        "EDGE => src\tdst~x\t##y~##y\tz => x|##y ##y|z => comments=false",
+        "EDGE => src\tdst~x\t#~#\tz => x|# #|z => comments=false",
+        "EDGE => x\t\"y\"~y\tx => x|\"y\" y|x => quotes=none",
+        "EDGE => x\t\"y\"_z~y\tx => x|\"y\"_z y|x => quotes=none",
+        "EDGE => src,dst~x,\"a\\\"b\" => x|a\"b => quotes=backslash",
+        "EDGE => src,dst~x,NULL~y,x~x,y => x|NULL y|x x|y => ids=string",
+        "EDGE => 5 6~6 7~7.0 5 => 5|6 6|7 7|5 => ids=integer",
+        "EDGE => % sym unweighted~5 6 => 5|6 => undirected=true",
+        "VERTEX_VALUE => ,page~0,8~1,9 => 8|1.0 9|1.0 => columns=page",
+        "POINT => x,y~1.5,2.5 & y,x~4.5,3.5 & x,y => [1.5, 2.5] [3.5, 4.5]",
+        "POINT => \"x\" \"y\"~\"1\" 1.5 2.5 => [1.5, 2.5]",
+        "POINT => # id x y~7 1.5 2.5 => 7[1.5, 2.5] => id-column=id",
+        "POINT => id,0,1~-7,1.5,2.5 => -7[1.5, 2.5] => id-column=id",
+        "POINT => x,url~1.5,http://a & url,x~http://b,2.5 => http://a[1.5] http://b[2.5] => id-column=url",
+        "POINT => x,kind~.5,0~.5,1~.5,0~.5,1~.5,0~.5,1 => [0.5] [0.5] [0.5] [0.5] [0.5] [0.5] => columns=x",
+        "POINT => 7046029254386353131,3~4658895280553007687,5 => [3.0] [5.0] => columns=2",
+        "POINT => 1700000001,3~1700000020,5 => [1.7E9, 3.0] [1.7E9, 5.0] => allow-rounding=true",
+      })
+  void readsTheRightRowsOrNamesAnOptionThatDoes(ArgumentsAccessor arguments) {
+    String shape = arguments.getString(0);
+    String text = arguments.getString(1);
+    Map<String, String> options = new HashMap<>();
+    for (String option :
+        arguments.size() > 3 ? arguments.getString(3).split(" ", -1) : new String[0]) {
+      String[] nameAndValue = option.split("=", 2);
+      options.put(nameAndValue[0], nameAndValue[1]);
+      assertThatThrownBy(() -> readRows(shape, text, Map.of(), 1000))
+          .hasMessageContaining("--" + nameAndValue[0]);
+    }
+    for (int splitBytes : new int[] {3, 1000}) {
+      assertThat(readRows(shape, text, options, splitBytes)).isEqualTo(arguments.getString(2));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      value = {
+        "{\"a\":5,\"b\":6}~{\"a\":6,\"b\":7} => each line is a record",
+        "Row(a=5, b=6)~Row(a=6, b=7) => each line is a record",
+        "% bip unweighted~1 1 => no square matrix",
+        "%%MatrixMarket matrix coordinate pattern general~2 3 1~1 1 => no square matrix",
+        "-1 5~5 18446744073709551615 => both negative ids and ids above",
+      })
+  void rejectsEdgesThatItWouldMisread(String text, String expectedMessage) {
+    assertThatThrownBy(() -> readRows("EDGE", text, Map.of(), 1000))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"07", "+7", "7.0", "00000000007", "-0", "-07"})
+  void rejectsASecondSpellingFarBelowTheFirstRows(String id) {
+    assertThatThrownBy(() ->
+            readRows(
+                "EDGE", "-5 7~".repeat(5000) + "-5 " + id, Map.of("max-bad-rows", "1"), 100_000))
+        .hasMessageContaining("line 5001: column 2 is '%s', unlike the spelling", id);
+  }
+
+  @Test
+  void appliesTheMainHeaderOptionOnlyToAnAmbiguousSideInput() {
+    ReadOptions options =
+        ReadOptions.parseSideInput("vertices", Map.of(), Map.of("header", "true"));
+    assertThat(readEdges(createFiles("7~8"), RowShape.VERTEX, options, 100))
+        .containsExactly("7", "8");
+    assertThat(readEdges(createFiles("title~x"), RowShape.VERTEX, options, 100))
+        .containsExactly("x");
+    ReadOptions unstated = ReadOptions.parseSideInput("vertices", Map.of(), Map.of());
+    assertThatThrownBy(() -> readEdges(createFiles("title~x"), RowShape.VERTEX, unstated, 100))
+        .hasMessageContaining("--file-option vertices.header=true");
+  }
+
+  @Test
+  void ignoresTheLabelsBesideIntegerVertices() {
+    assertThat(readRows("VERTEX", "0\tcom.a~1\tcom.b", Map.of("ids", "integer"), 100))
+        .isEqualTo("0 1");
+  }
+
+  @Test
+  void skipsBadRowsUpToTheLimit() {
+    String edges = "src,dst,w~x,y,1~x,,1~y~y,z,-1~\"z,x,1~z,x,2";
+    assertThat(readRows("WEIGHTED_EDGE", edges, Map.of("max-bad-rows", "4"), 7))
+        .isEqualTo("x|y|1.0 z|x|2.0");
+    assertThatThrownBy(() -> readRows("WEIGHTED_EDGE", edges, Map.of("max-bad-rows", "3"), 7))
+        .hasMessageContainingAll("line 6", "--max-bad-rows 3");
+    String points = "id,x~5,.5~6,nan~,1.5~8,2.5";
+    assertThat(readRows("POINT", points, Map.of("max-bad-rows", "2", "id-column", "id"), 100))
+        .isEqualTo("5[0.5] 8[2.5]");
+    assertThatThrownBy(() -> readRows("POINT", points, Map.of("max-bad-rows", "2"), 100))
+        .hasMessageContaining("needs --id-column");
+  }
+
+  private static String readRows(
+      String shape, String text, Map<String, String> options, int splitBytes) {
+    return String.join(
+        " ",
+        shape.equals("POINT")
+            ? readPoints(createFiles(text), options, splitBytes)
+            : readEdges(
+                createFiles(text),
+                RowShape.valueOf(shape),
+                ReadOptions.parse(options),
+                splitBytes));
+  }
+
+  private static List<InputFile> createFiles(String text) {
+    String[] contents = text.replace('~', '\n').split(" & ", -1);
+    return IntStream.range(0, contents.length)
+        .mapToObj(index -> createFile("part-" + index, contents[index].getBytes(UTF_8)))
+        .toList();
+  }
+}
