@@ -151,6 +151,30 @@
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.11.0</version>
+          <executions>
+            <!-- OneDnn loads the library from here. Extracting it at each start would take a second. -->
+            <execution>
+              <id>unpack-onednn</id>
+              <phase>none</phase>
+              <goals>
+                <goal>unpack</goal>
+              </goals>
+              <configuration>
+                <artifactItems>
+                  <artifactItem>
+                    <groupId>org.bytedeco</groupId>
+                    <artifactId>dnnl</artifactId>
+                    <version>3.13-1.5.14</version>
+                    <classifier>linux-x86_64</classifier>
+                    <fileMappers>
+                      <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+                    </fileMappers>
+                  </artifactItem>
+                </artifactItems>
+                <includes>org/**/libdnnl.so.3,org/**/libgomp.so.1</includes>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
       </plugins>
     </pluginManagement>

@@ -95,6 +95,13 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>
+          <execution>
+            <id>unpack-onednn</id>
+            <phase>prepare-package</phase>
+            <configuration>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+            </configuration>
+          </execution>
           <!-- Classes in signed jars cannot be archived, and every start would verify the jars. -->
           <execution>
             <id>unpack-signed-jars</id>

@@ -10,6 +10,7 @@
       <outputDirectory>lib</outputDirectory>
       <includes>
         <include>*.jar</include>
+        <include>native/*</include>
       </includes>
     </fileSet>
     <fileSet>

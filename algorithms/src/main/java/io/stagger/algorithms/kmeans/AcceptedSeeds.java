@@ -1,11 +1,11 @@
 package io.stagger.algorithms.kmeans;
 
-import io.stagger.algorithms.kmeans.centroids.CentroidGroups;
-import io.stagger.algorithms.kmeans.centroids.CentroidIndex;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
-import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
-import io.stagger.algorithms.kmeans.search.NearestCentroids;
-import io.stagger.api.points.PointPartition;
+import io.stagger.algorithms.kmeans.centroids.Metric;
+import io.stagger.algorithms.kmeans.centroids.PointRows;
+import io.stagger.algorithms.kmeans.search.PartitionSearch;
+import io.stagger.algorithms.kmeans.search.PartitionSearch.Pruning;
+import io.stagger.algorithms.kmeans.search.SearchContext;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,31 +23,33 @@ import java.util.Objects;
  */
 final class AcceptedSeeds {
   private static final int BATCH_SIZE = 256;
-  private static final int CHUNK_SIZE = 2 * ScoreBatch.ROW_CAPACITY;
+  private static final int CHUNK_SIZE = 128;
 
   private final JobContext context;
   private final List<long[]> encodedCandidates;
   private final IdentityHashMap<long[], Integer> indexByCandidate;
-  private final List<CentroidIndex> batches = new ArrayList<>();
+  private final List<Batch> batches = new ArrayList<>();
   private final Map<Integer, Chunk> chunks = new HashMap<>();
   private final int dimensionCount;
   private final float[] seeds;
-  private final NearestCentroids intervals;
+
   private final float[] point;
   private final int previousSeedCount;
   private int seedCount;
 
+  private record Batch(Centroids seeds, SearchContext search) {}
+
   private static final class Chunk {
-    final PointPartition points;
+    final PointRows points;
 
     /** Each candidate's scaled squared distance to the nearest seed of the searched batches. */
     final float[] distances;
 
     int searchedBatchCount;
 
-    Chunk(PointPartition points) {
+    Chunk(PointRows points) {
       this.points = points;
-      distances = new float[points.rowCount()];
+      distances = new float[points.getRowCount()];
       Arrays.fill(distances, Float.POSITIVE_INFINITY);
     }
   }
@@ -62,7 +64,7 @@ final class AcceptedSeeds {
     }
     dimensionCount = previous.getDimensionCount();
     seeds = Arrays.copyOf(previous.getValues(), context.settings.clusterCount() * dimensionCount);
-    intervals = new NearestCentroids(0, dimensionCount);
+
     point = new float[dimensionCount];
     previousSeedCount = previous.getCount();
     seedCount = previousSeedCount;
@@ -86,10 +88,8 @@ final class AcceptedSeeds {
   double computeMinDistance(long[] encoded) {
     int candidate = getIndex(encoded);
     if (seedCount == getFirstSeed(batches.size() + 1)) {
-      Centroids batch = copySeeds(seedCount - BATCH_SIZE);
       batches.add(
-          new CentroidIndex(
-              batch, CentroidGroups.groupInIndexOrder(batch), context.scale, context.kernel));
+          new Batch(copySeeds(seedCount - BATCH_SIZE), context.createSearchContext(BATCH_SIZE)));
     }
     Chunk chunk = getChunk(candidate);
     while (chunk.searchedBatchCount < batches.size()) {
@@ -98,11 +98,10 @@ final class AcceptedSeeds {
     chunk.points.copyRow(candidate % CHUNK_SIZE, point, 0);
     float minimum = chunk.distances[candidate % CHUNK_SIZE];
     for (int seed = getFirstSeed(batches.size()); seed < seedCount; seed++) {
-      float estimate =
-          context.kernel.computeSquaredDistance(
-              point, 0, seeds, seed, dimensionCount, context.scale);
+      float estimate = context.estimator.estimateDistance(point, 0, seeds, seed);
       // The estimate and the portable distance each have an error of one margin.
-      if (intervals.computeScore(intervals.computeScore(estimate)) < minimum) {
+      if (context.estimator.computeLowerBound(context.estimator.computeLowerBound(estimate))
+          < minimum) {
         minimum = Math.min(minimum, computePortableDistance(seed));
       }
     }
@@ -123,21 +122,21 @@ final class AcceptedSeeds {
 
   private Chunk decodeChunk(int index) {
     int rowCount = Math.min(CHUNK_SIZE, encodedCandidates.size() - index * CHUNK_SIZE);
-    MemorySegment values = MemorySegment.ofArray(new float[rowCount * dimensionCount]);
+    float[] values = new float[rowCount * dimensionCount];
     long rowBytes = (long) dimensionCount * Float.BYTES;
     for (int row = 0; row < rowCount; row++) {
       MemorySegment pairs = MemorySegment.ofArray(encodedCandidates.get(index * CHUNK_SIZE + row));
-      MemorySegment.copy(pairs, 0, values, row * rowBytes, rowBytes);
+      MemorySegment.copy(pairs, 0, MemorySegment.ofArray(values), row * rowBytes, rowBytes);
     }
-    return new Chunk(new PointPartition(0, rowCount, dimensionCount, values));
+    return new Chunk(PointRows.of(values, dimensionCount, Metric.EUCLIDEAN, "the candidates"));
   }
 
   private void searchBatch(Chunk chunk, int batch) {
-    PartitionLabels labels = new PartitionLabels(chunk.points, context);
-    labels.updateWithoutPruning(batches.get(batch));
+    PartitionSearch search = new PartitionSearch(chunk.points, batches.get(batch).search());
+    search.updateLabels(batches.get(batch).seeds(), Pruning.OFF);
     for (int row = 0; row < chunk.distances.length; row++) {
       chunk.points.copyRow(row, point, 0);
-      float distance = computePortableDistance(getFirstSeed(batch) + labels.getLabels()[row]);
+      float distance = computePortableDistance(getFirstSeed(batch) + search.getLabels()[row]);
       chunk.distances[row] = Math.min(chunk.distances[row], distance);
     }
   }

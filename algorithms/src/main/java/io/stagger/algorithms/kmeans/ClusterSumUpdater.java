@@ -1,9 +1,9 @@
 package io.stagger.algorithms.kmeans;
 
+import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.kernel.Prefetcher;
 import io.stagger.api.exact.ExactSumFormat;
 import io.stagger.api.exact.RowTable;
-import io.stagger.api.points.PointPartition;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ final class ClusterSumUpdater {
   /** The sums of this many rows are prefetched together. */
   private static final int BATCH_ROW_COUNT = 16;
 
-  private final PointPartition partition;
+  private final PointRows partition;
   private final ExactSumFormat format;
   private final RowTable changes;
   private final Prefetcher prefetcher = new Prefetcher();
@@ -25,11 +25,11 @@ final class ClusterSumUpdater {
   private final double[] terms;
   private final long[] pointSums;
 
-  ClusterSumUpdater(PointPartition partition, ExactSumFormat format, RowTable changes) {
+  ClusterSumUpdater(PointRows partition, ExactSumFormat format, RowTable changes) {
     this.partition = partition;
     this.format = format;
     this.changes = changes;
-    point = new float[partition.dimensionCount()];
+    point = new float[partition.getDimensionCount()];
     terms = new double[point.length];
     pointSums = new long[format.getRowLength() + 1];
   }

@@ -1,15 +1,13 @@
 package io.stagger.algorithms.kmeans;
 
-import io.stagger.algorithms.kmeans.centroids.CentroidHistory;
 import io.stagger.algorithms.kmeans.centroids.Metric;
-import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
-import io.stagger.algorithms.kmeans.search.SearchScratch;
+import io.stagger.algorithms.kmeans.kernel.DistanceEstimator;
+import io.stagger.algorithms.kmeans.kernel.Multiplier;
+import io.stagger.algorithms.kmeans.search.CacheBudget;
+import io.stagger.algorithms.kmeans.search.SearchContext;
 import io.stagger.api.exact.ExactSumFormat;
 import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
-import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.function.Consumer;
 
 /** What all mappers and models of one job share on one worker. Thread-safe. */
 final class JobContext {
@@ -21,8 +19,13 @@ final class JobContext {
 
   final KMeansSettings settings;
   final PointDataset dataset;
-  final DistanceKernel kernel;
-  final CentroidHistory history = new CentroidHistory();
+  final DistanceEstimator estimator;
+
+  /** For Lloyd rounds. */
+  final SearchContext search;
+
+  /** For seeding rounds, whose centroid count varies. */
+  final SearchContext seedingSearch;
 
   /** The power of two by which float32 distance computations multiply every coordinate. */
   final float scale;
@@ -33,12 +36,15 @@ final class JobContext {
   /** The format of the sum of squared distances. */
   final ExactSumFormat inertiaFormat;
 
-  private final Deque<SearchScratch> idleScratch = new ConcurrentLinkedDeque<>();
+  private final Multiplier multiplier;
+  private final CacheBudget budget;
 
-  JobContext(KMeansSettings settings, PointDataset dataset, DistanceKernel kernel) {
+  JobContext(
+      KMeansSettings settings, PointDataset dataset, Multiplier multiplier, CacheBudget budget) {
     this.settings = settings;
     this.dataset = dataset;
-    this.kernel = kernel;
+    this.multiplier = multiplier;
+    this.budget = budget;
     ExponentRange pointRange =
         settings.metric() == Metric.COSINE ? computeUnitRange(dataset) : dataset.exponentRange();
     ExponentRange range = pointRange;
@@ -50,6 +56,9 @@ final class JobContext {
       range = new ExponentRange(0, 1);
     }
     scale = Math.scalb(1f, Math.min(Float.MAX_EXPONENT, SCALED_MAX_EXPONENT - range.maxExponent()));
+    estimator = new DistanceEstimator(dataset.dimensionCount(), scale);
+    search = createSearchContext(settings.clusterCount());
+    seedingSearch = createSearchContext(settings.clusterCount());
     clusterFormat = new ExactSumFormat(dataset.dimensionCount(), pointRange, dataset.pointCount());
     inertiaFormat =
         new ExactSumFormat(
@@ -80,13 +89,7 @@ final class JobContext {
     return sum;
   }
 
-  /** Runs {@code action} with scratch space that no other thread uses meanwhile. */
-  void runSearch(Consumer<SearchScratch> action) {
-    SearchScratch scratch = idleScratch.pollFirst();
-    if (scratch == null) {
-      scratch = SearchScratch.create(kernel, dataset.dimensionCount());
-    }
-    action.accept(scratch);
-    idleScratch.addFirst(scratch);
+  SearchContext createSearchContext(int centroidCount) {
+    return new SearchContext(centroidCount, estimator, multiplier, budget);
   }
 }

@@ -1,6 +1,7 @@
 package io.stagger.algorithms.kmeans;
 
-import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
+import io.stagger.algorithms.kmeans.kernel.Multiplier;
+import io.stagger.algorithms.kmeans.search.CacheBudget;
 import io.stagger.api.ArgumentNames;
 import io.stagger.api.JobParameters;
 import io.stagger.api.exact.ExactRoundAlgorithm;
@@ -26,6 +27,9 @@ public final class KMeans implements ExactRoundAlgorithm {
   @Override
   public ExactRoundJob<?> createJob(JobParameters parameters, PointDataset dataset) {
     return new KMeansJob(
-        KMeansSettings.parse(parameters, dataset), dataset, DistanceKernel.createPreferred());
+        KMeansSettings.parse(parameters, dataset),
+        dataset,
+        Multiplier.createFastest(dataset.dimensionCount()),
+        CacheBudget.HALF_OF_HEAP);
   }
 }

@@ -5,8 +5,8 @@ import io.stagger.algorithms.kmeans.KMeansModel.Lloyd;
 import io.stagger.algorithms.kmeans.KMeansModel.Seeding;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.centroids.Metric;
-import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
-import io.stagger.algorithms.kmeans.search.KernelWarmUp;
+import io.stagger.algorithms.kmeans.kernel.Multiplier;
+import io.stagger.algorithms.kmeans.search.CacheBudget;
 import io.stagger.api.exact.ExactRoundJob;
 import io.stagger.api.exact.ModelStatus;
 import io.stagger.api.exact.ModelStatus.Phase;
@@ -17,6 +17,7 @@ import io.stagger.api.points.PointPartition;
 import io.stagger.api.result.ResultPart;
 import io.stagger.api.result.ResultValues;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -25,16 +26,15 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
   private static final String SHIFT_METRIC = "centroidShift";
 
   private final JobContext context;
-  private final ModelFactory models;
+
   private final int clusterCount;
   private final int dimensionCount;
 
-  KMeansJob(KMeansSettings settings, PointDataset dataset, DistanceKernel kernel) {
-    context = new JobContext(settings, dataset, kernel);
-    models = new ModelFactory(context);
+  KMeansJob(
+      KMeansSettings settings, PointDataset dataset, Multiplier multiplier, CacheBudget budget) {
+    context = new JobContext(settings, dataset, multiplier, budget);
     clusterCount = settings.clusterCount();
     dimensionCount = dataset.dimensionCount();
-    KernelWarmUp.startOnce(kernel, clusterCount, dimensionCount);
   }
 
   @Override
@@ -44,7 +44,7 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
 
   @Override
   public long estimateThreadMemoryBytes() {
-    return MemoryEstimate.computeBytesPerThread(dimensionCount);
+    return MemoryEstimate.computeBytesPerThread(clusterCount, dimensionCount);
   }
 
   @Override
@@ -86,8 +86,7 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
     return switch (model) {
       case Seeding seeding -> reduceSeeding(seeding, total);
       case Lloyd lloyd when lloyd.isLastRound() -> finishJob(lloyd, total);
-      case Lloyd lloyd ->
-          models.createNextRound(lloyd, computeMeans(lloyd.index().centroids, total));
+      case Lloyd lloyd -> createNextRound(lloyd, computeMeans(lloyd.centroids(), total));
       case Finished _ -> throw new IllegalArgumentException("the job is finished");
     };
   }
@@ -99,17 +98,17 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
 
   @Override
   public KMeansModel decodeModel(ByteBuffer encoded) {
-    return ModelCodec.decodeModel(encoded, context, models);
+    return ModelCodec.decodeModel(encoded, context);
   }
 
   @Override
   public List<ResultPart> listResultParts(KMeansModel model) {
     return switch (model) {
       case Seeding _ -> List.of();
-      case Lloyd lloyd -> List.of(toResultPart("centroids", lloyd.index().centroids));
+      case Lloyd lloyd -> List.of(toResultPart("centroids", lloyd.centroids()));
       case Finished(Lloyd lastRound, long[] clusterSizes, _) ->
           List.of(
-              toResultPart("centroids", lastRound.index().centroids),
+              toResultPart("centroids", lastRound.centroids()),
               toResultPart("initial-centroids", lastRound.initialCentroids()),
               new ResultPart.ArraySlice("cluster-sizes", 0, 0, ResultValues.of(clusterSizes)));
     };
@@ -127,13 +126,13 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
   }
 
   private KMeansModel reduceSeeding(Seeding model, RowTable total) {
-    Centroids seeds = model.index().centroids;
+    Centroids seeds = model.centroids();
     if (seeds.getCount() == 0 || model.inertia() > 0) {
       return continueSeeding(SeedSelector.extendSeeds(model, total, context));
     }
     double inertia = getInertia(total);
     if (inertia > 0) {
-      return new Seeding(model.index(), inertia);
+      return new Seeding(model.centroids(), inertia);
     }
     // The input has fewer than k distinct points. The extra clusters stay empty.
     float[] values = new float[clusterCount * dimensionCount];
@@ -145,8 +144,26 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
 
   private KMeansModel continueSeeding(Centroids seeds) {
     return seeds.getCount() < clusterCount
-        ? models.createSeeding(seeds, 0)
-        : models.createFirstRound(seeds);
+        ? new Seeding(seeds, 0)
+        : new Lloyd(
+            seeds.applyMetric(context.settings.metric()),
+            seeds,
+            0,
+            context.settings.maxRounds() == 0,
+            0);
+  }
+
+  private Lloyd createNextRound(Lloyd previous, Centroids centroids) {
+    int updateCount = previous.updateCount() + 1;
+    boolean isLastRound =
+        updateCount >= context.settings.maxRounds()
+            || Arrays.equals(centroids.getValues(), previous.centroids().getValues());
+    return new Lloyd(
+        centroids,
+        previous.initialCentroids(),
+        updateCount,
+        isLastRound,
+        centroids.computeShift(previous.centroids()));
   }
 
   private Centroids computeMeans(Centroids previous, RowTable total) {

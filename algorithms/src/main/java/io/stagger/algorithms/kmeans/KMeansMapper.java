@@ -1,13 +1,13 @@
 package io.stagger.algorithms.kmeans;
 
-import io.stagger.algorithms.kmeans.centroids.Metric;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.encoding.WordBuffer;
+import io.stagger.algorithms.kmeans.search.PartitionSearch;
+import io.stagger.algorithms.kmeans.search.PartitionSearch.Pruning;
 import io.stagger.api.exact.PartitionMapper;
 import io.stagger.api.exact.RowTable;
 import io.stagger.api.points.PointPartition;
 import io.stagger.api.result.ResultPart;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -20,39 +20,24 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
 
   private final PointPartition partition;
   private final JobContext context;
-  private final PartitionLabels labels;
+  private final PointRows points;
+  private final PartitionSearch search;
   private final int[] combinedLabels;
   private final long[] combinedInertia;
   private long[] inertia;
-  private @Nullable Long combinedFingerprint;
 
   /** Set while the last mapped model is one of seeding. */
   private @Nullable SeedSampler seedSampler;
 
-  private final PointPartition points;
-
   KMeansMapper(PointPartition partition, JobContext context) {
     this.partition = partition;
-    points = context.settings.metric() == Metric.COSINE ? normalizeRows(partition) : partition;
+    points = new PointRows(partition, context.settings.metric(), "the input");
     this.context = context;
-    labels = new PartitionLabels(points, context);
+    search = new PartitionSearch(points, context.search);
     combinedLabels = new int[partition.rowCount()];
     Arrays.fill(combinedLabels, ClusterSumUpdater.NO_LABEL);
     combinedInertia = new long[context.inertiaFormat.getRowLength()];
     inertia = new long[combinedInertia.length];
-  }
-
-  private static PointPartition normalizeRows(PointPartition partition) {
-    PointRows rows = new PointRows(partition, Metric.COSINE, "the input");
-    float[] values = new float[partition.rowCount() * partition.dimensionCount()];
-    for (int row = 0; row < partition.rowCount(); row++) {
-      rows.copyRow(row, values, row * partition.dimensionCount());
-    }
-    return new PointPartition(
-        partition.firstRow(),
-        partition.rowCount(),
-        partition.dimensionCount(),
-        MemorySegment.ofArray(values));
   }
 
   @Override
@@ -60,7 +45,7 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
     switch (model) {
       case KMeansModel.Seeding seeding -> {
         if (seedSampler == null) {
-          seedSampler = new SeedSampler(points, context, labels);
+          seedSampler = new SeedSampler(points, partition.firstRow(), context);
         }
         seedSampler.mapModel(seeding);
       }
@@ -71,16 +56,20 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
 
   private void mapLloyd(KMeansModel.Lloyd model) {
     seedSampler = null;
-    if (model.prunes()) {
-      labels.updateWithPruning(model);
-    } else {
-      labels.updateWithoutPruning(model.index());
-    }
+    search.updateLabels(model.centroids(), choosePruning(model));
     inertia =
         context.sumDistances(
             model.isLastRound()
-                ? labels.computeSquaredDistances(model.index().centroids)
+                ? model.centroids().computeSquaredDistances(points, search.getLabels())
                 : new double[0]);
+  }
+
+  /** Labels of round 0 refer to seeds, which are single points. */
+  private Pruning choosePruning(KMeansModel.Lloyd model) {
+    if (!context.settings.pruning()) {
+      return Pruning.OFF;
+    }
+    return model.updateCount() < 2 ? Pruning.UNSORTED : Pruning.SORTED;
   }
 
   @Override
@@ -89,13 +78,13 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
       changes.addAll(seedSampler.getSums(), 1);
       return;
     }
-    combinedFingerprint = labels.getFingerprint();
+
     if (!Arrays.equals(inertia, combinedInertia)) {
       changes.addRow(INERTIA_KEY, combinedInertia, -1);
       changes.addRow(INERTIA_KEY, inertia, 1);
       System.arraycopy(inertia, 0, combinedInertia, 0, inertia.length);
     }
-    int[] mappedLabels = labels.getLabels();
+    int[] mappedLabels = search.getLabels();
     new ClusterSumUpdater(points, context.clusterFormat, changes)
         .moveRows(combinedLabels, mappedLabels);
     System.arraycopy(mappedLabels, 0, combinedLabels, 0, mappedLabels.length);
@@ -108,22 +97,10 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
 
   @Override
   public ByteBuffer encodeCache() {
-    WordBuffer buffer = encodeCombinedSums(labels.getEncodedLength());
-    labels.writeTo(buffer, combinedFingerprint);
-    return buffer.toBytes();
-  }
-
-  @Override
-  public ByteBuffer encodeMinimalCache() {
-    return encodeCombinedSums(0).toBytes();
-  }
-
-  private WordBuffer encodeCombinedSums(int extraWordCount) {
-    WordBuffer buffer =
-        WordBuffer.allocate(combinedLabels.length + 2 * combinedInertia.length + extraWordCount);
+    WordBuffer buffer = WordBuffer.allocate(combinedLabels.length + 2 * combinedInertia.length);
     buffer.putPackedInts(combinedLabels, getLabelBitCount());
     Arrays.stream(combinedInertia).forEach(buffer::putLong);
-    return buffer;
+    return buffer.toBytes();
   }
 
   @Override
@@ -131,13 +108,7 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
     WordBuffer buffer = new WordBuffer(encoded);
     buffer.getPackedInts(combinedLabels, getLabelBitCount());
     Arrays.setAll(combinedInertia, _ -> buffer.getLong());
-    combinedFingerprint = null;
-    if (buffer.hasRemaining()) {
-      labels.readFrom(buffer);
-      combinedFingerprint = labels.getFingerprint();
-    } else {
-      labels.suggestLabels(combinedLabels);
-    }
+    search.suggestLabels(combinedLabels);
   }
 
   /** Includes a sign bit for {@link ClusterSumUpdater#NO_LABEL}. */
@@ -147,6 +118,6 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
 
   @Override
   public List<ResultPart> listResultParts() {
-    return List.of(partition.createResultPart("assignments", labels.getLabels()));
+    return List.of(partition.createResultPart("assignments", search.getLabels()));
   }
 }

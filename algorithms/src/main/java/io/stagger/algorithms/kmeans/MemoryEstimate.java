@@ -3,42 +3,39 @@ package io.stagger.algorithms.kmeans;
 import static io.stagger.api.exact.ExactRoundJob.MAX_MODEL_COUNT;
 import static io.stagger.api.exact.ExactRoundJob.MAX_TABLE_COUNT;
 
-import io.stagger.algorithms.kmeans.centroids.CentroidHistory;
-import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
-import io.stagger.algorithms.kmeans.search.PointTile;
+import io.stagger.algorithms.kmeans.kernel.Panel;
+import io.stagger.algorithms.kmeans.search.SearchContext;
 
 /** Upper bounds on the heap that a job needs on one worker. See journal/model-memory.md. */
 final class MemoryEstimate {
-  /** A model has each value in float32, and encoded for each of the two scorers. */
-  private static final int MODEL_BYTES_PER_VALUE = 4 + 4 + 3;
+  /** An index keeps its centroids, and has them in int8 and, if that is too coarse, in float32. */
+  private static final int INDEX_BYTES_PER_VALUE = 4 + 1 + 4;
 
   /**
-   * Float32 copies of the centroids outside models and the history: 3 of the initial ones, 6 in a
-   * checkpoint and its blocks, and 1 for grouping.
+   * Float32 copies of the centroids outside models: 2 of the initial ones, and 4 in a checkpoint
+   * and its block.
    */
-  private static final int OTHER_COPY_COUNT = 10;
+  private static final int OTHER_COPY_COUNT = 6;
 
-  /** Row headers and map entries of the tables, and the drifts between each pair of models. */
-  private static final int BYTES_PER_CLUSTER = 3072;
+  /** Row headers and map entries of the tables. */
+  private static final int BYTES_PER_CLUSTER = 1024;
 
-  private static final int FIXED_BYTES_PER_THREAD = 256 << 10;
+  private static final int FIXED_BYTES_PER_THREAD = 64 << 10;
 
   private MemoryEstimate() {}
 
   static long computeModelBytes(JobContext context) {
     long bytesPerValue =
-        MAX_MODEL_COUNT * MODEL_BYTES_PER_VALUE
-            + (CentroidHistory.CAPACITY + OTHER_COPY_COUNT) * Float.BYTES;
+        (MAX_MODEL_COUNT + OTHER_COPY_COUNT) * Float.BYTES
+            + SearchContext.MAX_INDEX_COUNT * INDEX_BYTES_PER_VALUE;
     long sumBytes = (long) MAX_TABLE_COUNT * context.clusterFormat.getRowLength() * Long.BYTES;
     return context.settings.clusterCount()
         * (bytesPerValue * context.dataset.dimensionCount() + sumBytes + BYTES_PER_CLUSTER);
   }
 
-  /** Counts the values of a tile, their encoding, and that of a panel. */
-  static long computeBytesPerThread(int dimensionCount) {
+  /** Counts five copies of a panel, and a panel of scores for each centroid. */
+  static long computeBytesPerThread(int clusterCount, int dimensionCount) {
     return FIXED_BYTES_PER_THREAD
-        + (2L * PointTile.getRowCapacity(dimensionCount) + ScoreBatch.COLUMN_COUNT)
-            * dimensionCount
-            * Float.BYTES;
+        + (5L * dimensionCount + clusterCount) * (Panel.WIDTH + 4) * Float.BYTES;
   }
 }

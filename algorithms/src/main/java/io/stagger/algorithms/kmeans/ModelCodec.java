@@ -3,7 +3,6 @@ package io.stagger.algorithms.kmeans;
 import io.stagger.algorithms.kmeans.KMeansModel.Finished;
 import io.stagger.algorithms.kmeans.KMeansModel.Lloyd;
 import io.stagger.algorithms.kmeans.KMeansModel.Seeding;
-import io.stagger.algorithms.kmeans.centroids.CentroidGroups;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.encoding.WordBuffer;
 import java.nio.ByteBuffer;
@@ -11,7 +10,11 @@ import java.util.Arrays;
 
 /** The stored form of a model: a version, a kind, and that kind's fields. */
 final class ModelCodec {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** That version stored an order of the centroids after them. */
+  private static final int ORDERED_VERSION = 1;
+
   private static final int SEEDING = 0;
   private static final int LLOYD = 1;
   private static final int FINISHED = 2;
@@ -28,7 +31,7 @@ final class ModelCodec {
     switch (model) {
       case Seeding seeding -> {
         buffer.putInt(SEEDING);
-        putCentroids(seeding.index().centroids, buffer);
+        putCentroids(seeding.centroids(), buffer);
         buffer.putDouble(seeding.inertia());
       }
       case Lloyd lloyd -> {
@@ -45,28 +48,26 @@ final class ModelCodec {
     return buffer.toBytes();
   }
 
-  static KMeansModel decodeModel(ByteBuffer encoded, JobContext context, ModelFactory models) {
+  static KMeansModel decodeModel(ByteBuffer encoded, JobContext context) {
     WordBuffer buffer = new WordBuffer(encoded);
     int version = buffer.getInt();
-    if (version != VERSION) {
+    if (version != VERSION && version != ORDERED_VERSION) {
       throw new IllegalArgumentException(
-          "the k-means model has format version %d, but this release reads version %d"
+          "the k-means model has format version %d, but this release reads up to version %d"
               .formatted(version, VERSION));
     }
     int kind = buffer.getInt();
     Centroids centroids = getCentroids(buffer, context);
     if (kind == SEEDING) {
-      return models.createSeeding(centroids, buffer.getDouble());
+      return new Seeding(centroids, buffer.getDouble());
     }
-    int[] order = new int[centroids.getCount()];
-    buffer.getInts(order);
-    CentroidGroups groups = new CentroidGroups(order, centroids.getDimensionCount());
+    if (version == ORDERED_VERSION) {
+      buffer.skipWords(centroids.getCount());
+    }
     Centroids initial = getCentroids(buffer, context);
     int updateCount = buffer.getInt();
     boolean isLastRound = buffer.getInt() != 0;
-    Lloyd round =
-        models.createRound(
-            centroids, groups, initial, updateCount, isLastRound, buffer.getDouble());
+    Lloyd round = new Lloyd(centroids, initial, updateCount, isLastRound, buffer.getDouble());
     if (kind == LLOYD) {
       return round;
     }
@@ -76,8 +77,8 @@ final class ModelCodec {
   }
 
   private static void putRound(Lloyd round, WordBuffer buffer) {
-    putCentroids(round.index().centroids, buffer);
-    buffer.putInts(round.index().groups.getOrder());
+    putCentroids(round.centroids(), buffer);
+
     putCentroids(round.initialCentroids(), buffer);
     buffer.putInt(round.updateCount());
     buffer.putInt(round.isLastRound() ? 1 : 0);

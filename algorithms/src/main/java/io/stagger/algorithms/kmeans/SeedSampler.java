@@ -1,14 +1,17 @@
 package io.stagger.algorithms.kmeans;
 
 import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.centroids.PointRows;
+import io.stagger.algorithms.kmeans.search.PartitionSearch;
+import io.stagger.algorithms.kmeans.search.PartitionSearch.Pruning;
 import io.stagger.api.exact.RowTable;
-import io.stagger.api.points.PointPartition;
 
 /** One partition's side of the seeding that {@link SeedSelector} describes. */
 final class SeedSampler {
-  private final PointPartition partition;
+  private final PointRows points;
+  private final long firstRow;
   private final JobContext context;
-  private final PartitionLabels labels;
+  private final PartitionSearch search;
   private RowTable sums = new RowTable();
 
   /** Each row's squared distance to the nearest of the first {@link #seedCount} centroids. */
@@ -16,10 +19,11 @@ final class SeedSampler {
 
   private int seedCount;
 
-  SeedSampler(PointPartition partition, JobContext context, PartitionLabels labels) {
-    this.partition = partition;
+  SeedSampler(PointRows points, long firstRow, JobContext context) {
+    this.points = points;
+    this.firstRow = firstRow;
     this.context = context;
-    this.labels = labels;
+    search = new PartitionSearch(points, context.seedingSearch);
   }
 
   RowTable getSums() {
@@ -28,17 +32,17 @@ final class SeedSampler {
 
   void mapModel(KMeansModel.Seeding model) {
     sums = new RowTable();
-    Centroids seeds = model.index().centroids;
+    Centroids seeds = model.centroids();
     if (seeds.getCount() == 0) {
-      long row = SeedSelector.chooseFirstRow(context) - partition.firstRow();
-      if (row >= 0 && row < partition.rowCount()) {
+      long row = SeedSelector.chooseFirstRow(context) - firstRow;
+      if (row >= 0 && row < points.getRowCount()) {
         addCandidate((int) row, 1);
       }
       return;
     }
     if (seeds.getCount() != seedCount) {
-      labels.updateWithoutPruning(model.index());
-      weights = labels.computeSquaredDistances(seeds);
+      search.updateLabels(seeds, Pruning.OFF);
+      weights = seeds.computeSquaredDistances(points, search.getLabels());
       seedCount = seeds.getCount();
     }
     if (model.inertia() == 0) {
@@ -48,7 +52,7 @@ final class SeedSampler {
     double horizon = SeedSelector.computeHorizon(model, context);
     long roundSeed = SeedSelector.computeRoundSeed(context, seedCount);
     for (int row = 0; row < weights.length; row++) {
-      long rowIndex = partition.firstRow() + row;
+      long rowIndex = firstRow + row;
       if (SeedSelector.createRandom(roundSeed, rowIndex).nextExponential()
           < horizon * weights[row]) {
         addCandidate(row, weights[row]);
@@ -57,8 +61,8 @@ final class SeedSampler {
   }
 
   private void addCandidate(int row, double weight) {
-    float[] point = new float[partition.dimensionCount()];
-    partition.copyRow(row, point, 0);
-    sums.putRow(partition.firstRow() + row, SeedSelector.encodeCandidate(point, weight));
+    float[] point = new float[context.dataset.dimensionCount()];
+    points.copyRow(row, point, 0);
+    sums.putRow(firstRow + row, SeedSelector.encodeCandidate(point, weight));
   }
 }

@@ -1,8 +1,8 @@
 package io.stagger.algorithms.kmeans;
 
 import io.stagger.algorithms.kmeans.centroids.Centroids;
-import io.stagger.algorithms.kmeans.encoding.FloatPairs;
 import io.stagger.api.exact.RowTable;
+import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -41,23 +41,21 @@ final class SeedSelector {
   }
 
   static double computeHorizon(KMeansModel.Seeding model, JobContext context) {
-    int remainingCount = context.settings.clusterCount() - model.index().centroids.getCount();
+    int remainingCount = context.settings.clusterCount() - model.centroids().getCount();
     return (OVERSAMPLING * remainingCount + MIN_CANDIDATE_COUNT) / model.inertia();
   }
 
   /** Returns a row of two coordinates in each element, followed by the positive {@code weight}. */
   static long[] encodeCandidate(float[] point, double weight) {
     long[] row = new long[Math.ceilDiv(point.length, 2) + 1];
-    for (int dimension = 0; dimension < point.length; dimension++) {
-      FloatPairs.setValue(row, dimension, point[dimension]);
-    }
+    MemorySegment.ofArray(row).copyFrom(MemorySegment.ofArray(point));
     row[row.length - 1] = Double.doubleToRawLongBits(weight);
     return row;
   }
 
   /** Returns the centroids of {@code model}, followed by the accepted {@code candidates}. */
   static Centroids extendSeeds(KMeansModel.Seeding model, RowTable candidates, JobContext context) {
-    Centroids previous = model.index().centroids;
+    Centroids previous = model.centroids();
     long roundSeed = computeRoundSeed(context, previous.getCount());
     PriorityQueue<Event> events = new PriorityQueue<>(BY_TIME);
     for (long row : candidates.listKeys()) {

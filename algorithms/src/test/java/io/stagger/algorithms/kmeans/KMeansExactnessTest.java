@@ -6,8 +6,6 @@ import static io.stagger.algorithms.kmeans.KMeansFixture.getLabels;
 import static io.stagger.algorithms.kmeans.KMeansFixture.getMatrix;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stagger.algorithms.kmeans.centroids.CentroidGroups;
-import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
 import io.stagger.api.JobParameters;
 import io.stagger.api.result.ResultPart;
 import io.stagger.generator.points.PointShape;
@@ -72,7 +70,7 @@ class KMeansExactnessTest {
 
   @ParameterizedTest
   @EnumSource
-  void matchesReferenceOnExtremeValuesWithPackedScores(Distribution distribution) {
+  void matchesReferenceOnExtremeValuesWithManyCentroids(Distribution distribution) {
     Random random = new Random(distribution.name().hashCode());
     int dimensionCount = random.nextInt(32, 50);
     float[][] points = new float[1500][];
@@ -81,10 +79,9 @@ class KMeansExactnessTest {
         new KMeansFixture(points), createParameters(Arrays.copyOf(points, 520), 4), random);
   }
 
-  /** Seeded runs start without bounds. A batch then holds up to 256 columns, and the last 16. */
   @ParameterizedTest
   @EnumSource
-  void matchesReferenceOnExtremeValuesWithSeveralPanels(Distribution distribution) {
+  void matchesReferenceOnExtremeValuesWithSeveralSeedBatches(Distribution distribution) {
     Random random = new Random(distribution.name().hashCode());
     float[][] points = new float[900][];
     Arrays.setAll(points, _ -> distribution.samplePoint(27, random));
@@ -92,10 +89,9 @@ class KMeansExactnessTest {
     assertMatchesReference(new KMeansFixture(points), createSeededParameters(520, 3, 1), random);
   }
 
-  /** Given centroids start with row bounds, which the large drift of update 2 replaces. */
   @ParameterizedTest
   @EnumSource
-  void matchesReferenceOnExtremeValuesWithPanelBounds(Distribution distribution) {
+  void matchesReferenceOnExtremeValuesWithDuplicateCentroids(Distribution distribution) {
     Random random = new Random(distribution.name().hashCode());
     float[][] points = new float[1500][];
     Arrays.setAll(points, _ -> distribution.samplePoint(67, random));
@@ -106,11 +102,9 @@ class KMeansExactnessTest {
   }
 
   @Test
-  void matchesReferenceWhenGroupsSpanSeveralBatches() {
+  void matchesReferenceWithAlmostAsManyClustersAsPoints() {
     int clusterCount = 4400;
     KMeansFixture fixture = KMeansFixture.generate(PointShape.TOPICS, 6000, 3);
-    assertThat(CentroidGroups.chooseGroupSize(clusterCount, 3))
-        .isGreaterThan(ScoreBatch.COLUMN_CAPACITY);
 
     assertMatchesReference(
         fixture, createParameters(Arrays.copyOf(fixture.points(), clusterCount), 3), new Random(1));

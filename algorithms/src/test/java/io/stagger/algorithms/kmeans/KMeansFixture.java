@@ -1,9 +1,6 @@
 package io.stagger.algorithms.kmeans;
 
-import io.stagger.algorithms.kmeans.centroids.CentroidBisection;
-import io.stagger.algorithms.kmeans.centroids.CentroidIndex;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
-import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
 import io.stagger.api.JobParameters;
 import io.stagger.api.exact.SequentialRunner;
 import io.stagger.api.points.ExponentRange;
@@ -72,12 +69,6 @@ record KMeansFixture(float[][] points) {
     float[] values = new float[rows.length * rows[0].length];
     KMeansFixture.toBytes(rows).asFloatBuffer().get(values);
     return new Centroids(values, rows[0].length);
-  }
-
-  static CentroidIndex createIndex(float[][] rows, DistanceKernel kernel) {
-    Centroids centroids = createCentroids(rows);
-    return new CentroidIndex(
-        centroids, CentroidBisection.groupCentroids(centroids, centroids, 1), 1, kernel);
   }
 
   static ByteBuffer toBytes(float[][] rows) {

@@ -1,7 +1,7 @@
 package io.stagger.algorithms.kmeans;
 
-import io.stagger.algorithms.kmeans.kernel.DistanceKernel;
-import io.stagger.algorithms.kmeans.kernel.ScalarDistanceKernel;
+import io.stagger.algorithms.kmeans.kernel.Multiplier;
+import io.stagger.algorithms.kmeans.search.CacheBudget;
 import io.stagger.api.JobParameters;
 import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.exact.PartitionMapper;
@@ -16,7 +16,7 @@ import java.util.Random;
 
 /**
  * Runs a job as two workers with different kernels. At random, a partition speculates, moves to the
- * other worker with its full or minimal cache, or loses its cache.
+ * other worker with its labels, or loses its cache.
  */
 final class RandomizedRunner {
   private final Random random;
@@ -33,13 +33,27 @@ final class RandomizedRunner {
     int pointCount = fixture.points().length;
     partitions = fixture.splitPoints(1 + random.nextInt(pointCount / 5, pointCount));
     KMeansSettings settings = KMeansSettings.parse(parameters, fixture.getDataset());
+    int dimensionCount = fixture.points()[0].length;
     jobs =
         List.of(
-            new KMeansJob(settings, fixture.getDataset(), DistanceKernel.createPreferred()),
-            new KMeansJob(settings, fixture.getDataset(), new ScalarDistanceKernel()));
+            new KMeansJob(
+                settings,
+                fixture.getDataset(),
+                Multiplier.createFastest(dimensionCount),
+                createBudget()),
+            new KMeansJob(
+                settings,
+                fixture.getDataset(),
+                Multiplier.createFloat(dimensionCount),
+                createBudget()));
     mappers = new ArrayList<>(partitions.stream().map(jobs.getFirst()::createMapper).toList());
     owners = new int[partitions.size()];
     models = jobs.stream().map(KMeansJob::createInitialModel).toList();
+  }
+
+  /** A small budget admits only some of the caches. */
+  private CacheBudget createBudget() {
+    return new CacheBudget(random.nextInt(3) == 0 ? random.nextInt(100_000) : Long.MAX_VALUE);
   }
 
   List<ResultPart> runToCompletion() {
@@ -84,8 +98,7 @@ final class RandomizedRunner {
     if (receiver == null || random.nextBoolean()) {
       receiver = jobs.get(owners[partition]).createMapper(partitions.get(partition));
     }
-    receiver.restoreCache(
-        random.nextBoolean() ? sender.encodeCache() : sender.encodeMinimalCache());
+    receiver.restoreCache(sender.encodeMinimalCache());
     mappers.set(partition, receiver);
   }
 

@@ -1,24 +1,19 @@
 package io.stagger.algorithms.kmeans.centroids;
 
-import io.stagger.api.points.PointPartition;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.WeakHashMap;
+import java.util.stream.IntStream;
 
 /** An immutable row-major matrix of centroids. Equality is identity. */
 public final class Centroids {
   private final float[] values;
   private final int dimensionCount;
-  private final int[] canonicalCentroids;
-  private final Map<Centroids, double[]> squaredDriftsBySource = new WeakHashMap<>();
 
   public Centroids(float[] values, int dimensionCount) {
     this.values = values;
     this.dimensionCount = dimensionCount;
-    canonicalCentroids = new int[values.length / dimensionCount];
-    Map<Integer, Integer> firstByValue = new TreeMap<>(this::compareRows);
-    Arrays.setAll(canonicalCentroids, row -> firstByValue.computeIfAbsent(row, first -> first));
   }
 
   /** Returns the values without copying them. */
@@ -26,12 +21,11 @@ public final class Centroids {
     return values;
   }
 
-  public float[] copyRow(int centroid) {
-    return Arrays.copyOfRange(values, centroid * dimensionCount, (centroid + 1) * dimensionCount);
-  }
-
   /** Returns the centroids of the first round, if these are a job's initial centroids. */
   public Centroids applyMetric(Metric metric) {
+    if (metric == Metric.EUCLIDEAN) {
+      return this;
+    }
     PointRows rows = PointRows.of(values, dimensionCount, metric, "init");
     float[] prepared = new float[values.length];
     for (int row = 0; row < getCount(); row++) {
@@ -41,20 +35,21 @@ public final class Centroids {
   }
 
   public int getCount() {
-    return canonicalCentroids.length;
+    return values.length / dimensionCount;
   }
 
   public int getDimensionCount() {
     return dimensionCount;
   }
 
-  /** Returns the lowest index of an identical centroid. Only that one can be nearest. */
-  public int getCanonical(int centroid) {
-    return canonicalCentroids[centroid];
-  }
-
-  public boolean isDuplicate(int centroid) {
-    return canonicalCentroids[centroid] != centroid;
+  /** Returns the lowest index of an identical centroid, for each centroid. */
+  public int[] findCanonicalRows() {
+    int[] canonical = new int[getCount()];
+    Map<Integer, Integer> firstByValue = new TreeMap<>(this::compareRows);
+    for (int row = 0; row < canonical.length; row++) {
+      canonical[row] = Objects.requireNonNullElse(firstByValue.putIfAbsent(row, row), row);
+    }
+    return canonical;
   }
 
   /** The reference rule: float64 squared differences, summed in dimension order without FMA. */
@@ -71,12 +66,14 @@ public final class Centroids {
    * Applies the reference rule to each row of {@code points} and the centroid that {@code labels}
    * names for it. Four rows advance together, since each addition waits for the previous one.
    */
-  public double[] computeSquaredDistances(PointPartition points, int[] labels) {
+  public double[] computeSquaredDistances(PointRows points, int[] labels) {
     double[] distances = new double[labels.length];
     float[] rows = new float[4 * dimensionCount];
     int row = 0;
     for (; row + 4 <= labels.length; row += 4) {
-      points.copyRows(row, 4, rows, 0);
+      for (int index = 0; index < 4; index++) {
+        points.copyRow(row + index, rows, index * dimensionCount);
+      }
       computeFourDistances(rows, labels, row, distances);
     }
     for (; row < labels.length; row++) {
@@ -112,19 +109,12 @@ public final class Centroids {
     return difference * difference;
   }
 
-  /** Returns each centroid's squared distance from its counterpart in {@code source}. */
-  public synchronized double[] getSquaredDrifts(Centroids source) {
-    return squaredDriftsBySource.computeIfAbsent(source, this::computeSquaredDrifts);
-  }
-
-  private double[] computeSquaredDrifts(Centroids source) {
-    double[] drifts = new double[getCount()];
-    float[] row = new float[dimensionCount];
-    for (int centroid = 0; centroid < drifts.length; centroid++) {
-      System.arraycopy(source.values, centroid * dimensionCount, row, 0, dimensionCount);
-      drifts[centroid] = computeSquaredDistance(centroid, row);
-    }
-    return drifts;
+  /** Returns the root mean square distance of the centroids from those of {@code previous}. */
+  public double computeShift(Centroids previous) {
+    PointRows rows =
+        PointRows.of(previous.values, dimensionCount, Metric.EUCLIDEAN, "the centroids");
+    double[] distances = computeSquaredDistances(rows, IntStream.range(0, getCount()).toArray());
+    return Math.sqrt(Arrays.stream(distances).average().orElseThrow());
   }
 
   private int compareRows(int left, int right) {

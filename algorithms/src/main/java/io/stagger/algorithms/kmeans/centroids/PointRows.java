@@ -36,6 +36,10 @@ public final class PointRows {
     return partition.rowCount();
   }
 
+  public int getDimensionCount() {
+    return partition.dimensionCount();
+  }
+
   /** Copies {@code row} to {@code target[offset...]}. */
   public void copyRow(int row, float[] target, int offset) {
     partition.copyRow(row, target, offset);

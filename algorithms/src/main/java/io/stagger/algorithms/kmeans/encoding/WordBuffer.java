@@ -28,10 +28,6 @@ public final class WordBuffer {
     bytes.putDouble(value);
   }
 
-  public void putInts(int[] values) {
-    sliceWords(values.length).asIntBuffer().put(values);
-  }
-
   /**
    * Writes {@code values}, which must be signed integers of {@code bitCount} bits, without gaps.
    */
@@ -68,8 +64,8 @@ public final class WordBuffer {
     return bytes.getDouble();
   }
 
-  public void getInts(int[] target) {
-    sliceWords(target.length).asIntBuffer().get(target);
+  public void skipWords(int count) {
+    bytes.position(bytes.position() + count * Integer.BYTES);
   }
 
   public void getPackedInts(int[] target, int bitCount) {
@@ -90,10 +86,6 @@ public final class WordBuffer {
     sliceWords(target.length).asFloatBuffer().get(target);
   }
 
-  public boolean hasRemaining() {
-    return bytes.hasRemaining();
-  }
-
   /** Returns the words written so far. */
   public ByteBuffer toBytes() {
     return bytes.slice(0, bytes.position());
@@ -101,7 +93,7 @@ public final class WordBuffer {
 
   private ByteBuffer sliceWords(int count) {
     ByteBuffer slice = bytes.slice().order(ByteOrder.LITTLE_ENDIAN);
-    bytes.position(bytes.position() + count * Integer.BYTES);
+    skipWords(count);
     return slice;
   }
 }

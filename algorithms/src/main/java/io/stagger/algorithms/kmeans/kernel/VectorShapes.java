@@ -1,10 +1,11 @@
 package io.stagger.algorithms.kmeans.kernel;
 
-import jdk.incubator.vector.DoubleVector;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -20,20 +21,29 @@ import jdk.incubator.vector.VectorSpecies;
  */
 final class VectorShapes {
   static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
-  static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+
   static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
-  static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+
+  /** Has as many lanes as {@link #INTS}. */
+  static final VectorSpecies<Short> SHORTS =
+      VectorSpecies.of(short.class, VectorShape.forBitSize(INTS.vectorBitSize() / 2));
 
   /** The number of 32-bit lanes. */
   static final int LANES = FLOATS.length();
 
-  static final boolean HAS_AVX2 = LANES >= 8 && !"aarch64".equals(System.getProperty("os.arch"));
+  /** NEON has no intrinsic for compress. */
+  static final boolean HAS_COMPRESS = LANES >= 8;
 
-  /**
-   * The compiler would hoist all broadcasts of a step, and spill the 16 registers of AVX2. A fence
-   * between rows stops it, and emits no instruction on x86.
-   */
-  static final boolean PREVENTS_HOISTING = HAS_AVX2 && LANES == 8;
+  /** All native memory. As a constant, it costs an access almost no checks. */
+  @SuppressWarnings("restricted")
+  static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  static final ByteOrder ORDER = ByteOrder.nativeOrder();
+
+  /** Adding this rounds a small number to the nearest integer, in the low mantissa bits. */
+  static final float ROUNDING_OFFSET = 0x1.8p23f;
+
+  static final int ROUNDING_OFFSET_BITS = Float.floatToRawIntBits(ROUNDING_OFFSET);
 
   static {
     // The Vector API resolves each operation at its first use. With profiles from the AOT cache, C2
@@ -41,10 +51,13 @@ final class VectorShapes {
     // makes the loop spill registers. These are the operations that follow a loop.
     FloatVector floats = FloatVector.zero(FLOATS);
     var _ = floats.fma(floats, floats).add(floats).reduceLanes(VectorOperators.ADD);
-    var _ = DoubleVector.zero(DOUBLES).reduceLanes(VectorOperators.ADD);
+
     var _ = IntVector.zero(INTS).lanewise(VectorOperators.LSHL, 1).reduceLanes(VectorOperators.MIN);
-    var _ = LongVector.zero(LONGS).lanewise(VectorOperators.LSHL, 1);
   }
 
   private VectorShapes() {}
+
+  static int padLength(int length) {
+    return Math.ceilDiv(length, LANES) * LANES;
+  }
 }

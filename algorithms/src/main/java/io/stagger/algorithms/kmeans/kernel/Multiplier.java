@@ -1,0 +1,41 @@
+package io.stagger.algorithms.kmeans.kernel;
+
+/** Encodes vectors in 32-bit words, and computes their dot products as integers. Thread-safe. */
+public sealed interface Multiplier permits VectorFloatMultiplier, VectorInt8Multiplier {
+  /** The most rows in one call of {@link #multiplyRows}. They fit in the L1 cache with a panel. */
+  int MAX_ROW_COUNT = 48;
+
+  /** Row counts are rounded up to a multiple of this. */
+  int ROW_STEP = 4;
+
+  /** With fewer dimensions, int8 is no faster than float32, and excludes fewer centroids. */
+  int MIN_INT8_DIMENSION_COUNT = 8;
+
+  /** Returns the int8 multiplier, if this machine has one, or else that for float32. */
+  static Multiplier createFastest(int dimensionCount) {
+    return dimensionCount >= MIN_INT8_DIMENSION_COUNT && Int8SelfTest.MAX_ROW_DIGIT > 0
+        ? new VectorInt8Multiplier(dimensionCount, Int8SelfTest.MAX_ROW_DIGIT)
+        : createFloat(dimensionCount);
+  }
+
+  static Multiplier createFloat(int dimensionCount) {
+    return new VectorFloatMultiplier(dimensionCount);
+  }
+
+  /** Returns the number of words of an encoded vector. */
+  int getWordCount();
+
+  /**
+   * Fills {@code target}, and sets the squared residuals of {@code source}. May rotate all vectors
+   * in the same way.
+   *
+   * @param isRow whether the vectors are centroids, which become the rows of a product
+   */
+  void encodeColumns(PanelEncoder source, boolean isRow, Panel target);
+
+  /**
+   * Computes the products of the current panel of {@code batch} with {@code rowCount} of its
+   * selected centroids, from {@code fromIndex} on.
+   */
+  void multiplyRows(EncodedCentroids centroids, ScoreBatch batch, int fromIndex, int rowCount);
+}

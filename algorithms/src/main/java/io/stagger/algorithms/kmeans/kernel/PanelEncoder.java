@@ -1,0 +1,65 @@
+package io.stagger.algorithms.kmeans.kernel;
+
+import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
+
+/**
+ * Encodes the vectors {@code point * scale - origin}, and bounds their errors. Not thread-safe.
+ *
+ * <p>With u = 2^-24, the <em>rounding margin</em> is g = (d + 128) u. A computed sum of d squares
+ * is within g of the exact one. A vector's <em>residual</em> bounds the distance between its exact
+ * and its encoded form: the measured quantization error, plus g times the norm. The latter covers
+ * centering (u), a rotation (3u in each of at most 26 stages) or a float32 dot product (du + 8u),
+ * and the 10 roundings that turn a product into a score.
+ */
+public final class PanelEncoder {
+  /** Added to every norm. Its margin exceeds all errors from underflow. */
+  static final float MIN_NORM = 0x1p-50f;
+
+  /** Coordinate i of a column is at {@code i * WIDTH + column}. Zeros pad d to a multiple of 4. */
+  final float[] coordinates;
+
+  final float[] squaredNorms = new float[WIDTH];
+  final float[] squaredResiduals = new float[WIDTH];
+
+  /** Upper bounds. After {@link #encodePanel}, they hold for the encoded vectors too. */
+  final float[] norms = new float[WIDTH];
+
+  final float[] residuals = new float[WIDTH];
+  final float roundingMargin;
+  private final float scale;
+  private final float[] origin;
+
+  public PanelEncoder(float scale, float[] origin) {
+    this.scale = scale;
+    this.origin = origin;
+    coordinates = new float[Math.ceilDiv(origin.length, 4) * 4 * WIDTH];
+    roundingMargin = (origin.length + 128) * 0x1p-24f;
+  }
+
+  /** Loads the point at {@code offset} in {@code values}. Every column needs one. */
+  public void setColumn(int column, float[] values, int offset) {
+    for (int dimension = 0; dimension < origin.length; dimension++) {
+      coordinates[dimension * WIDTH + column] = values[offset + dimension];
+    }
+  }
+
+  public void encodePanel(Multiplier multiplier, boolean isRow, Panel target) {
+    VectorColumns.centerColumns(coordinates, scale, origin, squaredNorms);
+    for (int column = 0; column < WIDTH; column++) {
+      norms[column] = computeRoot(squaredNorms[column]) + MIN_NORM;
+    }
+    multiplier.encodeColumns(this, isRow, target);
+    target.maxNorm = 0;
+    target.maxResidual = 0;
+    for (int column = 0; column < WIDTH; column++) {
+      residuals[column] = computeRoot(squaredResiduals[column]) + roundingMargin * norms[column];
+      norms[column] += residuals[column];
+      target.maxNorm = Math.max(target.maxNorm, norms[column]);
+      target.maxResidual = Math.max(target.maxResidual, residuals[column]);
+    }
+  }
+
+  private float computeRoot(float sumOfSquares) {
+    return (float) Math.sqrt(sumOfSquares) * (1 + roundingMargin);
+  }
+}

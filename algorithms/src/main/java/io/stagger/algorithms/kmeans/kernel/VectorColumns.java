@@ -1,0 +1,49 @@
+package io.stagger.algorithms.kmeans.kernel;
+
+import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
+
+import jdk.incubator.vector.FloatVector;
+
+/** Transforms the columns of {@link PanelEncoder#coordinates}, and preserves their distances. */
+final class VectorColumns {
+  private static final float SQUARE_ROOT_OF_HALF = (float) Math.sqrt(0.5);
+
+  /** The signs of the dimensions, in an arbitrary pattern with an odd period. */
+  private static final long SIGN_BITS = 0x9e3779b97f4a7c15L;
+
+  private VectorColumns() {}
+
+  /** Also flips signs, so that {@link #rotatePairs} does not concentrate a constant vector. */
+  static void centerColumns(
+      float[] coordinates, float scale, float[] origin, float[] squaredNorms) {
+    for (int column = 0; column < WIDTH; column += LANES) {
+      FloatVector squares = FloatVector.zero(FLOATS);
+      for (int dimension = 0; dimension < origin.length; dimension++) {
+        int index = dimension * WIDTH + column;
+        float sign = (float) (((SIGN_BITS >>> (dimension % 61)) & 2) - 1);
+        FloatVector centered =
+            FloatVector.fromArray(FLOATS, coordinates, index)
+                .mul(sign * scale)
+                .sub(sign * origin[dimension]);
+        centered.intoArray(coordinates, index);
+        squares = centered.mul(centered).add(squares);
+      }
+      squares.intoArray(squaredNorms, column);
+    }
+  }
+
+  /**
+   * One stage of a Hadamard transform of a block: mixes the values that are {@code length} apart.
+   */
+  static void rotatePairs(float[] coordinates, int offset, int blockLength, int length) {
+    for (int pair = 0; pair < blockLength / 2; pair += LANES) {
+      int index = offset + pair + (pair & -length);
+      FloatVector low = FloatVector.fromArray(FLOATS, coordinates, index);
+      FloatVector high = FloatVector.fromArray(FLOATS, coordinates, index + length);
+      low.add(high).mul(SQUARE_ROOT_OF_HALF).intoArray(coordinates, index);
+      low.sub(high).mul(SQUARE_ROOT_OF_HALF).intoArray(coordinates, index + length);
+    }
+  }
+}
