@@ -1,37 +1,43 @@
 package io.stagger.algorithms.kmeans;
 
 import io.stagger.algorithms.kmeans.centroids.PointRows;
-import io.stagger.algorithms.kmeans.kernel.Prefetcher;
+import io.stagger.algorithms.kmeans.kernel.VectorSums;
 import io.stagger.api.exact.ExactSumFormat;
 import io.stagger.api.exact.RowTable;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Moves points between the sums of clusters. Holds scratch space for one thread. */
 final class ClusterSumUpdater {
   /** The label of a row that is in no sum. */
   static final int NO_LABEL = -1;
 
-  /** The sums of this many rows are prefetched together. */
+  /** This many rows and their sums are prefetched together. */
   private static final int BATCH_ROW_COUNT = 16;
 
-  private final PointRows partition;
-  private final ExactSumFormat format;
-  private final RowTable changes;
-  private final Prefetcher prefetcher = new Prefetcher();
-  private final int[] rows = new int[BATCH_ROW_COUNT];
-  private final long[] @Nullable [] clusterSums = new long[2 * BATCH_ROW_COUNT][];
-  private final float[] point;
-  private final double[] terms;
-  private final long[] pointSums;
+  private static final int SUMS_PER_CACHE_LINE = 8;
+  private static final long[] NO_SUMS = {};
 
-  ClusterSumUpdater(PointRows partition, ExactSumFormat format, RowTable changes) {
-    this.partition = partition;
-    this.format = format;
+  private final PointRows points;
+  private final RowTable changes;
+  private final int dimensionCount;
+  private final double[] limbUnits;
+  private final int[] rows = new int[BATCH_ROW_COUNT];
+
+  /** The sums of the old and of the new cluster of each row of a batch. */
+  private final long[][] clusterSums = new long[2 * BATCH_ROW_COUNT][];
+
+  private final float[] point;
+  private final long[] limb;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing prefetches.
+  private long checksum;
+
+  ClusterSumUpdater(PointRows points, ExactSumFormat format, RowTable changes) {
+    this.points = points;
     this.changes = changes;
-    point = new float[partition.getDimensionCount()];
-    terms = new double[point.length];
-    pointSums = new long[format.getRowLength() + 1];
+    dimensionCount = points.getDimensionCount();
+    limbUnits = format.listLimbUnits();
+    point = new float[VectorSums.getPaddedLength(dimensionCount)];
+    limb = new long[point.length];
   }
 
   /** Moves each row from the cluster in {@code oldLabels} to that in {@code newLabels}. */
@@ -39,43 +45,59 @@ final class ClusterSumUpdater {
     for (int row = 0; row < newLabels.length; ) {
       int count = 0;
       for (; row < newLabels.length && count < rows.length; row++) {
-        if (oldLabels[row] != newLabels[row]) {
-          rows[count++] = row;
-        }
+        rows[count] = row;
+        count += oldLabels[row] == newLabels[row] ? 0 : 1;
       }
-      prefetchClusters(count, oldLabels, newLabels);
-      for (int index = 0; index < count; index++) {
-        moveRow(rows[index], oldLabels[rows[index]], newLabels[rows[index]]);
-      }
+      moveBatch(count, oldLabels, newLabels);
     }
+  }
+
+  private void moveBatch(int count, int[] oldLabels, int[] newLabels) {
+    points.prefetchRows(rows, count);
+    for (int index = 0; index < count; index++) {
+      clusterSums[2 * index] = getSums(oldLabels[rows[index]]);
+      clusterSums[2 * index + 1] = getSums(newLabels[rows[index]]);
+    }
+    for (int index = 0; index < 2 * count; index++) {
+      prefetchSums(clusterSums[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      moveRow(rows[index], clusterSums[2 * index], clusterSums[2 * index + 1]);
+    }
+  }
+
+  private long[] getSums(int label) {
+    return label == NO_LABEL
+        ? NO_SUMS
+        : changes.getOrCreateRow(label, limbUnits.length * dimensionCount + 1);
   }
 
   /** Skips the low limbs, which few points change. */
-  private void prefetchClusters(int count, int[] oldLabels, int[] newLabels) {
-    for (int index = 0; index < count; index++) {
-      int oldLabel = oldLabels[rows[index]];
-      clusterSums[2 * index] = oldLabel == NO_LABEL ? null : changes.findRow(oldLabel);
-      clusterSums[2 * index + 1] = changes.findRow(newLabels[rows[index]]);
+  private void prefetchSums(long[] sums) {
+    for (int index = 0;
+        index < Math.min(sums.length, dimensionCount);
+        index += SUMS_PER_CACHE_LINE) {
+      checksum += sums[index];
     }
-    for (int index = 0; index < 2 * count; index++) {
-      long[] sums = clusterSums[index];
-      if (sums != null) {
-        prefetcher.prefetchSums(sums, point.length);
+  }
+
+  private void moveRow(int row, long[] oldSums, long[] newSums) {
+    points.copyRow(row, point, 0);
+    boolean hasRemainder = true;
+    for (int index = 0; index < limbUnits.length && hasRemainder; index++) {
+      hasRemainder = VectorSums.extractLimb(point, limbUnits[index], limb);
+      addLimb(index, newSums, 1);
+      if (oldSums.length > 0) {
+        addLimb(index, oldSums, -1);
       }
     }
   }
 
-  private void moveRow(int row, int oldLabel, int newLabel) {
-    partition.copyRow(row, point, 0);
-    for (int dimension = 0; dimension < point.length; dimension++) {
-      terms[dimension] = point[dimension];
-    }
-    Arrays.fill(pointSums, 0);
-    format.addTermsUnchecked(pointSums, terms);
-    pointSums[pointSums.length - 1] = 1;
-    changes.addRow(newLabel, pointSums, 1);
-    if (oldLabel != NO_LABEL) {
-      changes.addRow(oldLabel, pointSums, -1);
+  /** The first limb also counts the point. */
+  private void addLimb(int limbIndex, long[] sums, int sign) {
+    synchronized (sums) {
+      VectorSums.addLimb(limb, dimensionCount, sign, sums, limbIndex * dimensionCount);
+      sums[sums.length - 1] += limbIndex == 0 ? sign : 0;
     }
   }
 }

@@ -2,6 +2,7 @@ package io.stagger.api.exact;
 
 import io.stagger.api.points.ExponentRange;
 import java.math.BigInteger;
+import java.util.Arrays;
 
 /**
  * Stores sums of floating-point vectors without rounding, in a row of a {@link RowTable}.
@@ -54,6 +55,11 @@ public final class ExactSumFormat {
     return roundingOffsets.length * sumCount;
   }
 
+  /** Returns the value of one unit of each limb. */
+  public double[] listLimbUnits() {
+    return Arrays.stream(roundingOffsets).map(offset -> offset / ROUNDING_OFFSET).toArray();
+  }
+
   /**
    * Adds {@code term} to the sum {@code index} in {@code row}.
    *
@@ -86,7 +92,12 @@ public final class ExactSumFormat {
 
   /** Returns the sum {@code index} of {@code row}, correctly rounded to float64. */
   public double getSum(long[] row, int index) {
-    return roundingOffsets.length > 2 ? getWideSum(row, index) : getNarrowSum(row, index);
+    for (int limb = 2; limb < roundingOffsets.length; limb++) {
+      if (row[limb * sumCount + index] != 0) {
+        return getWideSum(row, index);
+      }
+    }
+    return getNarrowSum(row, index);
   }
 
   /** Rounds one or two limbs without allocation, which is the common case. */

@@ -21,14 +21,17 @@ public final class RowTable {
 
   /** Adds {@code values} times {@code sign} (1 or -1) to the row {@code key}, or creates it. */
   public void addRow(long key, long[] values, int sign) {
-    // computeIfAbsent alone would lock the bin of each key that is not the first in it.
-    long[] row = rows.get(key);
-    if (row == null) {
-      row = rows.computeIfAbsent(key, _ -> new long[values.length]);
-    }
+    long[] row = getOrCreateRow(key, values.length);
     synchronized (row) {
       addValues(row, values, sign);
     }
+  }
+
+  /** Returns the row {@code key}, or a new one of {@code length} zeros. Lock it to add to it. */
+  public long[] getOrCreateRow(long key, int length) {
+    // computeIfAbsent alone would lock the bin of each key that is not the first in it.
+    long[] row = rows.get(key);
+    return row != null ? row : rows.computeIfAbsent(key, _ -> new long[length]);
   }
 
   /** Adds every row of {@code other} times {@code sign} (1 or -1). */

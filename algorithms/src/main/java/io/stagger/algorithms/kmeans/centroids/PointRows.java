@@ -4,17 +4,23 @@ import static io.stagger.api.StaggerException.invalidInput;
 
 import io.stagger.api.points.PointPartition;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 
 /**
  * The rows of a partition under a {@link Metric}. Cosine rows are normalized whenever they are
  * read, which needs no second copy of the points. Not thread-safe.
  */
 public final class PointRows {
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final PointPartition partition;
   private final String sourceName;
 
   /** The norm of each cosine row, or 0 before its first read. Empty for Euclidean rows. */
   private final double[] norms;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing prefetches.
+  private int checksum;
 
   /** {@code sourceName} names the rows in the error message for a zero vector. */
   public PointRows(PointPartition partition, Metric metric, String sourceName) {
@@ -38,6 +44,22 @@ public final class PointRows {
 
   public int getDimensionCount() {
     return partition.dimensionCount();
+  }
+
+  /**
+   * Loads the first {@code count} of {@code rows} into the CPU cache. Java has no prefetch
+   * instruction, but a loop this short keeps dozens of cache misses in flight.
+   */
+  public void prefetchRows(int[] rows, int count) {
+    MemorySegment values = partition.getStoredValues();
+    long rowBytes = values.byteSize() / partition.rowCount();
+    int sum = 0;
+    for (int offset = 0; offset < rowBytes; offset += CACHE_LINE_BYTES) {
+      for (int index = 0; index < count; index++) {
+        sum += values.get(ValueLayout.JAVA_BYTE, rows[index] * rowBytes + offset);
+      }
+    }
+    checksum += sum;
   }
 
   /** Copies {@code row} to {@code target[offset...]}. */

@@ -4,22 +4,23 @@ import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 
 /** Centroids as the rows of a product, with the terms of their scores. Immutable. */
 public final class EncodedCentroids {
-  // The offsets of one centroid's terms.
-  static final int FACTOR = 0;
-  static final int SQUARED_NORM = 1;
-  static final int DOUBLE_NORM = 2;
-  static final int DOUBLE_RESIDUAL = 3;
-  static final int TERM_COUNT = 4;
 
   final Multiplier multiplier;
 
-  /** The word count of a row, padded to whole vectors. */
+  /** The word count of a row. */
   final int rowLength;
 
   final int[] words;
-  final float[] terms;
 
-  /** Lower bounds, with a spare rounding margin. Padded to whole vectors. */
+  // These arrays are padded to whole vectors.
+
+  /** Turns a scaled product into -2 x.c. */
+  final float[] factors;
+
+  final float[] norms;
+  final float[] residuals;
+
+  /** Lower bounds, with a spare rounding margin. */
   final float[] squaredNorms;
 
   final float roundingMargin;
@@ -28,10 +29,12 @@ public final class EncodedCentroids {
   public EncodedCentroids(float[] values, int count, Multiplier multiplier, PanelEncoder encoder) {
     this.multiplier = multiplier;
     roundingMargin = encoder.roundingMargin;
-    rowLength = VectorShapes.padLength(multiplier.getWordCount());
+    rowLength = getRowLength(multiplier.getWordCount());
     words = new int[count * rowLength];
-    terms = new float[count * TERM_COUNT];
-    squaredNorms = new float[VectorShapes.padLength(count)];
+    factors = new float[VectorShapes.padLength(count)];
+    norms = new float[factors.length];
+    residuals = new float[factors.length];
+    squaredNorms = new float[factors.length];
     Panel panel = new Panel(multiplier);
     for (int first = 0; first < count; first += WIDTH) {
       for (int column = 0; column < WIDTH; column++) {
@@ -45,15 +48,24 @@ public final class EncodedCentroids {
     }
   }
 
+  /** Pads {@code wordCount} to pairs of vectors. */
+  static int getRowLength(int wordCount) {
+    return 2 * VectorShapes.padLength(Math.ceilDiv(wordCount, 2));
+  }
+
+  /** Returns the error bound of {@link VectorScores}. */
+  float computeError(int centroid, Panel panel) {
+    return 2 * (panel.maxResidual * norms[centroid] + panel.maxNorm * residuals[centroid]);
+  }
+
   private void copyColumn(PanelEncoder encoder, Panel panel, int column, int centroid) {
     for (int word = 0; word < panel.words.length / WIDTH; word++) {
       words[centroid * rowLength + word] = panel.words[word * WIDTH + column];
     }
-    float norm = encoder.norms[column];
+    float norm = panel.norms[column];
     squaredNorms[centroid] = encoder.squaredNorms[column] - 2 * roundingMargin * norm * norm;
-    terms[centroid * TERM_COUNT + FACTOR] = -2 * panel.scales[column];
-    terms[centroid * TERM_COUNT + SQUARED_NORM] = squaredNorms[centroid];
-    terms[centroid * TERM_COUNT + DOUBLE_NORM] = 2 * norm;
-    terms[centroid * TERM_COUNT + DOUBLE_RESIDUAL] = 2 * encoder.residuals[column];
+    factors[centroid] = -2 * panel.scales[column];
+    norms[centroid] = norm;
+    residuals[centroid] = panel.residuals[column];
   }
 }

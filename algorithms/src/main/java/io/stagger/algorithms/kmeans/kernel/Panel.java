@@ -10,9 +10,13 @@ public final class Panel {
   /** The value of one unit of each column. */
   final float[] scales = new float[WIDTH];
 
-  /** What the multiplier adds to each product of a column. */
-  final int[] offsets = new int[WIDTH];
+  /** Added to a scaled product of each column, to cancel an offset of the rows. */
+  final float[] offsets = new float[WIDTH];
 
+  /** Upper bounds, for the exact and for the encoded vectors. */
+  final float[] norms = new float[WIDTH];
+
+  final float[] residuals = new float[WIDTH];
   float maxNorm;
   float maxResidual;
 
@@ -20,7 +24,6 @@ public final class Panel {
     words = new int[multiplier.getWordCount() * WIDTH];
   }
 
-  /** Returns an upper bound on the norms of the exact and of the encoded vectors. */
   public float getMaxNorm() {
     return maxNorm;
   }

@@ -1,6 +1,5 @@
 package io.stagger.algorithms.kmeans.kernel;
 
-import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ROUNDING_OFFSET;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ROUNDING_OFFSET_BITS;
 
 import java.util.Arrays;
@@ -61,12 +60,5 @@ public final class PanelBounds {
         levels[centroid] = levels[centroid] == EXCLUDED ? EXCLUDED : UNKNOWN;
       }
     }
-  }
-
-  /** Stores the float32 {@code gapBits}, given {@code X D - |c|^2} as {@code offset}. */
-  void storeGap(int centroid, int gapBits, float offset) {
-    float level = (Float.intBitsToFloat(gapBits) + offset + growth) * inverseStep;
-    int bits = Float.floatToRawIntBits(level + (ROUNDING_OFFSET - 1)) | (gapBits >> 31);
-    levels[centroid] = (short) Math.min(Math.max(bits, MIN_LEVEL_BITS), MAX_LEVEL_BITS);
   }
 }

@@ -21,10 +21,6 @@ public final class PanelEncoder {
   final float[] squaredNorms = new float[WIDTH];
   final float[] squaredResiduals = new float[WIDTH];
 
-  /** Upper bounds. After {@link #encodePanel}, they hold for the encoded vectors too. */
-  final float[] norms = new float[WIDTH];
-
-  final float[] residuals = new float[WIDTH];
   final float roundingMargin;
   private final float scale;
   private final float[] origin;
@@ -44,6 +40,8 @@ public final class PanelEncoder {
   }
 
   public void encodePanel(Multiplier multiplier, boolean isRow, Panel target) {
+    float[] norms = target.norms;
+    float[] residuals = target.residuals;
     VectorColumns.centerColumns(coordinates, scale, origin, squaredNorms);
     for (int column = 0; column < WIDTH; column++) {
       norms[column] = computeRoot(squaredNorms[column]) + MIN_NORM;

@@ -6,6 +6,7 @@ import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 
 /**
@@ -32,13 +33,20 @@ public final class ScoreBatch {
   /** The centroids to multiply. Every element is a valid centroid, even past their count. */
   final int[] selected;
 
+  // For each selected centroid: its factor, and |c|^2 less the error of its scores.
+  final float[] factors;
+  final float[] bases;
+
+  /** For each vector of centroids, a bit for each one whose bound failed. */
+  final int[] failureMasks;
+
   /** Lower bounds on the scores of each candidate. */
   final float[] candidateScores;
 
   final float[] thresholds = new float[WIDTH];
 
-  /** The bits of each multiplied row's least score less threshold, or negative if that is. */
-  final int[] gapBits = new int[MAX_ROW_COUNT];
+  /** The bits of each selected centroid's least score less threshold, or negative if that is. */
+  final int[] gapBits;
 
   final long panelAddress;
   final long productAddress;
@@ -49,15 +57,21 @@ public final class ScoreBatch {
 
   private final int[] previousLabels = new int[WIDTH];
   private final int[] candidateRows = new int[MAX_ROW_COUNT + 1];
+  private MemorySegment centroidMemory = MemorySegment.NULL;
+  private WeakReference<EncodedCentroids> loadedCentroids = new WeakReference<>(null);
 
   public ScoreBatch(int centroidCount, int dimensionCount) {
     candidates = new int[centroidCount];
     candidateMasks = new int[centroidCount];
     candidateScores = new float[centroidCount * WIDTH];
     selected = new int[centroidCount + WIDTH];
+    factors = new float[selected.length];
+    bases = new float[selected.length];
+    gapBits = new int[selected.length];
+    failureMasks = new int[selected.length / VectorShapes.LANES];
     long panelBytes = (long) dimensionCount * WIDTH * Float.BYTES;
     long productBytes = (long) MAX_ROW_COUNT * WIDTH * Integer.BYTES;
-    long rowBytes = MAX_ROW_COUNT * (dimensionCount + (long) VectorShapes.LANES * Integer.BYTES);
+    long rowBytes = MAX_ROW_COUNT * (dimensionCount + 2L * VectorShapes.VECTOR_BYTES);
     memory = Arena.ofAuto().allocate(panelBytes + productBytes + rowBytes, 64);
     panelAddress = memory.address();
     productAddress = panelAddress + panelBytes;
@@ -84,20 +98,19 @@ public final class ScoreBatch {
     centroids.multiplier.multiplyRows(centroids, this, 0, labelCount);
     VectorScores.addCandidates(this, panel, centroids, 0, candidateRows, labelCount);
     bounds.moveThresholds(thresholds);
-    int count =
-        VectorScores.selectCentroids(
-            bounds, panel.maxNorm, drifts, centroids.squaredNorms, selected);
-    for (int index = 0; index < labelCount; index++) {
-      bounds.levels[previousLabels[index]] = PanelBounds.UNKNOWN;
-    }
+    int count = VectorBounds.selectCentroids(this, panel, centroids, bounds, drifts);
     for (int fromIndex = 0; fromIndex < count; fromIndex += MAX_ROW_COUNT) {
       int rowCount = Math.min(MAX_ROW_COUNT, count - fromIndex);
       centroids.multiplier.multiplyRows(centroids, this, fromIndex, rowCount);
-      VectorScores.computeGaps(this, panel, centroids.terms, fromIndex, rowCount);
-      int newCount = storeBounds(panel, centroids, canonical, bounds, drifts, fromIndex, rowCount);
-      if (newCount > 0) {
+      long negativeRows = VectorScores.computeGaps(this, panel, fromIndex, rowCount);
+      if (negativeRows != 0) {
+        int newCount = listCandidateRows(negativeRows, fromIndex, canonical);
         VectorScores.addCandidates(this, panel, centroids, fromIndex, candidateRows, newCount);
       }
+    }
+    VectorBounds.storeGaps(this, panel, centroids, bounds, drifts, count);
+    for (int index = 0; index < labelCount; index++) {
+      bounds.levels[previousLabels[index]] = PanelBounds.UNKNOWN;
     }
     // Lower thresholds keep every bound valid.
     System.arraycopy(thresholds, 0, bounds.thresholds, 0, WIDTH);
@@ -125,24 +138,31 @@ public final class ScoreBatch {
     return count;
   }
 
-  /** Also lists the rows with a negative gap in {@link #candidateRows}, and returns their count. */
-  private int storeBounds(
-      Panel panel,
-      EncodedCentroids centroids,
-      int[] canonical,
-      PanelBounds bounds,
-      float[] drifts,
-      int fromIndex,
-      int rowCount) {
+  /** Lists the bits of {@code rowMask}, less duplicates, in {@link #candidateRows}. */
+  private int listCandidateRows(long rowMask, int fromIndex, int[] canonical) {
     int count = 0;
-    for (int row = 0; row < rowCount; row++) {
+    for (long mask = rowMask; mask != 0; mask &= mask - 1) {
+      int row = Long.numberOfTrailingZeros(mask);
       int centroid = selected[fromIndex + row];
-      int bits = gapBits[row];
-      bounds.storeGap(
-          centroid, bits, panel.maxNorm * drifts[centroid] - centroids.squaredNorms[centroid]);
       candidateRows[count] = row;
-      count += (bits & ~(canonical[centroid] - centroid)) >>> 31;
+      count += canonical[centroid] == centroid ? 1 : 0;
     }
     return count;
+  }
+
+  /** Returns the address of an aligned copy of the words of {@code centroids}. */
+  long loadCentroids(EncodedCentroids centroids) {
+    if (!loadedCentroids.refersTo(centroids)) {
+      MemorySegment words = MemorySegment.ofArray(centroids.words);
+      // A kernel reads up to a row step past the last centroid.
+      long byteCount =
+          words.byteSize() + (long) Multiplier.ROW_STEP * centroids.rowLength * Integer.BYTES;
+      if (centroidMemory.byteSize() < byteCount) {
+        centroidMemory = Arena.ofAuto().allocate(byteCount, 64);
+      }
+      centroidMemory.copyFrom(words);
+      loadedCentroids = new WeakReference<>(centroids);
+    }
+    return centroidMemory.address();
   }
 }

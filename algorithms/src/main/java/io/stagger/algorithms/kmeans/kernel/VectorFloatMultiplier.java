@@ -2,14 +2,15 @@ package io.stagger.algorithms.kmeans.kernel;
 
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HAS_FMA;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.MEMORY;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ORDER;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.VECTOR_BYTES;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 
 /** Multiplies in Java. A word is a float32, and each vector is scaled to a norm of at most 1. */
 record VectorFloatMultiplier(int dimensionCount) implements Multiplier {
@@ -17,17 +18,8 @@ record VectorFloatMultiplier(int dimensionCount) implements Multiplier {
   private static final float PRODUCT_OFFSET = 6;
 
   private static final float PRODUCT_UNIT = Math.ulp(PRODUCT_OFFSET);
-  private static final int VECTOR_BYTES = LANES * Float.BYTES;
-  private static final long ROW_BYTES = (long) WIDTH * Float.BYTES;
 
-  /** Loads the management classes only on first use. */
-  private static final class Cpu {
-    static final boolean HAS_FMA =
-        Boolean.parseBoolean(
-            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("UseFMA")
-                .getValue());
-  }
+  private static final long ROW_BYTES = (long) WIDTH * Float.BYTES;
 
   @Override
   public int getWordCount() {
@@ -38,14 +30,14 @@ record VectorFloatMultiplier(int dimensionCount) implements Multiplier {
   public void encodeColumns(PanelEncoder source, boolean isRow, Panel target) {
     for (int index = 0; index < target.words.length; index += LANES) {
       FloatVector.fromArray(FLOATS, source.coordinates, index)
-          .div(FloatVector.fromArray(FLOATS, source.norms, index & (WIDTH - 1)))
+          .div(FloatVector.fromArray(FLOATS, target.norms, index & (WIDTH - 1)))
           .reinterpretAsInts()
           .intoArray(target.words, index);
     }
     for (int column = 0; column < WIDTH; column++) {
-      target.scales[column] = source.norms[column] * (isRow ? PRODUCT_UNIT : 1);
+      target.scales[column] = target.norms[column] * (isRow ? PRODUCT_UNIT : 1);
     }
-    Arrays.fill(target.offsets, Float.floatToRawIntBits(PRODUCT_OFFSET));
+
     Arrays.fill(source.squaredResiduals, 0);
   }
 
@@ -91,30 +83,63 @@ record VectorFloatMultiplier(int dimensionCount) implements Multiplier {
           FloatVector.fromMemorySegment(FLOATS, MEMORY, address + VECTOR_BYTES, ORDER);
       FloatVector value =
           FloatVector.broadcast(FLOATS, Float.intBitsToFloat(words[offset0 + dimension]));
-      left0 = Cpu.HAS_FMA ? value.fma(left, left0) : value.mul(left).add(left0);
-      right0 = Cpu.HAS_FMA ? value.fma(right, right0) : value.mul(right).add(right0);
+      left0 = HAS_FMA ? value.fma(left, left0) : value.mul(left).add(left0);
+      right0 = HAS_FMA ? value.fma(right, right0) : value.mul(right).add(right0);
       value = FloatVector.broadcast(FLOATS, Float.intBitsToFloat(words[offset1 + dimension]));
-      left1 = Cpu.HAS_FMA ? value.fma(left, left1) : value.mul(left).add(left1);
-      right1 = Cpu.HAS_FMA ? value.fma(right, right1) : value.mul(right).add(right1);
+      left1 = HAS_FMA ? value.fma(left, left1) : value.mul(left).add(left1);
+      right1 = HAS_FMA ? value.fma(right, right1) : value.mul(right).add(right1);
       value = FloatVector.broadcast(FLOATS, Float.intBitsToFloat(words[offset2 + dimension]));
-      left2 = Cpu.HAS_FMA ? value.fma(left, left2) : value.mul(left).add(left2);
-      right2 = Cpu.HAS_FMA ? value.fma(right, right2) : value.mul(right).add(right2);
+      left2 = HAS_FMA ? value.fma(left, left2) : value.mul(left).add(left2);
+      right2 = HAS_FMA ? value.fma(right, right2) : value.mul(right).add(right2);
       value = FloatVector.broadcast(FLOATS, Float.intBitsToFloat(words[offset3 + dimension]));
-      left3 = Cpu.HAS_FMA ? value.fma(left, left3) : value.mul(left).add(left3);
-      right3 = Cpu.HAS_FMA ? value.fma(right, right3) : value.mul(right).add(right3);
+      left3 = HAS_FMA ? value.fma(left, left3) : value.mul(left).add(left3);
+      right3 = HAS_FMA ? value.fma(right, right3) : value.mul(right).add(right3);
     }
     FloatVector offsets = FloatVector.broadcast(FLOATS, PRODUCT_OFFSET);
+    IntVector offsetBits = offsets.reinterpretAsInts();
     long address = productAddress;
-    offsets.add(left0).intoMemorySegment(MEMORY, address, ORDER);
-    offsets.add(right0).intoMemorySegment(MEMORY, address + VECTOR_BYTES, ORDER);
+    offsets
+        .add(left0)
+        .reinterpretAsInts()
+        .sub(offsetBits)
+        .intoMemorySegment(MEMORY, address, ORDER);
+    offsets
+        .add(right0)
+        .reinterpretAsInts()
+        .sub(offsetBits)
+        .intoMemorySegment(MEMORY, address + VECTOR_BYTES, ORDER);
     address += ROW_BYTES;
-    offsets.add(left1).intoMemorySegment(MEMORY, address, ORDER);
-    offsets.add(right1).intoMemorySegment(MEMORY, address + VECTOR_BYTES, ORDER);
+    offsets
+        .add(left1)
+        .reinterpretAsInts()
+        .sub(offsetBits)
+        .intoMemorySegment(MEMORY, address, ORDER);
+    offsets
+        .add(right1)
+        .reinterpretAsInts()
+        .sub(offsetBits)
+        .intoMemorySegment(MEMORY, address + VECTOR_BYTES, ORDER);
     address += ROW_BYTES;
-    offsets.add(left2).intoMemorySegment(MEMORY, address, ORDER);
-    offsets.add(right2).intoMemorySegment(MEMORY, address + VECTOR_BYTES, ORDER);
+    offsets
+        .add(left2)
+        .reinterpretAsInts()
+        .sub(offsetBits)
+        .intoMemorySegment(MEMORY, address, ORDER);
+    offsets
+        .add(right2)
+        .reinterpretAsInts()
+        .sub(offsetBits)
+        .intoMemorySegment(MEMORY, address + VECTOR_BYTES, ORDER);
     address += ROW_BYTES;
-    offsets.add(left3).intoMemorySegment(MEMORY, address, ORDER);
-    offsets.add(right3).intoMemorySegment(MEMORY, address + VECTOR_BYTES, ORDER);
+    offsets
+        .add(left3)
+        .reinterpretAsInts()
+        .sub(offsetBits)
+        .intoMemorySegment(MEMORY, address, ORDER);
+    offsets
+        .add(right3)
+        .reinterpretAsInts()
+        .sub(offsetBits)
+        .intoMemorySegment(MEMORY, address + VECTOR_BYTES, ORDER);
   }
 }

@@ -1,13 +1,14 @@
 package io.stagger.algorithms.kmeans.kernel;
 
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ADDRESS_MASK;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.INTS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.MEMORY;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ORDER;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ROUNDING_OFFSET;
-import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ROUNDING_OFFSET_BITS;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.VECTOR_BYTES;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,7 +40,7 @@ final class VectorInt8Multiplier implements Multiplier {
 
   private static long[] createKernels(int wordCount) {
     long[] kernels = new long[MAX_ROW_COUNT / ROW_STEP];
-    long rowStride = (long) VectorShapes.padLength(wordCount) * Integer.BYTES;
+    long rowStride = (long) EncodedCentroids.getRowLength(wordCount) * Integer.BYTES;
     for (int index = 0; index < kernels.length; index++) {
       kernels[index] =
           OneDnn.createKernel((index + 1L) * ROW_STEP, rowStride, (long) wordCount * Integer.BYTES);
@@ -84,7 +85,7 @@ final class VectorInt8Multiplier implements Multiplier {
     FloatVector inverses = FloatVector.broadcast(FLOATS, 1f).div(scales);
     FloatVector roundingOffsets = FloatVector.broadcast(FLOATS, ROUNDING_OFFSET + digitOffset);
     FloatVector squares = FloatVector.zero(FLOATS);
-    FloatVector sums = FloatVector.broadcast(FLOATS, ROUNDING_OFFSET);
+    FloatVector sums = FloatVector.zero(FLOATS);
     IntVector words = IntVector.zero(INTS);
     for (int dimension = 0; dimension < wordCount * Integer.BYTES; dimension++) {
       FloatVector values =
@@ -103,28 +104,41 @@ final class VectorInt8Multiplier implements Multiplier {
       words.intoArray(target.words, (dimension >> 2) * WIDTH + column);
     }
     squares.intoArray(source.squaredResiduals, column);
-    sums.reinterpretAsInts()
-        .sub(ROUNDING_OFFSET_BITS)
-        .mul(maxRowDigit + 1)
-        .intoArray(target.offsets, column);
+    scales.mul(-1f - maxRowDigit).mul(sums).intoArray(target.offsets, column);
   }
 
   @Override
   public void multiplyRows(
       EncodedCentroids centroids, ScoreBatch batch, int fromIndex, int rowCount) {
-    int rowLength = centroids.rowLength;
-    for (int word = 0; word < rowLength; word += LANES) {
-      long address = batch.rowAddress + (long) word * Integer.BYTES;
-      for (int index = fromIndex; index < fromIndex + rowCount; index++) {
-        IntVector.fromArray(INTS, centroids.words, batch.selected[index] * rowLength + word)
-            .intoMemorySegment(MEMORY, address, ORDER);
-        address += (long) rowLength * Integer.BYTES;
-      }
+    long rowBytes = (long) centroids.rowLength * Integer.BYTES;
+    long centroidAddress = batch.loadCentroids(centroids);
+    int first = batch.selected[fromIndex];
+    long rowAddress = centroidAddress + first * rowBytes;
+    // Labels, which are selected at index 0, are in no order.
+    if (fromIndex == 0 || batch.selected[fromIndex + rowCount - 1] - first >= rowCount) {
+      rowAddress = batch.rowAddress;
+      gatherRows(centroidAddress, rowBytes, batch.selected, fromIndex, rowCount, rowAddress);
     }
     OneDnn.executeKernel(
-        kernels[(rowCount - 1) / ROW_STEP],
-        batch.rowAddress,
-        batch.panelAddress,
-        batch.productAddress);
+        kernels[(rowCount - 1) / ROW_STEP], rowAddress, batch.panelAddress, batch.productAddress);
+  }
+
+  private static void gatherRows(
+      long sourceAddress,
+      long rowBytes,
+      int[] selected,
+      int fromIndex,
+      int rowCount,
+      long targetAddress) {
+    for (long offset = 0; offset < rowBytes; offset += 2L * VECTOR_BYTES) {
+      long target = targetAddress + offset;
+      for (int index = fromIndex; index < fromIndex + rowCount; index++, target += rowBytes) {
+        long source = (sourceAddress + offset + selected[index] * rowBytes) & ADDRESS_MASK;
+        IntVector.fromMemorySegment(INTS, MEMORY, source, ORDER)
+            .intoMemorySegment(MEMORY, target & ADDRESS_MASK, ORDER);
+        IntVector.fromMemorySegment(INTS, MEMORY, source + VECTOR_BYTES, ORDER)
+            .intoMemorySegment(MEMORY, (target & ADDRESS_MASK) + VECTOR_BYTES, ORDER);
+      }
+    }
   }
 }

@@ -1,24 +1,17 @@
 package io.stagger.algorithms.kmeans.kernel;
 
-import static io.stagger.algorithms.kmeans.kernel.EncodedCentroids.DOUBLE_NORM;
-import static io.stagger.algorithms.kmeans.kernel.EncodedCentroids.DOUBLE_RESIDUAL;
-import static io.stagger.algorithms.kmeans.kernel.EncodedCentroids.FACTOR;
-import static io.stagger.algorithms.kmeans.kernel.EncodedCentroids.SQUARED_NORM;
-import static io.stagger.algorithms.kmeans.kernel.EncodedCentroids.TERM_COUNT;
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ADDRESS_MASK;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
-import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HAS_COMPRESS;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HAS_FMA;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.INTS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.MEMORY;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ORDER;
-import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ROUNDING_OFFSET;
-import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ROUNDING_OFFSET_BITS;
-import static io.stagger.algorithms.kmeans.kernel.VectorShapes.SHORTS;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.VECTOR_BYTES;
 
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 
@@ -26,9 +19,9 @@ import jdk.incubator.vector.VectorOperators;
  * The loops of a {@link ScoreBatch} around the multiplication.
  *
  * <p>Let x' and c' be the encoded forms of x and c. Then x.c - x'.c' = (x - x').c + x'.(c - c'), so
- * by Cauchy-Schwarz a score's error is at most {@code e = 2 (R |c| + X r)}. R and X are the panel's
- * largest residual and norm, and r is the centroid's residual. Residuals include all roundings; see
- * {@link PanelEncoder}.
+ * by Cauchy-Schwarz a score's error is at most {@code e = 2 (R |c| + X r)}. R and X are the point's
+ * residual and norm, or for a gap the panel's largest, and r is the centroid's residual. Residuals
+ * include all roundings; see {@link PanelEncoder}.
  */
 final class VectorScores {
   /**
@@ -37,96 +30,60 @@ final class VectorScores {
   private static final float REFERENCE_MARGIN = 0x1p-35f;
 
   private static final long ROW_BYTES = (long) WIDTH * Integer.BYTES;
-  private static final int VECTOR_BYTES = LANES * Integer.BYTES;
-  private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
 
   private VectorScores() {}
 
-  /** Lists the centroids whose bound fails in {@code selected}, and returns their count. */
-  static int selectCentroids(
-      PanelBounds bounds, float maxNorm, float[] drifts, float[] squaredNorms, int[] selected) {
-    short[] levels = bounds.levels;
-    FloatVector norms = FloatVector.broadcast(FLOATS, maxNorm);
-    FloatVector growth = FloatVector.broadcast(FLOATS, bounds.growth);
-    FloatVector inverseStep = FloatVector.broadcast(FLOATS, bounds.inverseStep);
-    int count = 0;
-    for (int first = 0; first < levels.length; first += LANES) {
-      IntVector limits =
-          FloatVector.fromArray(FLOATS, drifts, first)
-              .mul(norms)
-              .sub(FloatVector.fromArray(FLOATS, squaredNorms, first))
-              .add(growth)
-              .mul(inverseStep)
-              .add(ROUNDING_OFFSET)
-              .reinterpretAsInts()
-              .max(PanelBounds.MIN_LEVEL_BITS)
-              .min(PanelBounds.MAX_LEVEL_BITS)
-              .sub(ROUNDING_OFFSET_BITS);
-      VectorMask<Integer> failures =
-          limits.compare(
-              VectorOperators.GE,
-              ShortVector.fromArray(SHORTS, levels, first)
-                  .convertShape(VectorOperators.S2I, INTS, 0));
-      if (HAS_COMPRESS) {
-        LANE_INDEXES.add(first).compress(failures).intoArray(selected, count);
-        count += failures.trueCount();
-      } else {
-        for (long bits = failures.toLong(); bits != 0; bits &= bits - 1) {
-          selected[count++] = first + Long.numberOfTrailingZeros(bits);
-        }
-      }
-    }
-    return count;
-  }
-
   /**
-   * Sets {@link ScoreBatch#gapBits}. A minimum of bits is several times faster than one of floats.
+   * Sets {@link ScoreBatch#gapBits}, and returns a bit for each row with a negative gap. A minimum
+   * of bits is several times faster than one of floats.
    */
-  static void computeGaps(
-      ScoreBatch batch, Panel panel, float[] terms, int fromIndex, int rowCount) {
-    int[] selected = batch.selected;
+  static long computeGaps(ScoreBatch batch, Panel panel, int fromIndex, int rowCount) {
     int[] gapBits = batch.gapBits;
-    float maxResidual = panel.maxResidual;
-    float maxNorm = panel.maxNorm;
+    float[] factors = batch.factors;
+    float[] bases = batch.bases;
     for (int left = 0; left < WIDTH; left += 2 * LANES) {
       int right = left + LANES;
-      IntVector leftOffsets = IntVector.fromArray(INTS, panel.offsets, left);
-      IntVector rightOffsets = IntVector.fromArray(INTS, panel.offsets, right);
+      FloatVector leftOffsets = FloatVector.fromArray(FLOATS, panel.offsets, left);
+      FloatVector rightOffsets = FloatVector.fromArray(FLOATS, panel.offsets, right);
       FloatVector leftScales = FloatVector.fromArray(FLOATS, panel.scales, left);
       FloatVector rightScales = FloatVector.fromArray(FLOATS, panel.scales, right);
       FloatVector leftThresholds = FloatVector.fromArray(FLOATS, batch.thresholds, left);
       FloatVector rightThresholds = FloatVector.fromArray(FLOATS, batch.thresholds, right);
-      long address = batch.productAddress + (long) left * Integer.BYTES;
-      for (int row = 0; row < rowCount; row++, address += ROW_BYTES) {
-        int term = selected[fromIndex + row] * TERM_COUNT;
-        FloatVector factor = FloatVector.broadcast(FLOATS, terms[term + FACTOR]);
-        float error =
-            maxResidual * terms[term + DOUBLE_NORM] + maxNorm * terms[term + DOUBLE_RESIDUAL];
-        FloatVector base = FloatVector.broadcast(FLOATS, terms[term + SQUARED_NORM] - error);
-        IntVector leftGaps =
-            leftScales
-                .mul(
-                    IntVector.fromMemorySegment(INTS, MEMORY, address, ORDER)
-                        .sub(leftOffsets)
-                        .convert(VectorOperators.I2F, 0))
-                .mul(factor)
-                .add(base)
+      long firstAddress = (batch.productAddress + (long) left * Integer.BYTES) & ADDRESS_MASK;
+      for (int row = 0; row < rowCount; row++) {
+        long address = firstAddress + row * ROW_BYTES;
+        FloatVector factor = FloatVector.broadcast(FLOATS, factors[fromIndex + row]);
+        FloatVector base = FloatVector.broadcast(FLOATS, bases[fromIndex + row]);
+        FloatVector leftProducts =
+            (FloatVector)
+                IntVector.fromMemorySegment(INTS, MEMORY, address, ORDER)
+                    .convert(VectorOperators.I2F, 0);
+        FloatVector leftScores =
+            HAS_FMA
+                ? leftScales.fma(leftProducts, leftOffsets).fma(factor, base)
+                : leftScales.mul(leftProducts).add(leftOffsets).mul(factor).add(base);
+        FloatVector rightProducts =
+            (FloatVector)
+                IntVector.fromMemorySegment(INTS, MEMORY, address + VECTOR_BYTES, ORDER)
+                    .convert(VectorOperators.I2F, 0);
+        FloatVector rightScores =
+            HAS_FMA
+                ? rightScales.fma(rightProducts, rightOffsets).fma(factor, base)
+                : rightScales.mul(rightProducts).add(rightOffsets).mul(factor).add(base);
+        int bits =
+            leftScores
                 .sub(leftThresholds)
-                .reinterpretAsInts();
-        IntVector rightGaps =
-            rightScales
-                .mul(
-                    IntVector.fromMemorySegment(INTS, MEMORY, address + VECTOR_BYTES, ORDER)
-                        .sub(rightOffsets)
-                        .convert(VectorOperators.I2F, 0))
-                .mul(factor)
-                .add(base)
-                .sub(rightThresholds)
-                .reinterpretAsInts();
-        int bits = leftGaps.min(rightGaps).reduceLanes(VectorOperators.MIN);
-        gapBits[row] = left == 0 ? bits : Math.min(bits, gapBits[row]);
+                .reinterpretAsInts()
+                .min(rightScores.sub(rightThresholds).reinterpretAsInts())
+                .reduceLanes(VectorOperators.MIN);
+        gapBits[fromIndex + row] = left == 0 ? bits : Math.min(bits, gapBits[fromIndex + row]);
       }
     }
+    long negativeRows = 0;
+    for (int row = 0; row < rowCount; row += LANES) {
+      negativeRows |= IntVector.fromArray(INTS, gapBits, fromIndex + row).lt(0).toLong() << row;
+    }
+    return negativeRows & ((1L << rowCount) - 1);
   }
 
   /**
@@ -140,33 +97,34 @@ final class VectorScores {
       int fromIndex,
       int[] rows,
       int count) {
-    float[] terms = centroids.terms;
+
     float referenceError = REFERENCE_MARGIN * panel.maxNorm * panel.maxNorm;
     for (int column = 0; column < WIDTH; column += LANES) {
-      IntVector offsets = IntVector.fromArray(INTS, panel.offsets, column);
+      FloatVector offsets = FloatVector.fromArray(FLOATS, panel.offsets, column);
       FloatVector scales = FloatVector.fromArray(FLOATS, panel.scales, column);
       FloatVector thresholds = FloatVector.fromArray(FLOATS, batch.thresholds, column);
+      FloatVector residuals = FloatVector.fromArray(FLOATS, panel.residuals, column).mul(2);
+      FloatVector norms = FloatVector.fromArray(FLOATS, panel.norms, column).mul(2);
       long address = batch.productAddress + (long) column * Integer.BYTES;
       for (int index = 0; index < count; index++) {
         int centroid = batch.selected[fromIndex + rows[index]];
-        int term = centroid * TERM_COUNT;
-        float doubleNorm = terms[term + DOUBLE_NORM];
-        float error =
-            panel.maxResidual * doubleNorm + panel.maxNorm * terms[term + DOUBLE_RESIDUAL];
-        FloatVector lower =
+        float norm = centroids.norms[centroid];
+        FloatVector errors = residuals.mul(norm).add(norms.mul(centroids.residuals[centroid]));
+        FloatVector scores =
             scales
                 .mul(
                     IntVector.fromMemorySegment(
                             INTS, MEMORY, address + rows[index] * ROW_BYTES, ORDER)
-                        .sub(offsets)
                         .convert(VectorOperators.I2F, 0))
-                .mul(terms[term + FACTOR])
-                .add(terms[term + SQUARED_NORM] - error);
+                .add(offsets)
+                .mul(centroids.factors[centroid])
+                .add(centroids.squaredNorms[centroid]);
         FloatVector upper =
-            lower.add(
-                2 * error + centroids.roundingMargin * doubleNorm * doubleNorm + referenceError);
+            scores.add(errors).add(4 * centroids.roundingMargin * norm * norm + referenceError);
         thresholds = upper.blend(thresholds, upper.compare(VectorOperators.GT, thresholds));
-        lower.intoArray(batch.candidateScores, (batch.candidateCount + index) * WIDTH + column);
+        scores
+            .sub(errors)
+            .intoArray(batch.candidateScores, (batch.candidateCount + index) * WIDTH + column);
         batch.candidates[batch.candidateCount + index] = centroid;
       }
       thresholds.intoArray(batch.thresholds, column);

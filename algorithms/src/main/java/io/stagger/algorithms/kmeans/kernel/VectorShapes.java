@@ -34,10 +34,17 @@ final class VectorShapes {
   /** NEON has no intrinsic for compress. */
   static final boolean HAS_COMPRESS = LANES >= 8;
 
+  /** Without the instruction, the Vector API emulates it hundreds of times more slowly. */
+  static final boolean HAS_FMA = LANES >= 8 || "aarch64".equals(System.getProperty("os.arch"));
+
   /** All native memory. As a constant, it costs an access almost no checks. */
   @SuppressWarnings("restricted")
   static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
+  /** Changes no address, but proves to the compiler that it is within {@link #MEMORY}. */
+  static final long ADDRESS_MASK = -1L >>> 2;
+
+  static final int VECTOR_BYTES = LANES * Integer.BYTES;
   static final ByteOrder ORDER = ByteOrder.nativeOrder();
 
   /** Adding this rounds a small number to the nearest integer, in the low mantissa bits. */

@@ -16,6 +16,7 @@ final class NearestCentroids {
   private final DistanceEstimator estimator;
   private final float[] points;
   private final float[] distances = new float[WIDTH];
+  private final int[] ambiguousRows = new int[WIDTH];
 
   NearestCentroids(DistanceEstimator estimator) {
     this.estimator = estimator;
@@ -29,6 +30,11 @@ final class NearestCentroids {
   int chooseLabels(
       ScoreBatch batch, Centroids centroids, PointRows rows, int[] order, int firstIndex) {
     int ambiguousColumns = batch.findAmbiguousColumns();
+    int rowCount = 0;
+    for (int mask = ambiguousColumns; mask != 0; mask &= mask - 1) {
+      ambiguousRows[rowCount++] = order[firstIndex + Integer.numberOfTrailingZeros(mask)];
+    }
+    rows.prefetchRows(ambiguousRows, rowCount);
     for (int mask = ambiguousColumns; mask != 0; mask &= mask - 1) {
       int column = Integer.numberOfTrailingZeros(mask);
       rows.copyRow(order[firstIndex + column], points, column * estimator.dimensionCount());

@@ -148,11 +148,23 @@ public final class PartitionSearch {
         return;
       }
       drifts = new float[PanelBounds.getPaddedCount(centroidCount)];
-      if (pruning == Pruning.SORTED && hasLabels && !isSorted && centroidCount > 2 * WIDTH) {
-        RowOrder.sortRows(rows, labels, index.centroids, context, order);
-        isSorted = true;
-        hasPanels = false;
+      if (pruning != Pruning.OFF && !isSorted && centroidCount > 4 * WIDTH) {
+        isSorted = sortRows(pruning);
+        hasPanels &= !isSorted;
       }
+    }
+
+    /** Returns whether it could sort. */
+    private boolean sortRows(Pruning pruning) {
+      if (rows.getDimensionCount() <= RowOrder.MAX_TILED_DIMENSION_COUNT) {
+        RowOrder.sortByPosition(rows, order);
+        return true;
+      }
+      if (pruning == Pruning.SORTED && hasLabels) {
+        RowOrder.sortByScore(rows, labels, index.centroids, context, order);
+        return true;
+      }
+      return false;
     }
 
     private void findBounds() {
