@@ -16,6 +16,8 @@ import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
 import io.stagger.api.result.ResultPart;
 import io.stagger.generator.points.PointShape;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -65,6 +67,24 @@ class KMeansTest {
     var dataset = new PointDataset(200_000, 768, new ExponentRange(-60, 0));
     var job = new KMeans().createJob(createSeededParameters(2000, 30, 0), dataset);
     assertThat(Math.ceilDiv(job.estimateModelMemoryBytes(), 1 << 20)).isEqualTo(404);
+  }
+
+  @Test
+  void decodesModelOfFormatVersion1() {
+    // The version, the kind, the centroids, their order, the initial centroids and the round's
+    // scalars.
+    ByteBuffer encoded = ByteBuffer.allocate(56).order(ByteOrder.LITTLE_ENDIAN);
+    encoded.putInt(1).putInt(1).putInt(2).putFloat(1).putFloat(7).putInt(1).putInt(0);
+    encoded.putInt(2).putFloat(0).putFloat(9).putInt(3).putInt(0).putDouble(0.5);
+    KMeansJob job =
+        (KMeansJob) new KMeans().createJob(createSeededParameters(2, 30, 0), LINE.getDataset());
+
+    KMeansModel.Lloyd model = (KMeansModel.Lloyd) job.decodeModel(encoded.flip());
+
+    assertThat(model.centroids().getValues()).containsExactly(1, 7);
+    assertThat(model.initialCentroids().getValues()).containsExactly(0, 9);
+    assertThat(model.updateCount()).isEqualTo(3);
+    assertThat(model.centroidShift()).isEqualTo(0.5);
   }
 
   @Test

@@ -22,8 +22,8 @@ import picocli.CommandLine.Mixin;
 public final class KernelRooflineCommand implements Runnable {
   private static final int PASS_COUNT = 3;
 
-  /** Packed scores do three multiply-adds in the 64 bits in which float32 does two. */
-  private static final double PACKED_SPEEDUP = 1.5;
+  /** VNNI does four multiply-adds in the 32 bits in which float32 does one. */
+  private static final double INT8_SPEEDUP = 4;
 
   @Mixin GeneratedPoints points = new GeneratedPoints();
 
@@ -64,7 +64,7 @@ public final class KernelRooflineCommand implements Runnable {
         "Per thread, with %d running. A map counts as 2kd flop a point.%n", threadCount);
     double share = printRates("unpruned map", kernelRates) / printRates("FMA peak", peakRates);
     System.out.printf("%.1f%% of the FMA peak%n", 100 * share);
-    System.out.printf("%.1f%% of the limit for packed scores%n", 100 * share / PACKED_SPEEDUP);
+    System.out.printf("%.1f%% of the limit for int8%n", 100 * share / INT8_SPEEDUP);
   }
 
   /** Runs {@code task}, which returns its flop count, on each thread. Returns their GFLOP/s. */

@@ -27,7 +27,7 @@ public enum Workload {
   KMEANS_PARQUET(InputKind.POINTS),
   /** Has so many splits that a slow reader hands over its unread points. */
   KMEANS_SMALL_SPLITS(InputKind.POINTS),
-  /** Has enough dimensions and drift for panel bounds. The other workloads use row bounds. */
+  /** Has enough dimensions and clusters for int8 screening and sorted panels. */
   KMEANS_PANEL_BOUNDS(InputKind.POINTS),
   KMEANS_COSINE(InputKind.POINTS),
   /** Text rows with string ids, which the labels must keep. */

@@ -1,5 +1,5 @@
 /**
- * Each round's centroids, their groups, their drift and their encoding for the scorers. Uses {@code
- * kernel}.
+ * Centroids and points under a metric, and the reference rule for their distances. Uses only the
+ * API.
  */
 package io.stagger.algorithms.kmeans.centroids;

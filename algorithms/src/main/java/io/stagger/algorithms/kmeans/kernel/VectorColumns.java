@@ -15,22 +15,27 @@ final class VectorColumns {
 
   private VectorColumns() {}
 
-  /** Also flips signs, so that {@link #rotatePairs} does not concentrate a constant vector. */
   static void centerColumns(
       float[] coordinates, float scale, float[] origin, float[] squaredNorms) {
     for (int column = 0; column < WIDTH; column += LANES) {
       FloatVector squares = FloatVector.zero(FLOATS);
       for (int dimension = 0; dimension < origin.length; dimension++) {
         int index = dimension * WIDTH + column;
-        float sign = (float) (((SIGN_BITS >>> (dimension % 61)) & 2) - 1);
+
         FloatVector centered =
-            FloatVector.fromArray(FLOATS, coordinates, index)
-                .mul(sign * scale)
-                .sub(sign * origin[dimension]);
+            FloatVector.fromArray(FLOATS, coordinates, index).mul(scale).sub(origin[dimension]);
         centered.intoArray(coordinates, index);
         squares = centered.mul(centered).add(squares);
       }
       squares.intoArray(squaredNorms, column);
+    }
+  }
+
+  /** Keeps a Hadamard transform from concentrating a regular vector, such as its own output. */
+  static void flipSigns(float[] coordinates) {
+    for (int index = 0; index < coordinates.length; index += LANES) {
+      float sign = (float) (((SIGN_BITS >>> (index / WIDTH % 61)) & 2) - 1);
+      FloatVector.fromArray(FLOATS, coordinates, index).mul(sign).intoArray(coordinates, index);
     }
   }
 

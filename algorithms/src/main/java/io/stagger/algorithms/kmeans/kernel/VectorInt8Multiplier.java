@@ -59,6 +59,7 @@ final class VectorInt8Multiplier implements Multiplier {
     int blockLength = Integer.highestOneBit(dimensionCount) * WIDTH;
     int lastOffset = dimensionCount * WIDTH - blockLength;
     for (int offset = 0; offset <= lastOffset; offset += Math.max(1, lastOffset)) {
+      VectorColumns.flipSigns(source.coordinates);
       for (int length = WIDTH; length < blockLength; length *= 2) {
         VectorColumns.rotatePairs(source.coordinates, offset, blockLength, length);
       }

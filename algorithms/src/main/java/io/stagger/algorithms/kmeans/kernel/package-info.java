@@ -1,2 +1,2 @@
-/** The inner loops of k-means over plain arrays, with and without SIMD. Uses {@code encoding}. */
+/** The SIMD loops of k-means, their error bounds, and the binding of oneDNN. Uses only the JDK. */
 package io.stagger.algorithms.kmeans.kernel;

@@ -1,5 +1,2 @@
-/**
- * The exact nearest-centroid search, and the two kinds of bounds that prune it. Uses {@code
- * centroids}, {@code kernel} and {@code encoding}.
- */
+/** The exact nearest-centroid search and its caches. Uses {@code centroids} and {@code kernel}. */
 package io.stagger.algorithms.kmeans.search;

@@ -1,0 +1,92 @@
+package io.stagger.algorithms.kmeans.kernel;
+
+import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ScoreBatchTest {
+  @Test
+  @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+  void usesInt8OnSupportedPlatform() {
+    assertThat(Multiplier.createFastest(128)).isInstanceOf(VectorInt8Multiplier.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 8, 9, 37, 64, 127, 128, 129, 768, 16_383})
+  void boundsEncloseEveryScoreAndStayNarrowWithHeavyDimensions(int dimensionCount) {
+    Random random = new Random(dimensionCount);
+    float[] points = sampleRows(dimensionCount, random);
+    float[] centroids = sampleRows(dimensionCount, random);
+    List<Multiplier> multipliers = new ArrayList<>(List.of(Multiplier.createFloat(dimensionCount)));
+    for (int maxDigit = Int8SelfTest.MAX_ROW_DIGIT; maxDigit >= 63; maxDigit /= 2) {
+      multipliers.add(new VectorInt8Multiplier(dimensionCount, maxDigit));
+    }
+
+    for (Multiplier multiplier : multipliers) {
+      Panel panel = new Panel(multiplier);
+      ScoreBatch batch = screenAllPairs(points, centroids, multiplier, panel);
+      for (int column = 0; column < WIDTH; column++) {
+        double minScore = Double.POSITIVE_INFINITY;
+        for (int centroid = 0; centroid < WIDTH; centroid++) {
+          double score = computeScore(points, column, centroids, centroid);
+          double maxError = 0.15 * panel.maxNorm * panel.maxNorm;
+          assertThat((double) batch.candidateScores[centroid * WIDTH + column])
+              .isBetween(score - maxError, score);
+          minScore = Math.min(minScore, score);
+        }
+        assertThat((double) batch.thresholds[column]).isGreaterThan(minScore);
+      }
+    }
+  }
+
+  /** Each centroid is the label of one column, and so a candidate. */
+  private static ScoreBatch screenAllPairs(
+      float[] points, float[] centroids, Multiplier multiplier, Panel panel) {
+    int dimensionCount = points.length / WIDTH;
+    PanelEncoder encoder = new PanelEncoder(1, new float[dimensionCount]);
+    for (int column = 0; column < WIDTH; column++) {
+      encoder.setColumn(column, points, column * dimensionCount);
+    }
+    encoder.encodePanel(multiplier, false, panel);
+    PanelBounds bounds = new PanelBounds(WIDTH);
+    bounds.clearBounds(WIDTH, 1);
+    ScoreBatch batch = new ScoreBatch(WIDTH, dimensionCount);
+    Arrays.setAll(batch.labels, column -> column);
+    batch.screenPanel(
+        panel,
+        new EncodedCentroids(centroids, WIDTH, multiplier, encoder),
+        IntStream.range(0, WIDTH).toArray(),
+        bounds,
+        new float[WIDTH]);
+    return batch;
+  }
+
+  private static float[] sampleRows(int dimensionCount, Random random) {
+    float[] values = new float[WIDTH * dimensionCount];
+    for (int index = 0; index < values.length; index++) {
+      double deviation = index % dimensionCount == 0 ? Math.sqrt(dimensionCount) : 1;
+      values[index] = (float) random.nextGaussian(0, deviation);
+    }
+    return values;
+  }
+
+  private static double computeScore(float[] points, int row, float[] centroids, int centroid) {
+    int length = points.length / WIDTH;
+    double score = 0;
+    for (int dimension = 0; dimension < length; dimension++) {
+      double value = centroids[centroid * length + dimension];
+      score += value * (value - 2.0 * points[row * length + dimension]);
+    }
+    return score;
+  }
+}
