@@ -45,8 +45,8 @@ train_and_assemble() {
   wait
   # Profiles would only make the client compile code that it hardly runs.
   (worker_aot_option=@$work_directory/worker.options run_java -XX:AOTMode=record \
-    -XX:AOTConfiguration="$work_directory/coordinator.conf" -XX:TieredStopAtLevel=1 \
-    -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining \
+    -XX:AOTConfiguration="$work_directory/coordinator.conf" "@$STAGGER_HOME/bin/lib/client.options" \
+    -XX:-AOTRecordTraining \
     -cp "$cli_jar" io.stagger.cli.StartupTraining "$work_directory") || return
   assemble_cache coordinator &
   assemble_cache worker "$worker_options" "@$work_directory/worker.options" && wait $! &&

@@ -28,6 +28,14 @@ final class WorkerOptions extends NamedOptions {
   @Nullable String memory;
 
   @Option(
+      names = "--warm-up",
+      arity = "1",
+      paramLabel = "true|false",
+      description =
+          "Whether a new node runs small private jobs until its first real one, which is then faster. Default: if each worker has a core and 1.5 GiB.")
+  @Nullable Boolean warmsUp;
+
+  @Option(
       names = "--host",
       paramLabel = "HOST",
       description =

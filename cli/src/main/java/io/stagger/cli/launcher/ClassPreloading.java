@@ -6,6 +6,7 @@ import io.netty.handler.ssl.OpenSsl;
 import io.stagger.client.ClientConfig;
 import io.stagger.client.model.ClusterStatus;
 import io.stagger.client.model.CoordinatorStatus;
+import io.stagger.client.model.ExportSubmission;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
 import io.stagger.client.model.Json;
@@ -40,6 +41,7 @@ public final class ClassPreloading {
                 CoordinatorStatus.class,
                 ClusterStatus.class,
                 JobSubmission.class,
+                ExportSubmission.class,
                 JobStatus.class)));
 
     startTask(() -> MethodHandles.lookup().ensureInitialized(SystemCalls.class));

@@ -28,6 +28,10 @@ public record Node(String id, Role role, int index, Path directory) {
     return directory.resolve("node.log");
   }
 
+  Path getWarmUpDirectory() {
+    return directory.resolve("warm-up");
+  }
+
   Path getPidFile() {
     return directory.resolve("pid");
   }

@@ -1,6 +1,7 @@
 package io.stagger.cli.launcher;
 
 import io.stagger.cli.logging.LogConfiguration;
+import io.stagger.cli.warmup.ResidentMemory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -43,6 +44,7 @@ final class NodeCommandLine {
             toOptionFileArgument("jvm.options"),
             "-D" + LogConfiguration.LEVEL_PROPERTY + "=info",
             "-D" + LogConfiguration.FILE_PROPERTY + "=" + node.getLogFile(),
+            "-D" + NodeMain.WARM_UP_PROPERTY + "=" + settings.isWarmUpEnabled(),
             "-D" + NodeMain.ATTACHED_PROPERTY + "=" + attached));
     // bin/lib/aot.sh sets these properties.
     command.add(
@@ -100,7 +102,11 @@ final class NodeCommandLine {
       command.addAll(List.of("-Xms" + initialMib + "m", "-Xmn" + youngMib + "m"));
 
       command.add("-XX:+UseTransparentHugePages");
-      builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+      String poolTunables =
+          settings.isWarmUpEnabled()
+              ? ":" + ResidentMemory.formatTunables(settings.getNativePoolBytes())
+              : "";
+      builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1" + poolTunables);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.stagger.cli.launcher;
 
+import io.stagger.cli.warmup.WarmUp;
+import io.stagger.client.ClientConfig;
+import io.stagger.client.StaggerClient;
 import io.stagger.coordinator.server.CoordinatorAddress;
 import io.stagger.coordinator.server.CoordinatorConfig;
 import io.stagger.coordinator.server.CoordinatorServer;
@@ -18,7 +21,9 @@ public final class NodeMain {
   /** Makes the process end when the launcher closes its standard input, or dies. */
   static final String ATTACHED_PROPERTY = "stagger.attached";
 
+  // Settings whose defaults depend on the whole machine, which only the launcher sees.
   static final String MEMORY_PROPERTY = "stagger.workerMemory";
+  static final String WARM_UP_PROPERTY = "stagger.warmUp";
 
   // The rest is for the garbage collector, network buffers and blocks in transit.
   private static final double JOB_MEMORY_FRACTION = 0.8;
@@ -41,7 +46,11 @@ public final class NodeMain {
               nodeDirectory.getFileName().toString(),
               Node.Role.valueOf(arguments[0]),
               Integer.parseInt(arguments[1]));
-      Settings settings = cluster.readSettings(node);
+      Settings settings =
+          cluster
+              .readSettings(node)
+              .withOverrides(
+                  Map.of("warm-up", Boolean.toString(Boolean.getBoolean(WARM_UP_PROPERTY))));
       switch (node.role()) {
         case COORDINATOR -> runCoordinator(cluster, node, settings);
         case WORKER ->
@@ -60,8 +69,12 @@ public final class NodeMain {
   /** Runs a coordinator until the process ends. */
   public static void runCoordinator(ClusterDirectory cluster, Node node, Settings settings)
       throws IOException, InterruptedException {
-    CoordinatorServer.start(createCoordinatorConfig(cluster, node, settings), true)
-        .awaitTermination();
+    var server = CoordinatorServer.start(createCoordinatorConfig(cluster, node, settings));
+    if (settings.isWarmUpEnabled()) {
+      new WarmUp(node.getWarmUpDirectory())
+          .startOnCoordinator(() -> new StaggerClient(ClientConfig.read(cluster.path())));
+    }
+    server.awaitTermination();
   }
 
   static CoordinatorConfig createCoordinatorConfig(
@@ -81,32 +94,34 @@ public final class NodeMain {
   /** Runs a worker until the process ends. */
   public static void runWorker(ClusterDirectory cluster, Node node, Settings settings)
       throws IOException, InterruptedException {
-    try (var _ = startWorker(cluster, node, settings)) {
+    var warmUp = new WarmUp(node.getWarmUpDirectory());
+    try (var _ = WorkerServer.start(createWorkerConfig(cluster, node, settings), warmUp::cancel)) {
+      if (settings.isWarmUpEnabled()) {
+        warmUp.startOnWorker(settings.getNativePoolBytes());
+      }
       Thread.currentThread().join();
     }
   }
 
-  private static WorkerServer startWorker(ClusterDirectory cluster, Node node, Settings settings)
-      throws IOException {
+  private static WorkerConfig createWorkerConfig(
+      ClusterDirectory cluster, Node node, Settings settings) throws IOException {
     String host = settings.getHost();
     String bindHost = settings.values().getOrDefault("bind-host", settings.isLocal() ? host : null);
     int port = settings.getWorkerPort(node.index());
-    var config =
-        new WorkerConfig(
-            node.id(),
-            getDataDirectory(node, settings),
-            cluster.getCredentialsDirectory(),
-            bindHost == null ? new InetSocketAddress(port) : new InetSocketAddress(bindHost, port),
-            host,
-            settings.getAdvertisedWorkerPort(node.index()),
-            settings.getCoordinators().stream()
-                .map(peer -> InetSocketAddress.createUnresolved(peer.host(), peer.workerPort()))
-                .toList(),
-            settings.values().getOrDefault("failure-domain", settings.isLocal() ? node.id() : host),
-            settings.getWorkerThreadCount(),
-            (long) (JOB_MEMORY_FRACTION * settings.getWorkerDataBytes()),
-            settings.getList("allowed-root"));
-    return WorkerServer.start(config);
+    return new WorkerConfig(
+        node.id(),
+        getDataDirectory(node, settings),
+        cluster.getCredentialsDirectory(),
+        bindHost == null ? new InetSocketAddress(port) : new InetSocketAddress(bindHost, port),
+        host,
+        settings.getAdvertisedWorkerPort(node.index()),
+        settings.getCoordinators().stream()
+            .map(peer -> InetSocketAddress.createUnresolved(peer.host(), peer.workerPort()))
+            .toList(),
+        settings.values().getOrDefault("failure-domain", settings.isLocal() ? node.id() : host),
+        settings.getWorkerThreadCount(),
+        (long) (JOB_MEMORY_FRACTION * settings.getWorkerDataBytes()),
+        settings.getList("allowed-root"));
   }
 
   private static Path getDataDirectory(Node node, Settings settings) {

@@ -1,6 +1,7 @@
 package io.stagger.cli.launcher;
 
 import io.stagger.api.StaggerException;
+import io.stagger.cli.warmup.ResidentMemory;
 import io.stagger.coordinator.server.CoordinatorAddress;
 import io.stagger.files.FileOperations;
 import java.io.IOException;
@@ -28,6 +29,7 @@ public record Settings(Map<String, String> values) {
   private static final long MIB = 1 << 20;
   private static final long COORDINATOR_RESERVE_BYTES = 512 * MIB;
   private static final long MIN_WORKER_BYTES = 96 * MIB;
+  private static final long MIN_WARM_UP_BYTES = 1536 * MIB;
   private static final long JVM_OVERHEAD_BYTES = 48 * MIB;
   private static final int DEFAULT_WORKER_PORT = 7410;
 
@@ -141,6 +143,10 @@ public record Settings(Map<String, String> values) {
     return getWorkerMemoryBytes() - JVM_OVERHEAD_BYTES;
   }
 
+  long getNativePoolBytes() {
+    return ResidentMemory.computePoolBytes(getWorkerDataBytes(), getWorkerThreadCount());
+  }
+
   long getWorkerMemoryBytes() {
     String text = values.get("worker-memory");
     long byteCount;
@@ -163,6 +169,13 @@ public record Settings(Map<String, String> values) {
               .formatted(getWorkerCount(), byteCount / MIB, MIN_WORKER_BYTES / MIB));
     }
     return byteCount;
+  }
+
+  /** By default, nodes warm up if each worker has a core and the memory for it. */
+  boolean isWarmUpEnabled() {
+    boolean hasResources =
+        getWorkerCount() <= getCpuCount() && getWorkerMemoryBytes() >= MIN_WARM_UP_BYTES;
+    return Boolean.parseBoolean(values.getOrDefault("warm-up", Boolean.toString(hasResources)));
   }
 
   /** Throws if a value is invalid. */

@@ -3,7 +3,9 @@ package io.stagger.cli.launcher;
 import io.stagger.client.StaggerClient;
 import io.stagger.coordinator.server.CoordinatorAddress;
 import io.stagger.coordinator.server.CoordinatorServer;
+import io.stagger.coordinator.server.TransientCoordinator;
 import io.stagger.files.FileOperations;
+import io.stagger.transport.netty.NettyEventLoop;
 import io.stagger.transport.security.ClusterCredentials;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,7 +28,7 @@ public final class TemporaryCluster implements AutoCloseable {
   private final NodeLauncher launcher;
   private final TemporaryDirectory files;
   private @Nullable StaggerClient client;
-  private volatile @Nullable CoordinatorServer embeddedCoordinator;
+  private volatile Runnable closeEmbeddedCoordinator = () -> {};
 
   private TemporaryCluster(int coordinatorCount) throws IOException {
 
@@ -87,24 +89,28 @@ public final class TemporaryCluster implements AutoCloseable {
       boolean embedCoordinator, boolean opensApiPort, Map<String, String> settings)
       throws IOException, InterruptedException {
 
-    directory.updateMachineSettings(settings);
+    // Jobs follow the start at once, which leaves no idle time for a warm-up.
+    directory.updateMachineSettings(
+        new Settings(Map.of("warm-up", "false")).withOverrides(settings).values());
     List<Node> nodes = directory.listNodes();
     List<CoordinatorAddress> addresses = directory.readSettings().getCoordinators();
     List<Node> launched =
         launcher.launchNodes(nodes.subList(embedCoordinator ? 1 : 0, nodes.size()));
-    if (embedCoordinator) {
-      CoordinatorServer.preloadClasses();
-    }
     ClusterCredentials credentials = directory.createCredentials(addresses);
     launcher.sendStartSignal(launched);
 
-    if (embedCoordinator) {
+    if (!opensApiPort) {
+      var coordinator =
+          new TransientCoordinator(
+              addresses.getFirst(), credentials, new NettyEventLoop("coordinator-loop"));
+      closeEmbeddedCoordinator = coordinator::close;
+      client = coordinator.createClient();
+    } else if (embedCoordinator) {
       CoordinatorServer coordinator =
           CoordinatorServer.start(
               NodeMain.createCoordinatorConfig(
-                  directory, nodes.getFirst(), directory.readSettings()),
-              opensApiPort);
-      embeddedCoordinator = coordinator;
+                  directory, nodes.getFirst(), directory.readSettings()));
+      closeEmbeddedCoordinator = coordinator::close;
       client =
           StaggerClient.createEmbedded(
               directory.writeClientConfig(addresses, credentials), coordinator.getEmbeddedApi());
@@ -119,11 +125,8 @@ public final class TemporaryCluster implements AutoCloseable {
    */
   private void stopNodes() throws IOException, InterruptedException, ExecutionException {
     List<Node> nodes = directory.listNodes();
-    CoordinatorServer coordinator = embeddedCoordinator;
     try (ExecutorService executor = Executors.newFixedThreadPool(DELETION_THREAD_COUNT)) {
-      if (coordinator != null) {
-        executor.execute(coordinator::close);
-      }
+      executor.execute(closeEmbeddedCoordinator);
       launcher.stopNodes(nodes);
       List<Future<?>> deletions = new ArrayList<>();
       for (Node node : nodes) {

@@ -8,13 +8,16 @@ import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.OutputStreamAppender;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.RollingPolicyBase;
 import ch.qos.logback.core.rolling.RolloverFailure;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import ch.qos.logback.core.util.Duration;
 import ch.qos.logback.core.util.FileSize;
+import io.stagger.cli.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +54,19 @@ public final class LogConfiguration extends ContextAwareBase implements Configur
     }
   }
 
+  /** Drops the events of the warm-up's private cluster, whose jobs and nodes no user can see. */
+  private static final class WarmUpFilter extends Filter<ILoggingEvent> {
+    @Override
+    public FilterReply decide(ILoggingEvent event) {
+      boolean isPrivate =
+          event.getThreadName().startsWith(WarmUp.THREAD_PREFIX)
+              && event
+                  .getLoggerName()
+                  .matches("io\\.stagger\\.(coordinator|storage|transport|worker)\\..*");
+      return isPrivate ? FilterReply.DENY : FilterReply.NEUTRAL;
+    }
+  }
+
   @Override
   public ExecutionStatus configure(LoggerContext context) {
     Level level = Level.toLevel(System.getProperty(LEVEL_PROPERTY), Level.ERROR);
@@ -74,6 +90,7 @@ public final class LogConfiguration extends ContextAwareBase implements Configur
         file == null ? createConsoleAppender() : createFileAppender(context, file);
     appender.setContext(context);
     appender.setName("log");
+    appender.addFilter(new WarmUpFilter());
     appender.setEncoder(encoder);
     appender.start();
     return appender;

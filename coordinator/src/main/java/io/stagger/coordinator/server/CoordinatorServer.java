@@ -47,8 +47,7 @@ public final class CoordinatorServer implements AutoCloseable {
   private final RatisLog log;
   private final Router router;
 
-  private CoordinatorServer(
-      CoordinatorConfig config, boolean opensApiPort, Deque<AutoCloseable> resources)
+  private CoordinatorServer(CoordinatorConfig config, Deque<AutoCloseable> resources)
       throws IOException {
     this.resources = resources;
     CoordinatorAddress address = config.getLocalAddress();
@@ -92,15 +91,13 @@ public final class CoordinatorServer implements AutoCloseable {
         new LocalCoordinator(
             config.nodeId(), mapByNodeId(config, CoordinatorAddress::toUrl), log::getStatus);
     router = new Router(core.getService(), coordinator);
-    if (opensApiPort) {
-      resources.push(
-          new ApiServer(
-              new InetSocketAddress(config.getBindHost(), address.httpPort()),
-              credentials,
-              coordinator,
-              router));
-      LOG.info("Coordinator {} serves {}", config.nodeId(), address.toUrl());
-    }
+    resources.push(
+        new ApiServer(
+            new InetSocketAddress(config.getBindHost(), address.httpPort()),
+            credentials,
+            coordinator,
+            router));
+    LOG.info("Coordinator {} serves {}", config.nodeId(), address.toUrl());
   }
 
   /**
@@ -113,7 +110,7 @@ public final class CoordinatorServer implements AutoCloseable {
   }
 
   /** Loads, in the background, what {@link #start} would otherwise load last. */
-  public static void preloadClasses() {
+  private static void preloadClasses() {
     Thread.ofPlatform().daemon().name("json-preload").start(CoordinatorServer::preloadJsonCodecs);
     // Ratis registers an MBean unconditionally.
     Thread.ofPlatform()
@@ -122,18 +119,13 @@ public final class CoordinatorServer implements AutoCloseable {
         .start(ManagementFactory::getPlatformMBeanServer);
   }
 
-  /**
-   * Returns once the ports are open. Catching up and elections continue in the background.
-   *
-   * @param opensApiPort false if the only client uses {@link #getEmbeddedApi}
-   */
-  public static CoordinatorServer start(CoordinatorConfig config, boolean opensApiPort)
-      throws IOException {
+  /** Returns once the ports are open. Catching up and elections continue in the background. */
+  public static CoordinatorServer start(CoordinatorConfig config) throws IOException {
     preloadClasses();
     FileOperations.createPrivateDirectories(config.dataDirectory());
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
-      return new CoordinatorServer(config, opensApiPort, resources);
+      return new CoordinatorServer(config, resources);
     } catch (IOException | RuntimeException e) {
       closeResources(resources);
       throw e;

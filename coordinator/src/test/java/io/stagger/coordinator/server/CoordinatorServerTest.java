@@ -48,11 +48,11 @@ class CoordinatorServerTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void clusterWithoutWorkersRefusesJobs(boolean opensApiPort) throws IOException {
-    try (var server = CoordinatorServer.start(createConfig(), opensApiPort)) {
+  void clusterWithoutWorkersRefusesJobs(boolean usesHttp) throws IOException {
+    try (var server = CoordinatorServer.start(createConfig())) {
       ClientConfig config = ClientConfig.read(directory);
       StaggerClient client =
-          opensApiPort
+          usesHttp
               ? new StaggerClient(config)
               : StaggerClient.createEmbedded(config, server.getEmbeddedApi());
       client.waitForWorkers(0, Duration.ofSeconds(60));

@@ -16,8 +16,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
-/** A running worker. Its threads are daemons, and a fatal error halts the process. */
+/** A running worker. Its threads are daemons. */
 public final class WorkerServer implements AutoCloseable {
   /** A smaller heap grows too little for a full collection to pay. */
   private static final long MIN_COMPACTED_HEAP_BYTES = 256 << 20;
@@ -36,23 +38,45 @@ public final class WorkerServer implements AutoCloseable {
   private final ThreadTaskPool blockingPool;
   private final ThreadTaskPool diskPool;
 
-  private WorkerServer(WorkerConfig config) throws IOException {
+  private WorkerServer(
+      WorkerConfig config, String threadPrefix, Function<String, NettyEventLoop> loopFactory)
+      throws IOException {
     disk = FileDisk.open(config.dataDirectory());
-    eventLoop = new NettyEventLoop("event-loop");
-    computePool = new ThreadTaskPool("compute", config.threadCount(), eventLoop);
+    eventLoop = loopFactory.apply(threadPrefix + "event-loop");
+    computePool = new ThreadTaskPool(threadPrefix + "compute", config.threadCount(), eventLoop);
     int ioThreadLimit =
         Math.clamp(config.memoryBytes() / MEMORY_BYTES_PER_IO_THREAD, 2, Integer.MAX_VALUE);
     int blockingThreadCount =
         Math.max(Math.min(MIN_BLOCKING_THREAD_COUNT, ioThreadLimit), config.threadCount());
-    blockingPool = new ThreadTaskPool("blocking", blockingThreadCount, eventLoop);
-    diskPool = new ThreadTaskPool("disk", Math.min(DISK_THREAD_COUNT, ioThreadLimit), eventLoop);
+    blockingPool = new ThreadTaskPool(threadPrefix + "blocking", blockingThreadCount, eventLoop);
+    diskPool =
+        new ThreadTaskPool(
+            threadPrefix + "disk", Math.min(DISK_THREAD_COUNT, ioThreadLimit), eventLoop);
   }
 
-  /** Returns once the worker listens. It joins the cluster after verifying its stored blocks. */
-  public static WorkerServer start(WorkerConfig config) throws IOException {
-    ClusterCredentials credentials = ClusterCredentials.load(config.credentialsDirectory());
-    var server = new WorkerServer(config);
+  /**
+   * Returns once the worker listens. It joins the cluster after verifying its stored blocks. A
+   * fatal error halts the process.
+   *
+   * @param onAssignment runs on the event loop before each stage
+   */
+  public static WorkerServer start(WorkerConfig config, Runnable onAssignment) throws IOException {
+    return bindAndStart(new WorkerServer(config, "", NettyEventLoop::new), config, onAssignment);
+  }
+
+  /** Starts a worker that shares its process, and so passes a fatal error to the caller. */
+  public static WorkerServer startEmbedded(
+      WorkerConfig config, String threadPrefix, Consumer<Throwable> onFatalError)
+      throws IOException {
+    var server =
+        new WorkerServer(config, threadPrefix, name -> new NettyEventLoop(name, onFatalError));
+    return bindAndStart(server, config, () -> {});
+  }
+
+  private static WorkerServer bindAndStart(
+      WorkerServer server, WorkerConfig config, Runnable onAssignment) throws IOException {
     try {
+      ClusterCredentials credentials = ClusterCredentials.load(config.credentialsDirectory());
       NettyNetwork network =
           NettyNetwork.bind(
               server.eventLoop,
@@ -60,7 +84,7 @@ public final class WorkerServer implements AutoCloseable {
               config.bindAddress(),
               config.advertisedHost(),
               config.advertisedPort());
-      server.eventLoop.execute(() -> server.startNode(config, network));
+      server.eventLoop.execute(() -> server.startNode(config, network, onAssignment));
       return server;
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -93,7 +117,7 @@ public final class WorkerServer implements AutoCloseable {
     }
   }
 
-  private void startNode(WorkerConfig config, NettyNetwork network) {
+  private void startNode(WorkerConfig config, NettyNetwork network, Runnable onAssignment) {
     var random = new SplittableRandom(network.getLocalPeer().incarnation());
     var store = new ReplicatedBlockStore(eventLoop, diskPool, network, disk, random.split());
     var environment =
@@ -120,7 +144,10 @@ public final class WorkerServer implements AutoCloseable {
     new WorkerNode(
             environment,
             settings,
-            StageFactory::createStage,
+            context -> {
+              onAssignment.run();
+              return StageFactory.createStage(context);
+            },
             cause -> {
               throw new IllegalStateException(
                   "Worker " + config.nodeId() + " cannot continue: " + cause.getMessage(), cause);

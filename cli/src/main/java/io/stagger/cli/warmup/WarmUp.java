@@ -1,0 +1,176 @@
+package io.stagger.cli.warmup;
+
+import io.stagger.api.StaggerException;
+import io.stagger.client.JobInput;
+import io.stagger.client.JobOutput;
+import io.stagger.client.StaggerClient;
+import io.stagger.client.model.ErrorDetail;
+import io.stagger.client.model.JobStatus;
+import io.stagger.files.FileOperations;
+import io.stagger.generator.graph.GraphShape;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs small nightlies on a {@link PrivateCluster} until a real job arrives. On one core, loading
+ * and compiling would otherwise compete with that job; see journal/warm-up.md.
+ */
+public final class WarmUp {
+  /** Starts the names of the private cluster's threads. */
+  public static final String THREAD_PREFIX = "warm-up-";
+
+  private static final int NIGHT_COUNT = 3;
+  private static final List<SyntheticJob> WORKER_JOBS =
+      List.of(
+          new SyntheticJob.PageRank(GraphShape.HASHED, 2_000_000),
+          new SyntheticJob.KMeans(100_000, 128, 1000),
+          new SyntheticJob.PageRank(GraphShape.WEB, 2_000_000));
+
+  /** A coordinator's work does not depend on the size of the input. */
+  static final List<SyntheticJob> COORDINATOR_JOBS =
+      List.of(
+          new SyntheticJob.PageRank(GraphShape.WEB, 10_000), new SyntheticJob.KMeans(1000, 8, 10));
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+  /** Leaves the cores to the start of the cluster, and to a job that follows it at once. */
+  private static final Duration START_DELAY = Duration.ofSeconds(5);
+
+  /** Lets cancelled tasks end: an interrupt could fail an initializer that real jobs need too. */
+  private static final Duration DRAIN_DELAY = Duration.ofSeconds(3);
+
+  private final Path directory;
+  private volatile boolean cancelled;
+  private int completedJobCount;
+
+  /** The {@code directory} is deleted before and after use. */
+  public WarmUp(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Starts a worker's warm-up in the background. The worker must {@link #cancel} it. */
+  public void startOnWorker(long poolBytes) {
+    startAfterDelay(() -> {
+      ResidentMemory.touchNativePool(poolBytes, () -> cancelled);
+      ResidentMemory.touchHeap(() -> cancelled);
+      runNights(WORKER_JOBS, NIGHT_COUNT);
+    });
+  }
+
+  /**
+   * Starts a coordinator's warm-up in the background. It watches for real jobs through {@code
+   * clients}, whose requests also warm up the API server.
+   */
+  public void startOnCoordinator(Supplier<StaggerClient> clients) {
+    startAfterDelay(() -> cancelOnRealJob(clients));
+    startAfterDelay(() -> runNights(COORDINATOR_JOBS, NIGHT_COUNT));
+  }
+
+  /** Ends the warm-up for good, at its next progress report. */
+  public void cancel() {
+    cancelled = true;
+  }
+
+  /** Returns the number of completed jobs. A failure is logged. */
+  int runNights(List<SyntheticJob> jobs, int nightCount) {
+    collectGarbage();
+    try (AutoCloseable _ = () -> FileOperations.deleteTree(directory)) {
+      FileOperations.deleteTree(directory);
+      if (!cancelled) {
+        runOnPrivateCluster(jobs, nightCount);
+      }
+      LOG.info(
+          "The warm-up has ended after {} of {} jobs", completedJobCount, nightCount * jobs.size());
+    } catch (Exception e) {
+      reportFailure(e);
+    }
+    collectGarbage();
+    cancel();
+    return completedJobCount;
+  }
+
+  private static void startAfterDelay(Runnable task) {
+    Executor executor = Thread.ofPlatform().daemon().name("warm-up")::start;
+    CompletableFuture.delayedExecutor(START_DELAY.toMillis(), TimeUnit.MILLISECONDS, executor)
+        .execute(task);
+  }
+
+  private void collectGarbage() {
+    if (!cancelled) {
+      System.gc();
+    }
+  }
+
+  private void cancelOnRealJob(Supplier<StaggerClient> clients) {
+    try {
+      StaggerClient client = clients.get();
+      while (!cancelled && client.listJobs().stream().allMatch(job -> job.state().hasEnded())) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+    } catch (StaggerException | InterruptedException e) {
+      LOG.info("The warm-up cannot tell whether the cluster is idle: {}", e.getMessage());
+    }
+    cancel();
+  }
+
+  private void runOnPrivateCluster(List<SyntheticJob> jobs, int nightCount)
+      throws IOException, InterruptedException {
+    FileOperations.createPrivateDirectories(directory);
+    try (var cluster = new PrivateCluster()) {
+      StaggerClient client = cluster.startNodes(directory, this::reportFailure);
+      for (int index = 0; index < nightCount * jobs.size(); index++) {
+        SyntheticJob job = jobs.get(index % jobs.size());
+        Path input = directory.resolve("input-" + index % jobs.size());
+        for (int part = 0;
+            index < jobs.size() && part < SyntheticJob.PART_COUNT && !cancelled;
+            part++) {
+          job.writeInputPart(input, part);
+        }
+        if (!cancelled) {
+          runJob(client, job, input);
+        }
+      }
+      if (cancelled) {
+        Thread.sleep(DRAIN_DELAY);
+      }
+    }
+  }
+
+  private void runJob(StaggerClient client, SyntheticJob job, Path input) {
+    JobStatus status =
+        client.runJob(
+            job.createRequest()
+                .setInput(JobInput.of(input.toString()))
+                .setDeadline(Duration.ofMinutes(5)),
+            progress -> {
+              if (cancelled && !progress.state().hasEnded()) {
+                client.cancelJob(progress.id());
+              }
+            });
+    if (cancelled) {
+      return;
+    }
+    ErrorDetail error = status.error();
+    if (error != null) {
+      throw error.toException();
+    }
+    client.exportResult(status.id(), JobOutput.of(directory.resolve(status.id()).toString()));
+    client.deleteJob(status.id());
+    completedJobCount++;
+    LOG.info("The warm-up job {} took {} s", job, status.seconds().total());
+  }
+
+  private void reportFailure(Throwable cause) {
+    cancel();
+    LOG.warn("The warm-up has failed, so the first job may be slower", cause);
+  }
+}
