@@ -17,9 +17,9 @@ class ResultDigestTest {
 
   @Test
   void estimatesTheL1DistanceOfDifferentlyDividedRanks() throws IOException {
-    RankSketch expected = digestRanks(1, 0);
-    assertThat(digestRanks(7, 0).estimateL1Distance(expected)).isLessThan(1e-13);
-    RankSketch actual = digestRanks(7, 1e-9);
+    RankSketch expected = digestRanks(1, 0).sumRanks();
+    assertThat(digestRanks(7, 0).sumRanks().estimateL1Distance(expected)).isLessThan(1e-13);
+    RankSketch actual = digestRanks(7, 1e-9).sumRanks();
     assertThat(actual.idChecksum()).isEqualTo(expected.idChecksum());
     assertThat(actual.estimateL1Distance(expected)).isBetween(0.6e-6, 1.5e-6);
   }
@@ -35,7 +35,23 @@ class ResultDigestTest {
         .isNotEqualTo(ResultDigest.readDirectory(directory.resolve("swapped")).sumArrays());
   }
 
-  private RankSketch digestRanks(int partCount, double error) throws IOException {
+  @Test
+  void reportsDistantRanksMissingPartsAndDifferentLabels() throws IOException {
+    ResultDigest expected = digestRanks(1, 0);
+    assertThat(digestRanks(7, 1e-10).findMismatch(expected)).isEmpty();
+    assertThat(digestRanks(7, 1e-8).findMismatch(expected).orElseThrow()).contains("L1");
+    ResultDigest incomplete = digestRanks(7, 0);
+    incomplete.rankParts().remove("ranks/part-3");
+    assertThat(incomplete.findMismatch(expected).orElseThrow()).contains("857 ids");
+    assertThat(ResultDigest.EMPTY.findMismatch(ResultDigest.EMPTY)).isPresent();
+    writeLabels("first/labels.npy", 1, 2);
+    writeLabels("second/labels.npy", 2, 1);
+    ResultDigest labels = ResultDigest.readDirectory(directory.resolve("first"));
+    assertThat(ResultDigest.readDirectory(directory.resolve("second")).findMismatch(labels))
+        .isPresent();
+  }
+
+  private ResultDigest digestRanks(int partCount, double error) throws IOException {
     Path output = Files.createTempDirectory(directory, "output");
     Path ranks = Files.createDirectory(output.resolve("ranks"));
     for (int id = 0; id < 1000; id++) {
@@ -45,7 +61,7 @@ class ResultDigestTest {
           StandardOpenOption.CREATE,
           StandardOpenOption.APPEND);
     }
-    return ResultDigest.readDirectory(output).sumRanks();
+    return ResultDigest.readDirectory(output);
   }
 
   private void writeLabels(String name, int... labels) throws IOException {
