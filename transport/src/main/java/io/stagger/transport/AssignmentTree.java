@@ -12,20 +12,24 @@ import java.util.List;
  */
 public final class AssignmentTree {
   private static final int MIN_FAN_OUT = 4;
-  private static final int BYTES_PER_SENDER = 2 << 20;
+  private static final int BYTES_PER_SENDER = 1 << 20;
 
   private AssignmentTree() {}
 
-  /** Sends the encoded {@code assignment} to the members with indexes in [start, end). */
-  public static void distribute(
-      Network network, List<WorkerInfo> members, ByteBuffer assignment, int start, int end) {
+  /** Sends the encoded {@code assignment} to {@code members}. */
+  public static void distribute(Network network, List<WorkerInfo> members, ByteBuffer assignment) {
     int fanOut = Math.max(MIN_FAN_OUT, BYTES_PER_SENDER / assignment.remaining());
-    int subtreeSize = Math.ceilDiv(end - start, fanOut);
-    for (int root = start; root < end; root += subtreeSize) {
-      AssignmentDelivery.Builder delivery =
-          AssignmentDelivery.newBuilder()
-              .setForwardStart(root + 1)
-              .setForwardEnd(Math.min(end, root + subtreeSize));
+    int subtreeSize = Math.ceilDiv(members.size(), fanOut);
+    for (int root = 0; root < members.size(); root += subtreeSize) {
+      AssignmentDelivery.Builder delivery = AssignmentDelivery.newBuilder();
+      for (WorkerInfo member :
+          members.subList(root + 1, Math.min(members.size(), root + subtreeSize))) {
+        delivery.addDescendants(
+            WorkerInfo.newBuilder()
+                .setHost(member.getHost())
+                .setPort(member.getPort())
+                .setIncarnation(member.getIncarnation()));
+      }
       byte[] header = LeaderMessage.newBuilder().setAssignment(delivery).build().toByteArray();
       network.send(Peer.of(members.get(root)), Service.CONTROL, header, assignment);
     }

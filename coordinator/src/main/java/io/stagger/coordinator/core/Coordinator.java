@@ -78,7 +78,7 @@ public final class Coordinator implements ReplicatedLog.StateMachine {
     try {
       EntryReply reply = new EntryApplier(state).applyEntry(LogEntry.parseFrom(entry));
       if (leader != null) {
-        leader.requestReconcile();
+        leader.onEntryApplied();
       }
       return reply.toByteArray();
     } catch (InvalidProtocolBufferException e) {

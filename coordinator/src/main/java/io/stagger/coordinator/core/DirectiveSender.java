@@ -6,6 +6,7 @@ import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.AssignmentTree;
+import io.stagger.transport.DeflatedMessages;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.ActiveAttempt;
 import io.stagger.transport.proto.AttemptReport;
@@ -166,11 +167,11 @@ final class DirectiveSender {
 
   private void sendAssignment(PublishedAttempt attempt, int start, int end) {
     List<WorkerInfo> members = attempt.stage().getAssignment().getMembersList();
-    AssignmentTree.distribute(term.getNetwork(), members, attempt.assignment(), start, end);
+    AssignmentTree.distribute(term.getNetwork(), members.subList(start, end), attempt.assignment());
   }
 
   private PublishedAttempt indexAttempt(JobStage stage) {
-    ByteBuffer assignment = ByteBuffer.wrap(stage.getAssignment().toByteArray());
+    ByteBuffer assignment = DeflatedMessages.encodeMessage(stage.getAssignment());
     return new PublishedAttempt(
         stage, indexLiveMembers(stage), assignment, term.getLoop().nanoTime());
   }

@@ -37,6 +37,7 @@ final class Leader {
   private final ViewBuilder views;
   private final ConditionWaiters waiters;
   private boolean reconcileRequested;
+  private boolean hasUnreconciledEntry;
   private boolean stopped;
 
   Leader(Term term, BlockClient blockClient, RandomGenerator random, CoordinatorSettings settings) {
@@ -154,16 +155,30 @@ final class Leader {
   }
 
   /** Schedules one reconciliation for a burst of events. The delay grows with its cost. */
-  void requestReconcile() {
+  private void requestReconcile() {
     if (!reconcileRequested) {
       reconcileRequested = true;
       int workerCount = term.getState().getWorkers().listWorkers().size();
-      term.getLoop().schedule(Duration.ofNanos(10_000L * workerCount), this::reconcile);
+      term.getLoop()
+          .schedule(
+              Duration.ofNanos(10_000L * workerCount),
+              () -> {
+                reconcileRequested = false;
+                reconcile();
+              });
+    }
+  }
+
+  /** A job's next step waits for each log entry, so this reconciliation has no delay. */
+  void onEntryApplied() {
+    if (!hasUnreconciledEntry) {
+      hasUnreconciledEntry = true;
+      term.getLoop().execute(this::reconcile);
     }
   }
 
   private void reconcile() {
-    reconcileRequested = false;
+    hasUnreconciledEntry = false;
     if (!stopped) {
       monitor.beginReconciliation();
       scheduler.advanceJobs();

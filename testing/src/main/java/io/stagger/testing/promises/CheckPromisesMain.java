@@ -194,7 +194,7 @@ public final class CheckPromisesMain implements Callable<Integer> {
             .sum();
     int admittedRowCount =
         LargeInputs.findAdmittedRowCount(
-            recorder.getClient(), directory.resolve("probe"), workload, memoryBytes);
+            recorder, directory.resolve("probe"), workload, memoryBytes);
     double share = new SplittableRandom(seed).nextDouble(0.7, 0.95);
     System.err.printf("Using %.0f%% of that%n", 100 * share);
     recorder.getInputs().setLargeRowCount((int) (share * admittedRowCount));

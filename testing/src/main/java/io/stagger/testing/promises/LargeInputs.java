@@ -32,8 +32,9 @@ final class LargeInputs {
 
   /** Returns about the most rows that the cluster imports, from the refusals of larger inputs. */
   static int findAdmittedRowCount(
-      StaggerClient client, Path directory, Workload workload, long clusterMemoryBytes)
+      Recorder recorder, Path directory, Workload workload, long clusterMemoryBytes)
       throws IOException {
+    StaggerClient client = recorder.getClient();
     // Points beyond the memory are not refused, so their limit is the memory itself.
     double rowCount =
         (double) clusterMemoryBytes
@@ -56,7 +57,9 @@ final class LargeInputs {
         return (int) rowCount;
       }
       if (error.code() != ErrorCode.REFUSED) {
-        throw error.toException();
+        recorder
+            .getHistory()
+            .appendFailure("an oversized import was not refused: " + error.message());
       }
       Matcher shortage = SHORTAGE.matcher(error.message());
       rowCount *=

@@ -82,10 +82,11 @@ class AbsentHostScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  void aJobThatFitsOnlyWithAPausedWorkerWaitsForIt() throws IOException {
-    long inputBytes = Files.size(Path.of(workload.createSpec().getInput().getLocation()));
+  void aJobThatFitsOnlyWithAPausedWorkerWaitsForIt() {
+    startCluster(4, 1L << 32);
     // Three workers hold the job, and the fourth is the room for a lost one.
-    startCluster(4, inputBytes * 8 / 10);
+    restartWorkers(4, importDataset(workload.createSpec()) * 35 / 100);
+    simulator.runFor(Duration.ofSeconds(3));
     cluster.listWorkers().get(3).getProcess().pause();
     String jobId = submitJob(workload.createSpec());
 

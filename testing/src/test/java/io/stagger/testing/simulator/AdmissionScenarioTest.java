@@ -68,24 +68,4 @@ class AdmissionScenarioTest extends CoordinatorScenario {
     assertThat(awaitEnd(submitJob(workload.createSpec())).getFailure().getKind())
         .isEqualTo(FailureKind.FAILURE_KIND_REFUSED);
   }
-
-  /** Returns the memory estimate of the dataset. */
-  private long importDataset(JobSpec.Builder spec) {
-    awaitEnd(submitJob(spec.clearAlgorithm().setDatasetName("stored")));
-    return cluster
-        .findLeader()
-        .getState()
-        .getDataset("stored")
-        .getManifest()
-        .getEstimate()
-        .getMemoryBytes();
-  }
-
-  private void restartWorkers(int returningCount, long memoryBytes) {
-    cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::losePower);
-    for (var worker : cluster.listWorkers().subList(0, returningCount)) {
-      worker.setMemoryBytes(memoryBytes);
-      worker.startIfStopped();
-    }
-  }
 }

@@ -66,4 +66,24 @@ abstract class CoordinatorScenario {
     assertThat(awaitEnd(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
     workload.checkFinalResult(client.readRound(jobId, false));
   }
+
+  /** Returns the memory estimate of the dataset. */
+  long importDataset(JobSpec.Builder spec) {
+    awaitEnd(submitJob(spec.clearAlgorithm().setDatasetName("stored")));
+    return cluster
+        .findLeader()
+        .getState()
+        .getDataset("stored")
+        .getManifest()
+        .getEstimate()
+        .getMemoryBytes();
+  }
+
+  void restartWorkers(int returningCount, long memoryBytes) {
+    cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::losePower);
+    for (var worker : cluster.listWorkers().subList(0, returningCount)) {
+      worker.setMemoryBytes(memoryBytes);
+      worker.startIfStopped();
+    }
+  }
 }

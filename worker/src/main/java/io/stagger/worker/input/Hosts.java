@@ -3,6 +3,7 @@ package io.stagger.worker.input;
 import com.google.protobuf.ByteString;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +18,7 @@ final class Hosts {
   private final int[] hostIndexes;
   private final BitSet listers = new BitSet();
 
-  private final int hostCount;
+  private final List<BitSet> membersByHost = new ArrayList<>();
 
   Hosts(StageAssignment assignment) {
     members = assignment.getMembersList();
@@ -34,8 +35,11 @@ final class Hosts {
       listers.set(
           member, known == null || survivingDiskIds.contains(members.get(member).getDiskId()));
       hostIndexes[member] = known == null ? indexesByName.size() - 1 : known;
+      if (known == null) {
+        membersByHost.add(new BitSet());
+      }
+      membersByHost.get(hostIndexes[member]).set(member);
     }
-    hostCount = indexesByName.size();
   }
 
   boolean isLister(int member) {
@@ -48,7 +52,7 @@ final class Hosts {
   }
 
   int getHostCount() {
-    return hostCount;
+    return membersByHost.size();
   }
 
   ByteString getAllHostsSet() {
@@ -57,9 +61,9 @@ final class Hosts {
 
   int[] listMembers(ByteString hostSet) {
     BitSet hosts = BitSet.valueOf(hostSet.toByteArray());
-    return IntStream.range(0, hostIndexes.length)
-        .filter(member -> hosts.get(hostIndexes[member]))
-        .toArray();
+    BitSet selected = new BitSet();
+    hosts.stream().forEach(host -> selected.or(membersByHost.get(host)));
+    return selected.stream().toArray();
   }
 
   List<String> listNames(BitSet hostSet) {

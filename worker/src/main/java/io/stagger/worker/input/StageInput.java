@@ -1,7 +1,7 @@
 package io.stagger.worker.input;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import io.stagger.transport.DeflatedMessages;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSummary;
@@ -11,6 +11,7 @@ import io.stagger.worker.input.proto.InputMessage;
 import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.WorkQueue;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,15 +86,14 @@ public final class StageInput {
 
   public void onMessage(int sender, InputMessage message, ByteBuffer payload) {
     if (message.hasPartialListing()) {
-      context.runBlocking(() -> Listing.parseFrom(payload), this::addPartialListing);
+      context.runBlocking(() -> decodeListing(payload), this::addPartialListing);
     } else if (message.hasChecksumRequest()) {
       sendToChildren(message, payload);
       hasChecksums = true;
       Listing own = ownListing;
       if (own != null) {
         context.runBlocking(
-            () -> lister.addChecksums(own, Listing.parseFrom(payload.duplicate())),
-            this::addPartialListing);
+            () -> lister.addChecksums(own, decodeListing(payload)), this::addPartialListing);
       }
     } else if (message.hasCommittedListing()) {
       sendToChildren(message, payload);
@@ -154,7 +154,7 @@ public final class StageInput {
         () -> {
           Listing merged = rules.mergeListings(listings);
           return new Merged(
-              ByteBuffer.wrap(merged.toByteArray()),
+              DeflatedMessages.encodeMessage(merged),
               !ListingRules.listDoubtfulCopies(merged).isEmpty());
         },
         this::onMerged);
@@ -197,8 +197,8 @@ public final class StageInput {
         manifest -> context.commit(CommitKind.COMMIT_KIND_CHECKPOINT, manifest, onOutcome));
   }
 
-  private Committed planSplits(ByteBuffer encoded) throws InvalidProtocolBufferException {
-    Listing listing = Listing.parseFrom(encoded.duplicate());
+  private Committed planSplits(ByteBuffer encoded) throws IOException {
+    Listing listing = decodeListing(encoded);
     return new Committed(
         listing, new InputListing(listing, rules, Objects.requireNonNull(callbacks).estimator()));
   }
@@ -225,5 +225,9 @@ public final class StageInput {
     earlyMessages.forEach(message -> message.accept(created));
     earlyMessages.clear();
     return created;
+  }
+
+  private static Listing decodeListing(ByteBuffer encoded) throws IOException {
+    return DeflatedMessages.decodeMessage(encoded, Listing.parser());
   }
 }

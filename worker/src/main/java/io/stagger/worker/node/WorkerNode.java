@@ -5,6 +5,7 @@ import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.transport.AssignmentTree;
+import io.stagger.transport.DeflatedMessages;
 import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
 import io.stagger.transport.proto.AssignmentDelivery;
@@ -188,16 +189,15 @@ public final class WorkerNode {
     leader.send(WorkerMessage.newBuilder().setRegistration(registration).build());
   }
 
-  private void onAssignment(AssignmentDelivery delivery, ByteBuffer payload)
-      throws InvalidProtocolBufferException {
-    StageAssignment assignment = StageAssignment.parseFrom(payload.duplicate());
-    AssignmentTree.distribute(
-        environment.network(),
-        assignment.getMembersList(),
-        payload,
-        delivery.getForwardStart(),
-        delivery.getForwardEnd());
-    attempts.startAttempt(assignment);
+  private void onAssignment(AssignmentDelivery delivery, ByteBuffer payload) {
+    AssignmentTree.distribute(environment.network(), delivery.getDescendantsList(), payload);
+    // The event loop must stay free to send those copies.
+    environment
+        .blockingPool()
+        .submit(
+            () -> DeflatedMessages.decodeMessage(payload, StageAssignment.parser()),
+            attempts::startAttempt,
+            cause -> LOG.warn("ignoring an assignment that cannot be decoded", cause));
   }
 
   private final class Host implements AttemptHost {
