@@ -19,9 +19,10 @@ final class BitPacker {
   private final long[] gaps = new long[FRAME_VALUE_COUNT];
   private long lastValue;
 
-  void packInts(int[] values, int from, int count, ByteBuffer output) {
+  /** Packs the unsigned distance of each value from {@code origin}. */
+  void packInts(int[] values, int from, int count, int origin, ByteBuffer output) {
     for (int i = 0; i < count; i++) {
-      frame[i] = Integer.toUnsignedLong(values[from + i]);
+      frame[i] = Integer.toUnsignedLong(values[from + i] - origin);
     }
     packFrame(count, output);
   }
@@ -64,10 +65,10 @@ final class BitPacker {
     }
   }
 
-  void unpackInts(ByteBuffer input, int[] values, int from, int count) {
+  void unpackInts(ByteBuffer input, int[] values, int from, int count, int origin) {
     unpackFrame(input, count);
     for (int i = 0; i < count; i++) {
-      values[from + i] = (int) frame[i];
+      values[from + i] = origin + (int) frame[i];
     }
   }
 

@@ -105,14 +105,15 @@ public final class ColumnReader {
     return values;
   }
 
-  /** Reads packed ints into {@code values} from index {@code from} on, and returns their count. */
-  public int readPackedInts(int[] values, int from) {
+  /** Reads packed ints into {@code values} from index {@code from} on. */
+  public void readPackedInts(int[] values, int from) {
     int to = from + readInt();
+    int origin = readInt();
     BitPacker packer = new BitPacker();
     for (int start = from; start < to; start += BitPacker.FRAME_VALUE_COUNT) {
-      packer.unpackInts(buffer, values, start, Math.min(BitPacker.FRAME_VALUE_COUNT, to - start));
+      packer.unpackInts(
+          buffer, values, start, Math.min(BitPacker.FRAME_VALUE_COUNT, to - start), origin);
     }
-    return to - from;
   }
 
   public long[] readPackedLongs() {

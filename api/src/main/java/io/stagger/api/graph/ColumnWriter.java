@@ -96,11 +96,15 @@ public final class ColumnWriter {
 
   /** Bit-packs a range of {@code values}. This suits ascending, small and uniformly random ones. */
   public ColumnWriter writePackedInts(int[] values, int from, int to) {
-    writeInt(to - from);
+    int origin = Integer.MAX_VALUE;
+    for (int i = from; i < to; i++) {
+      origin = Math.min(origin, values[i]);
+    }
+    writeInt(to - from).writeInt(origin);
     BitPacker packer = new BitPacker();
     for (int start = from; start < to; start += BitPacker.FRAME_VALUE_COUNT) {
       int count = Math.min(BitPacker.FRAME_VALUE_COUNT, to - start);
-      packer.packInts(values, start, count, reserveBytes(BitPacker.MAX_FRAME_BYTES));
+      packer.packInts(values, start, count, origin, reserveBytes(BitPacker.MAX_FRAME_BYTES));
     }
     return this;
   }

@@ -11,7 +11,9 @@ import java.util.concurrent.CompletableFuture;
 /** Orders the vertices by a hierarchy of clusters, so that each cluster is one range. */
 final class ClusterOrdering {
   private static final int MIN_ROUND_COUNT = 3;
-  private static final int MAX_ROUND_COUNT = 10;
+
+  /** Merging clusters does the work of later rounds for less (journal/graph-partitioner.md). */
+  private static final int MAX_ROUND_COUNT = 4;
 
   /**
    * The agreement is the share of sampled edges inside a cluster. It grows by more than this in
@@ -20,7 +22,7 @@ final class ClusterOrdering {
   private static final double MIN_AGREEMENT_PER_ROUND = 0.048;
 
   private static final double MIN_USEFUL_AGREEMENT = 0.25;
-  private static final double TARGET_AGREEMENT = 0.64;
+
   private static final int DEGREE_KEY_BITS = 5;
   private static final int LEVEL_KEY_BITS = 17;
 
@@ -60,7 +62,7 @@ final class ClusterOrdering {
           if (agreement < Math.min(MIN_USEFUL_AGREEMENT, MIN_AGREEMENT_PER_ROUND * roundCount)) {
             return CompletableFuture.completedFuture(graph.idOrder());
           }
-          if (agreement < TARGET_AGREEMENT && roundCount < MAX_ROUND_COUNT) {
+          if (roundCount < MAX_ROUND_COUNT) {
             return propagateLabels(propagation);
           }
           return new ClusterMerger(lane, directory.getIdCount())

@@ -17,6 +17,8 @@ final class BucketTable {
   private int[] slots = new int[SLOTS_PER_ID * ids.length];
 
   private int idCount;
+  private int[] groupEnds = IntArrays.EMPTY_ARRAY;
+  private int[] order = IntArrays.EMPTY_ARRAY;
 
   /** The index of each of {@link #ids}, after {@link #sortIds}. */
   private int[] indexes = IntArrays.EMPTY_ARRAY;
@@ -50,7 +52,7 @@ final class BucketTable {
     if (idCount == 0) {
       return LongArrays.EMPTY_ARRAY;
     }
-    int[] order = computeOrder();
+    computeOrder();
     long[] sortedIds = new long[idCount];
     indexes = IntArrays.grow(indexes, idCount, 0);
     for (int i = 0; i < idCount; i++) {
@@ -97,25 +99,29 @@ final class BucketTable {
   }
 
   /** A counting sort on the high bits, which leaves groups of about one id if ids are uniform. */
-  private int[] computeOrder() {
+  private void computeOrder() {
     long minId = Long.MAX_VALUE;
     long maxId = Long.MIN_VALUE;
     for (int i = 0; i < idCount; i++) {
       minId = Math.min(minId, ids[i]);
       maxId = Math.max(maxId, ids[i]);
     }
-    int[] groupEnds = new int[2 * idCount];
-    int shift = computeShift(minId, maxId, groupEnds.length);
-    int[] groups = new int[idCount];
+    int groupCount = 2 * idCount;
+    groupEnds = IntArrays.grow(groupEnds, groupCount, 0);
+    order = IntArrays.grow(order, idCount, 0);
+    Arrays.fill(groupEnds, 0);
+    int shift = computeShift(minId, maxId, groupCount);
     for (int i = 0; i < idCount; i++) {
-      groups[i] = (int) ((ids[i] - minId) >>> shift);
+      groupEnds[(int) ((ids[i] - minId) >>> shift)]++;
     }
-    int[] order = IndexArrays.sortByGroup(groups, groupEnds);
-    for (int group = 0, start = 0; group < groupEnds.length; start = groupEnds[group++]) {
+    IndexArrays.convertCountsToOffsets(groupEnds);
+    for (int i = 0; i < idCount; i++) {
+      order[groupEnds[(int) ((ids[i] - minId) >>> shift)]++] = i;
+    }
+    for (int group = 0, start = 0; start < idCount; start = groupEnds[group++]) {
       if (groupEnds[group] - start > 1) {
         LongArrays.quickSortIndirect(order, ids, start, groupEnds[group]);
       }
     }
-    return order;
   }
 }

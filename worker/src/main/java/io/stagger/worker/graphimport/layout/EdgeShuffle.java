@@ -1,5 +1,6 @@
 package io.stagger.worker.graphimport.layout;
 
+import io.stagger.api.graph.ColumnWriter;
 import io.stagger.api.graph.GraphPartition;
 import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.exchange.LaneGroup;
@@ -87,13 +88,14 @@ public final class EdgeShuffle {
     LaneGroup group = graph.getLane().getGroup();
     List<PartitionFragment> fragments = new GraphSplitter(graph, order, layout).splitGraph();
     RoutedFragments routed = new RoutedFragments(new ArrayList<>(), new ArrayList<>());
+    ColumnWriter writer = new ColumnWriter();
     while (!fragments.isEmpty()) {
       PartitionFragment fragment = fragments.removeLast();
       int ownerLane = layout.ownerLanes()[fragment.partition()];
       if (group.getMember(ownerLane) == group.getMemberIndex()) {
         routed.local().add(fragment);
       } else {
-        routed.remote().add(new Packet(ownerLane, fragment.encode()));
+        routed.remote().add(new Packet(ownerLane, fragment.encode(writer)));
       }
     }
     return routed;

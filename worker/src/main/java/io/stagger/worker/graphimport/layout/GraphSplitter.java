@@ -17,6 +17,7 @@ final class GraphSplitter {
   private final RangeLookup lookup;
   private final boolean weighted;
   private final int partitionCount;
+  private final int maxShortSpan;
   private final int[] sourceBuffer = RowChunk.allocateSourceBuffer();
   private final List<List<RowChunk>> edgesByPartition = new ArrayList<>();
 
@@ -26,6 +27,7 @@ final class GraphSplitter {
     lookup = new RangeLookup(layout.metadata().firstVertices());
     weighted = layout.metadata().weighted();
     partitionCount = layout.metadata().getPartitionCount();
+    maxShortSpan = layout.metadata().getVertexCount() / partitionCount / 2;
     for (int partition = 0; partition < partitionCount; partition++) {
       edgesByPartition.add(new ArrayList<>());
     }
@@ -61,7 +63,7 @@ final class GraphSplitter {
 
   private void splitEdges() {
     List<RowChunk> mixedChunks = new ArrayList<>();
-    int[] counts = new int[partitionCount];
+    int[] counts = new int[2 * partitionCount];
     for (RowChunk chunk : graph.edges()) {
 
       if (isInOnePartition(chunk.sources())) {
@@ -72,16 +74,16 @@ final class GraphSplitter {
       }
     }
     graph.edges().clear();
-    RowChunk[] buckets = new RowChunk[partitionCount];
-    for (int partition = 0; partition < partitionCount; partition++) {
-      int count = counts[partition];
+    RowChunk[] buckets = new RowChunk[counts.length];
+    for (int bucket = 0; bucket < buckets.length; bucket++) {
+      int count = counts[bucket];
       if (count > 0) {
-        buckets[partition] =
+        buckets[bucket] =
             new RowChunk(new int[count], new int[count], new double[weighted ? count : 0]);
-        edgesByPartition.get(partition).add(buckets[partition]);
+        edgesByPartition.get(bucket / 2).add(buckets[bucket]);
       }
     }
-    int[] cursors = new int[partitionCount];
+    int[] cursors = new int[buckets.length];
     for (RowChunk chunk : mixedChunks) {
       scatterEdges(chunk, buckets, cursors);
     }
@@ -100,19 +102,27 @@ final class GraphSplitter {
     return true;
   }
 
+  /**
+   * A partition has a bucket for its short edges, whose targets take fewer bits, and one for the
+   * rest.
+   */
+  private int findBucket(int source, int target) {
+    return 2 * lookup.findRange(source) + ((maxShortSpan - Math.abs(target - source)) >>> 31);
+  }
+
   private void countEdges(RowChunk chunk, int[] counts) {
     int[] sources = chunk.expandSources(sourceBuffer);
     for (int i = 0; i < chunk.targets().length; i++) {
-      counts[lookup.findRange(sources[i])]++;
+      counts[findBucket(sources[i], chunk.targets()[i])]++;
     }
   }
 
   private void scatterEdges(RowChunk chunk, RowChunk[] buckets, int[] cursors) {
     int[] sources = chunk.expandSources(sourceBuffer);
     for (int i = 0; i < chunk.targets().length; i++) {
-      int partition = lookup.findRange(sources[i]);
-      RowChunk bucket = buckets[partition];
-      int position = cursors[partition]++;
+      int bucketIndex = findBucket(sources[i], chunk.targets()[i]);
+      RowChunk bucket = buckets[bucketIndex];
+      int position = cursors[bucketIndex]++;
       bucket.sources()[position] = sources[i];
       bucket.targets()[position] = chunk.targets()[i];
       if (weighted) {

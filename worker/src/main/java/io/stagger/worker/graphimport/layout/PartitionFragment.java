@@ -26,19 +26,20 @@ record PartitionFragment(int partition, int[] vertices, VertexIds ids, List<RowC
     return new Header(partition, itemCount);
   }
 
-  ByteBuffer encode() {
-    long expectedBytes = 64 + 12L * vertices.length;
-    for (RowChunk chunk : edges) {
-      expectedBytes += 3L * (chunk.sources().length + chunk.targets().length);
-    }
-    ColumnWriter writer = new ColumnWriter(expectedBytes);
+  ByteBuffer encode(ColumnWriter writer) {
     writer.writeInt(partition).writeLong(getHeader().itemCount());
     writer.writeInts(vertices).writeIds(ids).writeInt(edges.size());
     for (RowChunk chunk : edges) {
-      writer.writeInts(chunk.sources()).writeInts(chunk.runEnds());
-      writer.writeInts(chunk.targets()).writeDoubles(chunk.values());
+      writer.writePackedInts(chunk.sources(), 0, chunk.sources().length).writeInts(chunk.runEnds());
+      if (chunk.runEnds().length == 0) {
+        writer.writePackedInts(chunk.targets(), 0, chunk.targets().length);
+      } else {
+        // The targets of a run are mostly near each other, with outliers that would widen a frame.
+        writer.writeInts(chunk.targets());
+      }
+      writer.writeDoubles(chunk.values());
     }
-    return writer.toBuffer();
+    return writer.drainBuffer();
   }
 
   static Header decodeHeader(ByteBuffer content) {
@@ -55,9 +56,10 @@ record PartitionFragment(int partition, int[] vertices, VertexIds ids, List<RowC
         new PartitionFragment(
             readHeader(reader).partition(), reader.readInts(), reader.readIds(), new ArrayList<>());
     for (int chunkCount = reader.readInt(); chunkCount > 0; chunkCount--) {
-      fragment.edges.add(
-          new RowChunk(
-              reader.readInts(), reader.readInts(), reader.readInts(), reader.readDoubles()));
+      int[] sources = reader.readPackedInts();
+      int[] runEnds = reader.readInts();
+      int[] targets = runEnds.length == 0 ? reader.readPackedInts() : reader.readInts();
+      fragment.edges.add(new RowChunk(sources, runEnds, targets, reader.readDoubles()));
     }
     return fragment;
   }
