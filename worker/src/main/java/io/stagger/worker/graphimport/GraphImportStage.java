@@ -16,7 +16,6 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.graphimport.clustering.Partitioner;
-import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.IdDictionary;
 import io.stagger.worker.graphimport.ids.OrderHints;
 import io.stagger.worker.graphimport.layout.CutStatistics;
@@ -28,6 +27,7 @@ import io.stagger.worker.graphimport.layout.RangeCutter;
 import io.stagger.worker.graphimport.layout.VertexOrder;
 import io.stagger.worker.graphimport.rows.RowLoader.RowFormat;
 import io.stagger.worker.input.InputListing;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import io.stagger.worker.stage.StageContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,15 +40,15 @@ import java.util.concurrent.Executors;
 /**
  * Imports edge files: parses, indexes and orders the vertices, then builds and stores partitions.
  */
-public final class GraphImportStage extends LaneStage {
+public final class GraphImportStage extends ShuffleStage {
   private static final String GRAPH_ROLE = "graph";
   private static final int MEMORY_PER_INPUT_BYTE = 2;
 
-  private record LanePartitions(PartitionLayout layout, List<GraphPartition> partitions) {
-    LanePartitions applySigns(IdSigns signs) {
+  private record ThreadPartitions(PartitionLayout layout, List<GraphPartition> partitions) {
+    ThreadPartitions applySigns(IdSigns signs) {
       return signs == IdSigns.UNSIGNED
-          ? new LanePartitions(
-              layout, partitions.stream().map(LanePartitions::markUnsigned).toList())
+          ? new ThreadPartitions(
+              layout, partitions.stream().map(ThreadPartitions::markUnsigned).toList())
           : this;
     }
 
@@ -68,7 +68,7 @@ public final class GraphImportStage extends LaneStage {
   private final JobSpec spec;
   private final Partitioner partitioner;
   private final PartitionLimits limits;
-  private final EdgeShuffle shuffle = new EdgeShuffle();
+  private final EdgeShuffle edgeShuffle = new EdgeShuffle();
 
   public GraphImportStage(StageContext context) {
     super(context, listInputs(context.getAssignment().getSpec()));
@@ -102,9 +102,9 @@ public final class GraphImportStage extends LaneStage {
   }
 
   @Override
-  CompletableFuture<?> runLane(Lane lane, InputListing listing) {
+  CompletableFuture<?> runThread(ShuffleThread thread, InputListing listing) {
     IdType idType = listing.getIdType();
-    GraphOptions options = GraphOptions.parse(spec, idType, lane.getGroup().getMemberCount());
+    GraphOptions options = GraphOptions.parse(spec, idType, thread.getShuffle().getWorkerCount());
     RowShape edgeShape = options.weighted() ? RowShape.WEIGHTED_EDGE : RowShape.EDGE;
     List<RowFormat> formats = new ArrayList<>();
     formats.add(new RowFormat(edgeShape, idType, listing.getReadOptions(0)));
@@ -123,24 +123,24 @@ public final class GraphImportStage extends LaneStage {
               listing.getReadOptions(formats.size()),
               Optional.of(hints)));
     }
-    return loadRows(lane, listing, formats, IdDictionary.create(options.textIds()))
+    return loadRows(thread, listing, formats, IdDictionary.create(options.textIds()))
         .thenCompose(rows -> {
-          CompletableFuture<IdSigns> signs = mergeSigns(lane, rows.idSigns());
-          return IndexedGraph.build(lane, rows, options.undirected())
+          CompletableFuture<IdSigns> signs = mergeSigns(thread, rows.idSigns());
+          return IndexedGraph.build(thread, rows, options.undirected())
               .thenCompose(graph -> partitionGraph(graph, options, hints))
-              .thenCombine(signs, LanePartitions::applySigns)
+              .thenCombine(signs, ThreadPartitions::applySigns)
               .thenCompose(result ->
-                  commitPartitions(lane, result, listing.getEstimate(), rows.badRowCount()));
+                  commitPartitions(thread, result, listing.getEstimate(), rows.badRowCount()));
         });
   }
 
-  private CompletableFuture<LanePartitions> partitionGraph(
+  private CompletableFuture<ThreadPartitions> partitionGraph(
       IndexedGraph graph, GraphOptions options, OrderHints hints) {
     if (graph.directory().getIdCount() == 0) {
       throw StaggerException.invalidInput(
           "input %s contains no edges".formatted(spec.getInput().getLocation()));
     }
-    graph.getLane().reportProgress(0.65);
+    graph.getThread().reportProgress(0.65);
     checkOutDegrees(graph);
     return partitioner
         .orderVertices(graph, hints)
@@ -153,20 +153,20 @@ public final class GraphImportStage extends LaneStage {
     context.compute("check degrees", Executors.callable(check), _ -> {});
   }
 
-  private CompletableFuture<LanePartitions> buildPartitions(
+  private CompletableFuture<ThreadPartitions> buildPartitions(
       IndexedGraph graph, VertexOrder order, GraphOptions options) {
-    graph.getLane().reportProgress(0.8);
+    graph.getThread().reportProgress(0.8);
     return new RangeCutter(graph, order, options)
         .cutRanges()
         .thenCompose(layout ->
-            shuffle
+            edgeShuffle
                 .buildPartitions(graph, order, layout)
-                .thenApply(partitions -> new LanePartitions(layout, partitions)));
+                .thenApply(partitions -> new ThreadPartitions(layout, partitions)));
   }
 
   private CompletableFuture<Void> commitPartitions(
-      Lane lane, LanePartitions result, ResourceEstimate estimate, long badRowCount) {
-    lane.reportProgress(0.95);
+      ShuffleThread thread, ThreadPartitions result, ResourceEstimate estimate, long badRowCount) {
+    thread.reportProgress(0.95);
     GraphMetadata metadata = result.layout.metadata();
     Manifest template =
         Manifest.newBuilder()
@@ -184,7 +184,7 @@ public final class GraphImportStage extends LaneStage {
     ManifestCommitter committer =
         new ManifestCommitter(
             context,
-            lane,
+            thread,
             metrics ->
                 template.toBuilder()
                     .setEstimate(
@@ -193,17 +193,17 @@ public final class GraphImportStage extends LaneStage {
                                 CutStatistics.estimateIterationBytes(
                                     metadata, metrics, topology.getWorkerCount())))
                     .build());
-    int[] memberPartitions = result.layout.listMemberPartitions(lane.getGroup());
+    int[] workerPartitions = result.layout.listWorkerPartitions(thread.getShuffle());
     for (GraphPartition partition : result.partitions) {
       committer.addBlock(
           GRAPH_ROLE,
           partition.index(),
-          Arrays.binarySearch(memberPartitions, partition.index()),
+          Arrays.binarySearch(workerPartitions, partition.index()),
           partition,
           () -> limits.encodePartition(partition));
     }
     committer.addMetrics(
-        CutStatistics.computeMetrics(metadata, memberPartitions, result.partitions));
+        CutStatistics.computeMetrics(metadata, workerPartitions, result.partitions));
     return CompletableFuture.allOf(committer.commitLayout(), committer.commitFinal());
   }
 }

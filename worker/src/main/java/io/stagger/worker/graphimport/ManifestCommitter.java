@@ -7,8 +7,8 @@ import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
-import io.stagger.worker.graphimport.exchange.Lane;
-import io.stagger.worker.graphimport.exchange.Packet;
+import io.stagger.worker.runtime.shuffle.Packet;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import io.stagger.worker.stage.StageContext;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -21,9 +21,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Caches and stores the blocks of one lane, and commits those of all lanes through lane 0. */
+/**
+ * Caches and stores the blocks of one thread, and commits those of all threads through thread 0.
+ */
 final class ManifestCommitter {
-  /** Metrics with this suffix take the minimum over the lanes. All others take the sum. */
+  /** Metrics with this suffix take the minimum over the threads. All others take the sum. */
   static final String MINIMUM_SUFFIX = ".min";
 
   // The input listing has sequence 0.
@@ -33,23 +35,25 @@ final class ManifestCommitter {
   private record Block(ManifestEntry entry, int[] holders, Callable<MemorySegment> encoder) {}
 
   private final StageContext context;
-  private final Lane lane;
+  private final ShuffleThread thread;
   private final Function<Map<String, Double>, Manifest> template;
   private final List<Block> blocks = new ArrayList<>();
   private final JobSummary.Builder summary = JobSummary.newBuilder();
 
-  /** {@code template} gives a manifest's other fields from the merged metrics of all lanes. */
+  /** {@code template} gives a manifest's other fields from the merged metrics of all threads. */
   ManifestCommitter(
-      StageContext context, Lane lane, Function<Map<String, Double>, Manifest> template) {
+      StageContext context,
+      ShuffleThread thread,
+      Function<Map<String, Double>, Manifest> template) {
     this.context = context;
-    this.lane = lane;
+    this.thread = thread;
     this.template = template;
   }
 
   /**
    * Adds a block of {@code partition}, and puts its {@code decoded} form in the job cache.
    *
-   * @param ordinal the position of {@code partition} among those of this member
+   * @param ordinal the position of {@code partition} among those of this worker
    */
   void addBlock(
       String role, int partition, int ordinal, Object decoded, Callable<MemorySegment> encoder) {
@@ -91,7 +95,8 @@ final class ManifestCommitter {
 
   private CompletableFuture<ManifestEntry> writeBlock(
       ManifestEntry entry, int[] holders, Callable<MemorySegment> encoder) {
-    return lane.compute("encode block", encoder)
+    return thread
+        .compute("encode block", encoder)
         .thenCompose(content -> {
           CompletableFuture<BlockRef> durable = new CompletableFuture<>();
           context.getBlocks().write(entry.getBlock().getId(), content, holders, durable::complete);
@@ -103,8 +108,8 @@ final class ManifestCommitter {
   private CompletableFuture<Void> commitEntries(
       CommitKind kind, long sequence, List<ManifestEntry> entries) {
     Manifest part = Manifest.newBuilder().addAllEntries(entries).setSummary(summary).build();
-    CompletableFuture<List<Packet>> parts = lane.gather(ByteBuffer.wrap(part.toByteArray()));
-    if (lane.getIndex() != 0) {
+    CompletableFuture<List<Packet>> parts = thread.gather(ByteBuffer.wrap(part.toByteArray()));
+    if (thread.getIndex() != 0) {
       return CompletableFuture.allOf(parts);
     }
     // On a compute thread, the merge would wait behind block encoding or iteration.

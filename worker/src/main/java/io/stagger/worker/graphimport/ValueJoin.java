@@ -1,11 +1,11 @@
 package io.stagger.worker.graphimport;
 
 import io.stagger.api.StaggerException;
-import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.IdDirectory;
 import io.stagger.worker.graphimport.ids.IndexArrays;
 import io.stagger.worker.graphimport.ids.Subscription;
 import io.stagger.worker.graphimport.rows.RowChunk;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -15,8 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Carries one input's values from the lanes that read them, through the directory, to the lanes
- * that hold the vertices. A value travels as its two halves, and all other lanes add zero to them.
+ * Carries one input's values from the threads that read them, through the directory, to the threads
+ * that hold the vertices. A value travels as its two halves, and all other threads add zero to
+ * them.
  */
 final class ValueJoin {
   private static final int LOW_HALVES = 0;
@@ -24,7 +25,7 @@ final class ValueJoin {
   private static final int ROW_COUNTS = 2;
   private static final int VERTEX_COUNTS = 3;
 
-  /** The values for each vertex column, with NaN where there is none, and this lane's metrics. */
+  /** The values for each vertex column, with NaN where there is none, and this thread's metrics. */
   record Result(List<double[]> columns, Map<String, Double> metrics) {}
 
   private final IdDirectory directory;
@@ -40,18 +41,19 @@ final class ValueJoin {
 
   /** Joins the rows in {@code chunks}. This is a collective operation. */
   CompletableFuture<Result> joinValues(List<RowChunk> chunks) {
-    Lane lane = directory.lane();
+    ShuffleThread thread = directory.thread();
     Subscription subscription = directory.subscription();
-    return lane.compute("collect values", () -> collectValues(chunks, subscription.getKeyCount()))
+    return thread
+        .compute("collect values", () -> collectValues(chunks, subscription.getKeyCount()))
         .thenCompose(table -> exchangeAll(table, subscription::pushSums))
-        .thenCompose(table -> lane.compute("match values", () -> matchValues(table)))
+        .thenCompose(table -> thread.compute("match values", () -> matchValues(table)))
         .thenCompose(table -> exchangeAll(table, column -> subscription.pullValues(() -> column)))
-        .thenCompose(table -> lane.compute("select values", () -> selectValues(table)));
+        .thenCompose(table -> thread.compute("select values", () -> selectValues(table)));
   }
 
   private CompletableFuture<int[][]> exchangeAll(
       int[][] table, Function<int[], CompletableFuture<int[]>> exchange) {
-    directory.lane().fuseNextOperations(table.length);
+    directory.thread().fuseNextOperations(table.length);
     List<CompletableFuture<int[]>> columns = Arrays.stream(table).map(exchange).toList();
     return CompletableFuture.allOf(columns.toArray(CompletableFuture[]::new))
         .thenApply(_ -> columns.stream().map(CompletableFuture::join).toArray(int[][]::new));

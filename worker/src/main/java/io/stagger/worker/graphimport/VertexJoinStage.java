@@ -11,13 +11,13 @@ import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
-import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.IdDictionary;
 import io.stagger.worker.graphimport.ids.IdDirectory;
 import io.stagger.worker.graphimport.ids.IdRange;
-import io.stagger.worker.graphimport.rows.LaneRows;
 import io.stagger.worker.graphimport.rows.RowLoader.RowFormat;
+import io.stagger.worker.graphimport.rows.ThreadRows;
 import io.stagger.worker.input.InputListing;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import io.stagger.worker.stage.StageContext;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -32,17 +32,17 @@ import java.util.stream.LongStream;
  * Joins files of {@code id value} rows to the partitions of a graph. Its manifest has one block for
  * each file set and partition, with the file set's name as the role.
  */
-public final class VertexJoinStage extends LaneStage {
+public final class VertexJoinStage extends ShuffleStage {
   private final SortedMap<String, InputSpec> inputs;
   private final Manifest dataset;
-  private final int[] memberPartitions;
+  private final int[] workerPartitions;
 
   public VertexJoinStage(StageContext context) {
     var sortedInputs = new TreeMap<>(context.getAssignment().getSpec().getVertexValuesMap());
     super(context, List.copyOf(sortedInputs.values()));
     inputs = sortedInputs;
     dataset = context.getAssignment().getSource();
-    memberPartitions = context.getPlacement().listPartitions(context.getMemberIndex());
+    workerPartitions = context.getPlacement().listPartitions(context.getMemberIndex());
   }
 
   @Override
@@ -51,7 +51,7 @@ public final class VertexJoinStage extends LaneStage {
   }
 
   @Override
-  CompletableFuture<?> runLane(Lane lane, InputListing listing) {
+  CompletableFuture<?> runThread(ShuffleThread thread, InputListing listing) {
     boolean textIds = GraphMetadata.decode(dataset.getMetadata().asReadOnlyByteBuffer()).textIds();
     IdType idType = textIds ? IdType.STRING : IdType.INTEGER;
     List<RowFormat> formats =
@@ -60,18 +60,20 @@ public final class VertexJoinStage extends LaneStage {
             .map(options -> new RowFormat(RowShape.VERTEX_VALUE, idType, options))
             .toList();
     IdDictionary dictionary = IdDictionary.create(textIds);
-    // By position in memberPartitions: the index of each vertex among this lane's ids.
+    // By position in workerPartitions: the index of each vertex among this thread's ids.
     SortedMap<Integer, int[]> vertexColumns = new TreeMap<>();
-    List<Lane> localLanes = lane.getGroup().getLocalLanes();
+    List<ShuffleThread> localThreads = thread.getShuffle().getLocalThreads();
     List<IdSigns> vertexSigns = new ArrayList<>();
     CompletableFuture<?> loaded = CompletableFuture.completedFuture(null);
-    for (int i = localLanes.indexOf(lane); i < memberPartitions.length; i += localLanes.size()) {
+    for (int i = localThreads.indexOf(thread);
+        i < workerPartitions.length;
+        i += localThreads.size()) {
       int ordinal = i;
       loaded =
           loaded
-              .thenCompose(_ -> loadPartition(lane, memberPartitions[ordinal]))
+              .thenCompose(_ -> loadPartition(thread, workerPartitions[ordinal]))
               .thenCompose(partition ->
-                  lane.compute(
+                  thread.compute(
                       "index ids",
                       () -> {
                         vertexSigns.add(findSigns(partition.ids()));
@@ -80,10 +82,10 @@ public final class VertexJoinStage extends LaneStage {
               .thenAccept(column -> vertexColumns.put(ordinal, column));
     }
     return loaded
-        .thenCompose(_ -> loadRows(lane, listing, formats, dictionary))
+        .thenCompose(_ -> loadRows(thread, listing, formats, dictionary))
         .thenCompose(rows ->
-            mergeSigns(lane, vertexSigns.stream().reduce(rows.idSigns(), IdSigns::merge))
-                .thenCompose(_ -> IdRange.sortIds(lane, rows.ids()))
+            mergeSigns(thread, vertexSigns.stream().reduce(rows.idSigns(), IdSigns::merge))
+                .thenCompose(_ -> IdRange.sortIds(thread, rows.ids()))
                 .thenCompose(IdDirectory::build)
                 .thenCompose(directory -> joinInputs(directory, rows, vertexColumns)));
   }
@@ -96,15 +98,15 @@ public final class VertexJoinStage extends LaneStage {
     return IdSigns.NONE;
   }
 
-  private CompletableFuture<GraphPartition> loadPartition(Lane lane, int index) {
+  private CompletableFuture<GraphPartition> loadPartition(ShuffleThread thread, int index) {
     BlockRef block = dataset.getEntries(index).getBlock();
     if (context.getJobCache().get(block.getId()) instanceof GraphPartition partition) {
       return CompletableFuture.completedFuture(partition);
     }
     CompletableFuture<MemorySegment> read = new CompletableFuture<>();
     context.getBlocks().read(block, read::complete);
-    return read.thenCompose(
-            content -> lane.compute("decode block", () -> GraphBlockCodec.decodePartition(content)))
+    return read.thenCompose(content ->
+            thread.compute("decode block", () -> GraphBlockCodec.decodePartition(content)))
         .thenApply(partition -> {
           context.getJobCache().put(block.getId(), partition);
           return partition;
@@ -112,10 +114,10 @@ public final class VertexJoinStage extends LaneStage {
   }
 
   private CompletableFuture<Void> joinInputs(
-      IdDirectory directory, LaneRows rows, SortedMap<Integer, int[]> vertexColumns) {
+      IdDirectory directory, ThreadRows rows, SortedMap<Integer, int[]> vertexColumns) {
     Manifest template =
         Manifest.newBuilder().setPartitionCount(dataset.getPartitionCount()).build();
-    ManifestCommitter committer = new ManifestCommitter(context, directory.lane(), _ -> template);
+    ManifestCommitter committer = new ManifestCommitter(context, directory.thread(), _ -> template);
     List<Integer> ordinals = List.copyOf(vertexColumns.keySet());
     List<int[]> columns = List.copyOf(vertexColumns.values());
     CompletableFuture<Void> joined = CompletableFuture.completedFuture(null);
@@ -137,7 +139,7 @@ public final class VertexJoinStage extends LaneStage {
       double[] values = result.columns().get(i);
       committer.addBlock(
           name,
-          memberPartitions[ordinals.get(i)],
+          workerPartitions[ordinals.get(i)],
           ordinals.get(i),
           values,
           () -> GraphBlockCodec.encodeVertexValues(values));

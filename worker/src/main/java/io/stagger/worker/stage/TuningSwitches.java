@@ -16,7 +16,6 @@ public final class TuningSwitches {
           "eager-sweeps",
           "exchange",
           "grace-percent",
-          "import-direct-limit",
           "max-staleness",
           "min-slice-rows",
           "partitioner",

@@ -38,7 +38,7 @@ class GraphImportStageTest {
     "url, 4, 2, auto",
     "url, 11, 1, cluster"
   })
-  void storesEveryEdgeOnce(String idKind, int memberCount, int threadCount, String partitioner)
+  void storesEveryEdgeOnce(String idKind, int workerCount, int threadCount, String partitioner)
       throws IOException {
     List<String> lines =
         createLines(vertex ->
@@ -47,8 +47,8 @@ class GraphImportStageTest {
               case "hashed" -> Long.toString((vertex * 0x9E3779B97F4A7C15L) >>> 1);
               default -> "http://höst%d.example/%d".formatted(vertex / 50, vertex);
             });
-    ImportFixture fixture = new ImportFixture(writeLines("edges", lines), memberCount, threadCount);
-    fixture.spec.putTuning("partitioner", partitioner).putTuning("import-direct-limit", "4");
+    ImportFixture fixture = new ImportFixture(writeLines("edges", lines), workerCount, threadCount);
+    fixture.spec.putTuning("partitioner", partitioner);
 
     Manifest manifest = fixture.importGraph();
 

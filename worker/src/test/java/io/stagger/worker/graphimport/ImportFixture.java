@@ -21,8 +21,8 @@ final class ImportFixture {
   final StageHarness harness;
   final JobSpec.Builder spec = JobSpec.newBuilder().setDatasetKind(DatasetKind.DATASET_KIND_GRAPH);
 
-  ImportFixture(Path input, int memberCount, int threadCount) {
-    harness = new StageHarness(memberCount, memberCount, threadCount, 1);
+  ImportFixture(Path input, int workerCount, int threadCount) {
+    harness = new StageHarness(workerCount, workerCount, threadCount, 1);
     spec.setInput(createInput(input));
   }
 

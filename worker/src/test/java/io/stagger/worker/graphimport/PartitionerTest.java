@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PartitionerTest {
-  private static final int MEMBER_COUNT = 8;
+  private static final int WORKER_COUNT = 8;
 
   @TempDir Path directory;
 
@@ -83,8 +83,8 @@ class PartitionerTest {
 
   private Outcome importShape(GraphShape shape) throws IOException {
     Path input = Files.createTempDirectory(directory, shape.name());
-    new GraphGenerator(shape, 600_000, 5).writeShard(input, MEMBER_COUNT, 0, 1);
-    ImportFixture fixture = new ImportFixture(input, MEMBER_COUNT, 1);
+    new GraphGenerator(shape, 600_000, 5).writeShard(input, WORKER_COUNT, 0, 1);
+    ImportFixture fixture = new ImportFixture(input, WORKER_COUNT, 1);
     if (Files.exists(directory.resolve("ranks.tsv"))) {
       fixture.spec.putVertexValues(
           "warm-start", ImportFixture.createInput(directory.resolve("ranks.tsv")));
@@ -98,7 +98,7 @@ class PartitionerTest {
     double cut = manifest.getSummary().getMetricsOrThrow("edgeCutFraction");
     return new Outcome(
         cut,
-        taskNames.stream().filter("propagate labels"::equals).count() / MEMBER_COUNT,
+        taskNames.stream().filter("propagate labels"::equals).count() / WORKER_COUNT,
         countCutCycleEdges(fixture.readPartitions(manifest)),
         fixture.readPartitions(manifest).stream()
             .flatMap(partition ->

@@ -1,11 +1,11 @@
 package io.stagger.worker.graphimport.clustering;
 
-import io.stagger.worker.graphimport.exchange.Lane;
-import io.stagger.worker.graphimport.exchange.Packet;
 import io.stagger.worker.graphimport.ids.IndexArrays;
 import io.stagger.worker.graphimport.ids.PairOutbox;
 import io.stagger.worker.graphimport.ids.SparseRows;
 import io.stagger.worker.graphimport.ids.Subscription;
+import io.stagger.worker.runtime.shuffle.Packet;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,39 +30,42 @@ final class ClusterMerger {
 
   private static final int QUOTA_SLOT_COUNT = 1 << 18;
 
-  private final Lane lane;
-  private final int laneCount;
-  private final int clustersPerLane;
+  private final ShuffleThread thread;
+  private final int threadCount;
+  private final int clustersPerThread;
   private final int[] firstClusters;
   private final List<int[]> levels = new ArrayList<>();
 
-  ClusterMerger(Lane lane, int vertexCount) {
-    this.lane = lane;
-    laneCount = lane.getGroup().getLaneCount();
-    clustersPerLane = Math.min(Math.ceilDiv(vertexCount, laneCount), Integer.MAX_VALUE / laneCount);
-    firstClusters = new int[laneCount + 1];
-    for (int owner = 0; owner <= laneCount; owner++) {
-      firstClusters[owner] = owner * clustersPerLane;
+  ClusterMerger(ShuffleThread thread, int vertexCount) {
+    this.thread = thread;
+    threadCount = thread.getShuffle().getThreadCount();
+    clustersPerThread =
+        Math.min(Math.ceilDiv(vertexCount, threadCount), Integer.MAX_VALUE / threadCount);
+    firstClusters = new int[threadCount + 1];
+    for (int owner = 0; owner <= threadCount; owner++) {
+      firstClusters[owner] = owner * clustersPerThread;
     }
   }
 
   /** Returns each owned vertex's cluster at each level, from fine to coarse. Collective. */
   CompletableFuture<List<int[]>> mergeClusters(LabelPropagation propagation) {
-    return lane.compute("number clusters", () -> numberClusters(propagation.listOwnedOrigins()))
+    return thread
+        .compute("number clusters", () -> numberClusters(propagation.listOwnedOrigins()))
         .thenCompose(clusters -> {
           levels.add(clusters);
           return mergeLevel(
               propagation.getAdjacency(),
               clusters,
-              lane.compute("number clusters", () -> numberClusters(propagation.listKeyOrigins())));
+              thread.compute(
+                  "number clusters", () -> numberClusters(propagation.listKeyOrigins())));
         });
   }
 
-  /** Assigns the origins round-robin to the lanes, since high indexes win more ties. */
+  /** Assigns the origins round-robin to the threads, since high indexes win more ties. */
   private int[] numberClusters(int[] origins) {
     for (int i = 0; i < origins.length; i++) {
-      int row = Math.min(origins[i] / laneCount, clustersPerLane - 1);
-      origins[i] = firstClusters[origins[i] % laneCount] + row;
+      int row = Math.min(origins[i] / threadCount, clustersPerThread - 1);
+      origins[i] = firstClusters[origins[i] % threadCount] + row;
     }
     return origins;
   }
@@ -71,12 +74,13 @@ final class ClusterMerger {
       Adjacency nodes, int[] nodeClusters, CompletableFuture<int[]> neighborClusters) {
     return neighborClusters
         .thenCompose(keyClusters ->
-            lane.computeAllToAll(
+            thread.computeAllToAll(
                 "contract clusters", () -> contractEdges(nodes, nodeClusters, keyClusters)))
         .thenCompose(packets ->
-            lane.compute("sort neighbors", () -> SparseRows.decode(packets, clustersPerLane)))
+            thread.compute("sort neighbors", () -> SparseRows.decode(packets, clustersPerThread)))
         .thenCompose(rows ->
-            lane.compute("choose parents", () -> chooseParents(rows))
+            thread
+                .compute("choose parents", () -> chooseParents(rows))
                 .thenCompose(parents -> jumpPointers(parents, POINTER_JUMP_COUNT))
                 .thenCompose(roots -> addLevel(rows, roots)));
   }
@@ -87,7 +91,7 @@ final class ClusterMerger {
           levels.add(vertexClusters);
           return levels.size() == LEVEL_COUNT
               ? CompletableFuture.completedFuture(levels)
-              : Adjacency.subscribe(lane, firstClusters, rows)
+              : Adjacency.subscribe(thread, firstClusters, rows)
                   .thenCompose(clusters ->
                       mergeLevel(
                           clusters, roots, clusters.subscription().pullChanges(() -> roots)));
@@ -95,9 +99,9 @@ final class ClusterMerger {
   }
 
   private List<Packet> contractEdges(Adjacency nodes, int[] nodeClusters, int[] keyClusters) {
-    PairOutbox outbox = new PairOutbox(laneCount);
+    PairOutbox outbox = new PairOutbox(threadCount);
     int[] sentCounts = new int[QUOTA_SLOT_COUNT];
-    int quota = Math.ceilDiv(MAX_CLUSTER_VOTE_COUNT, laneCount);
+    int quota = Math.ceilDiv(MAX_CLUSTER_VOTE_COUNT, threadCount);
     nodes.visitNodes(
         keyClusters,
         (node, clusters, from, to) -> {
@@ -110,7 +114,7 @@ final class ClusterMerger {
   }
 
   private int sendVotes(int cluster, int[] neighborClusters, int from, int to, PairOutbox outbox) {
-    int owner = cluster / clustersPerLane;
+    int owner = cluster / clustersPerThread;
     int voteCount = 0;
     for (int edge = from; edge < to; edge++) {
       int neighborCluster = neighborClusters[edge];
@@ -124,10 +128,10 @@ final class ClusterMerger {
 
   private int[] chooseParents(SparseRows rows) {
     int[] parents =
-        IndexArrays.fillAscending(new int[clustersPerLane], firstClusters[lane.getIndex()]);
+        IndexArrays.fillAscending(new int[clustersPerThread], firstClusters[thread.getIndex()]);
     VoteCounter counter = new VoteCounter();
     int[] offsets = rows.offsets();
-    for (int row = 0; row < clustersPerLane; row++) {
+    for (int row = 0; row < clustersPerThread; row++) {
       parents[row] =
           counter.findWinner(parents[row], rows.values(), offsets[row], offsets[row + 1]);
     }
@@ -139,14 +143,15 @@ final class ClusterMerger {
       return CompletableFuture.completedFuture(parents);
     }
     return lookUpValues(parents, parents)
-        .thenCompose(ancestors -> lane.compute("find roots", () -> breakCycles(parents, ancestors)))
+        .thenCompose(
+            ancestors -> thread.compute("find roots", () -> breakCycles(parents, ancestors)))
         .thenCompose(ancestors -> jumpPointers(ancestors, jumpCount - 1));
   }
 
   /** Makes the smaller of two clusters that chose each other their root. */
   private int[] breakCycles(int[] parents, int[] grandparents) {
     for (int row = 0; row < parents.length; row++) {
-      int cluster = firstClusters[lane.getIndex()] + row;
+      int cluster = firstClusters[thread.getIndex()] + row;
       if (grandparents[row] == cluster) {
         grandparents[row] = Math.min(cluster, parents[row]);
       }
@@ -157,9 +162,9 @@ final class ClusterMerger {
   /** Returns the value that the owner of each of {@code clusters} has for it. Collective. */
   private CompletableFuture<int[]> lookUpValues(int[] clusters, int[] ownedValues) {
     int[] keys = clusters.clone();
-    return Subscription.subscribe(lane, firstClusters, keys)
+    return Subscription.subscribe(thread, firstClusters, keys)
         .thenCompose(subscription -> subscription.pullValues(() -> ownedValues))
         .thenCompose(values ->
-            lane.compute("gather values", () -> IndexArrays.gatherValues(values, keys, keys)));
+            thread.compute("gather values", () -> IndexArrays.gatherValues(values, keys, keys)));
   }
 }

@@ -1,9 +1,9 @@
 package io.stagger.worker.graphimport.clustering;
 
-import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.IdDirectory;
 import io.stagger.worker.graphimport.layout.IndexedGraph;
 import io.stagger.worker.graphimport.layout.VertexOrder;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,24 +26,25 @@ final class ClusterOrdering {
   private static final int DEGREE_KEY_BITS = 5;
   private static final int LEVEL_KEY_BITS = 17;
 
-  /** Lets the sort divide a huge cluster among many lanes. */
+  /** Lets the sort divide a huge cluster among many threads. */
   private static final int SALT_KEY_BITS =
       Long.SIZE - DEGREE_KEY_BITS - ClusterMerger.LEVEL_COUNT * LEVEL_KEY_BITS;
 
   private final IndexedGraph graph;
   private final IdDirectory directory;
-  private final Lane lane;
+  private final ShuffleThread thread;
 
   ClusterOrdering(IndexedGraph graph) {
     this.graph = graph;
     directory = graph.directory();
-    lane = graph.getLane();
+    thread = graph.getThread();
   }
 
   /** Returns the cluster order, or the id order if the graph has no clusters. Collective. */
   CompletableFuture<VertexOrder> orderVertices() {
     CompletableFuture<Double> meanDegree =
-        new Fraction(2 * graph.countEdges(), directory.ownedIds().getCount()).sumOverLanes(lane);
+        new Fraction(2 * graph.countEdges(), directory.ownedIds().getCount())
+            .sumOverThreads(thread);
     return new NeighborSampler(graph)
         .sampleNeighbors(_ -> true)
         .thenCombine(meanDegree, (sample, mean) -> new LabelPropagation(directory, sample, mean))
@@ -65,10 +66,10 @@ final class ClusterOrdering {
           if (roundCount < MAX_ROUND_COUNT) {
             return propagateLabels(propagation);
           }
-          return new ClusterMerger(lane, directory.getIdCount())
+          return new ClusterMerger(thread, directory.getIdCount())
               .mergeClusters(propagation)
               .thenCompose(levels ->
-                  lane.compute(
+                  thread.compute(
                       "sort keys",
                       () -> new KeySorter(graph, createPathKeys(levels, propagation.getDegrees()))))
               .thenCompose(KeySorter::orderVertices);

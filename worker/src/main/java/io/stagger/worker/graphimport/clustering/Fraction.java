@@ -2,16 +2,17 @@ package io.stagger.worker.graphimport.clustering;
 
 import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
-import io.stagger.worker.graphimport.exchange.Lane;
-import io.stagger.worker.graphimport.exchange.Packet;
+import io.stagger.worker.runtime.shuffle.Packet;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** One lane's terms of a ratio over the whole graph. */
+/** One thread's terms of a ratio over the whole graph. */
 record Fraction(long numerator, long denominator) {
-  /** Returns the ratio of the sums over all lanes, or 0 for an empty sample. Collective. */
-  CompletableFuture<Double> sumOverLanes(Lane lane) {
-    return lane.allGather(new ColumnWriter().writeLong(numerator).writeLong(denominator).toBuffer())
+  /** Returns the ratio of the sums over all threads, or 0 for an empty sample. Collective. */
+  CompletableFuture<Double> sumOverThreads(ShuffleThread thread) {
+    return thread
+        .allGather(new ColumnWriter().writeLong(numerator).writeLong(denominator).toBuffer())
         .thenApply(Fraction::divideSums);
   }
 

@@ -1,9 +1,9 @@
 package io.stagger.worker.graphimport.clustering;
 
-import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.OrderHints;
 import io.stagger.worker.graphimport.layout.IndexedGraph;
 import io.stagger.worker.graphimport.layout.VertexOrder;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -16,11 +16,11 @@ final class HintOrdering {
   /** The edges of one vertex in this many test the order. */
   private static final int TEST_STRIDE = 64;
 
-  /** Lets the sort divide many vertices with one position among lanes. */
+  /** Lets the sort divide many vertices with one position among threads. */
   private static final int SALT_KEY_BITS = 8;
 
   private final IndexedGraph graph;
-  private final Lane lane;
+  private final ShuffleThread thread;
   private final int[] positions;
   private long testedEdgeCount;
   private long shortEdgeCount;
@@ -29,7 +29,7 @@ final class HintOrdering {
   HintOrdering(IndexedGraph graph, int[] positions) {
     this.graph = graph;
     this.positions = positions;
-    lane = graph.getLane();
+    thread = graph.getThread();
   }
 
   /** This is a collective operation. */
@@ -39,15 +39,16 @@ final class HintOrdering {
             vertex -> vertex % TEST_STRIDE == 0 || positions[vertex] == OrderHints.NO_POSITION)
         .thenApply(NeighborSample::adjacency)
         .thenCompose(adjacency ->
-            lane.computeAfter(
+            thread.computeAfter(
                 adjacency.subscription().pullValues(() -> positions),
                 "position vertices",
                 keyPositions -> positionVertices(adjacency, keyPositions)))
-        .thenCompose(shortEdges -> shortEdges.sumOverLanes(lane))
+        .thenCompose(shortEdges -> shortEdges.sumOverThreads(thread))
         .thenCompose(fraction ->
             fraction < Partitioner.MIN_SHORT_EDGE_FRACTION
                 ? new ClusterOrdering(graph).orderVertices()
-                : lane.compute("sort keys", () -> new KeySorter(graph, createKeys()))
+                : thread
+                    .compute("sort keys", () -> new KeySorter(graph, createKeys()))
                     .thenCompose(KeySorter::orderVertices));
   }
 

@@ -3,12 +3,12 @@ package io.stagger.worker.graphimport.clustering;
 import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
 import io.stagger.api.graph.VertexIds;
-import io.stagger.worker.graphimport.exchange.Lane;
-import io.stagger.worker.graphimport.exchange.Packet;
 import io.stagger.worker.graphimport.ids.IdRange;
 import io.stagger.worker.graphimport.ids.IndexArrays;
 import io.stagger.worker.graphimport.layout.IndexedGraph;
 import io.stagger.worker.graphimport.layout.VertexOrder;
+import io.stagger.worker.runtime.shuffle.Packet;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -22,7 +22,7 @@ final class KeySorter {
   private record SortedRange(int[] outDegrees, List<Packet> replies) {}
 
   private final IndexedGraph graph;
-  private final Lane lane;
+  private final ShuffleThread thread;
 
   /** The owned vertices by ascending key. */
   private final int[] order;
@@ -32,7 +32,7 @@ final class KeySorter {
   /** Sorts the {@code keys} of the owned vertices. Call it on a compute thread. */
   KeySorter(IndexedGraph graph, long[] keys) {
     this.graph = graph;
-    lane = graph.getLane();
+    thread = graph.getThread();
     order = computeOrder(keys, keys.length);
     sortedKeys = new VertexIds.Numeric(keys).selectIds(order);
   }
@@ -45,10 +45,11 @@ final class KeySorter {
 
   /** This is a collective operation. */
   CompletableFuture<VertexOrder> orderVertices() {
-    return IdRange.findRunStarts(lane, sortedKeys)
+    return IdRange.findRunStarts(thread, sortedKeys)
         .thenCompose(runStarts ->
-            lane.computeAfter(
-                    lane.computeAllToAll("route keys", () -> encodeRuns(runStarts)),
+            thread
+                .computeAfter(
+                    thread.computeAllToAll("route keys", () -> encodeRuns(runStarts)),
                     "sort keys",
                     KeySorter::sortRange)
                 .thenCompose(range -> returnIndexes(range, runStarts)));
@@ -91,16 +92,17 @@ final class KeySorter {
     List<Packet> replies = new ArrayList<>();
     for (int run = 0; run < runs.size(); run++) {
       writer.writePackedInts(indexes, starts.getInt(run), starts.getInt(run + 1));
-      replies.add(new Packet(runs.get(run).lane(), writer.drainBuffer()));
+      replies.add(new Packet(runs.get(run).thread(), writer.drainBuffer()));
     }
     return new SortedRange(IndexArrays.gatherValues(outDegrees.elements(), order, order), replies);
   }
 
   private CompletableFuture<VertexOrder> returnIndexes(SortedRange range, int[] runStarts) {
-    lane.fuseNextOperations(2);
-    CompletableFuture<long[]> rangeStarts = lane.computePrefixSums(range.outDegrees.length);
-    return lane.computeAfter(
-            lane.allToAll(range.replies).thenCombine(rangeStarts, (replies, _) -> replies),
+    thread.fuseNextOperations(2);
+    CompletableFuture<long[]> rangeStarts = thread.computePrefixSums(range.outDegrees.length);
+    return thread
+        .computeAfter(
+            thread.allToAll(range.replies).thenCombine(rangeStarts, (replies, _) -> replies),
             "number vertices",
             replies -> decodeIndexes(replies, runStarts, rangeStarts.join()))
         .thenCompose(ownedIndexes ->
@@ -108,19 +110,19 @@ final class KeySorter {
                 .directory()
                 .subscription()
                 .pullValues(() -> ownedIndexes)
-                .thenApply(laneIndexes ->
+                .thenApply(threadIndexes ->
                     new VertexOrder(
-                        laneIndexes,
+                        threadIndexes,
                         ownedIndexes,
-                        (int) rangeStarts.join()[lane.getIndex()],
+                        (int) rangeStarts.join()[thread.getIndex()],
                         range.outDegrees)));
   }
 
   private int[] decodeIndexes(List<Packet> replies, int[] runStarts, long[] rangeStarts) {
     int[] ownedIndexes = new int[order.length];
     for (Packet reply : replies) {
-      int position = runStarts[reply.lane()];
-      int rangeStart = (int) rangeStarts[reply.lane()];
+      int position = runStarts[reply.thread()];
+      int rangeStart = (int) rangeStarts[reply.thread()];
       for (int index : new ColumnReader(reply.content()).readPackedInts()) {
         ownedIndexes[order[position++]] = rangeStart + index;
       }

@@ -1,7 +1,7 @@
 package io.stagger.worker.graphimport.clustering;
 
-import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.IdDirectory;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,7 +20,7 @@ final class LabelPropagation {
 
   private static final int MIN_HUB_DEGREE = 400;
 
-  private final Lane lane;
+  private final ShuffleThread thread;
   private final NeighborSample sample;
   private final int firstIndex;
   private final int indexBits;
@@ -33,7 +33,7 @@ final class LabelPropagation {
 
   LabelPropagation(IdDirectory directory, NeighborSample sample, double meanDegree) {
     this.sample = sample;
-    lane = directory.lane();
+    thread = directory.thread();
     firstIndex = directory.getFirstIndex();
     indexBits = countBits(directory.getIdCount());
     hubDegree = (int) Math.max(MIN_HUB_DEGREE, HUB_DEGREE_FACTOR * meanDegree);
@@ -57,9 +57,9 @@ final class LabelPropagation {
    * before the last round. This is one collective operation.
    */
   CompletableFuture<Double> exchangeLabels() {
-    lane.fuseNextOperations(2);
+    thread.fuseNextOperations(2);
     return agreement
-        .sumOverLanes(lane)
+        .sumOverThreads(thread)
         .thenCombine(
             getAdjacency().subscription().pullChanges(this::publishLabels),
             (fraction, values) -> {
@@ -70,7 +70,8 @@ final class LabelPropagation {
 
   /** Runs one round and {@link #exchangeLabels}. */
   CompletableFuture<Double> runRound() {
-    return lane.compute("propagate labels", this::updateLabels)
+    return thread
+        .compute("propagate labels", this::updateLabels)
         .thenCompose(fraction -> {
           agreement = fraction;
           round++;

@@ -1,8 +1,6 @@
 package io.stagger.worker.graphimport.clustering;
 
 import io.stagger.formats.edge.EdgeBatch;
-import io.stagger.worker.graphimport.exchange.Lane;
-import io.stagger.worker.graphimport.exchange.Packet;
 import io.stagger.worker.graphimport.ids.IdDirectory;
 import io.stagger.worker.graphimport.ids.IndexArrays;
 import io.stagger.worker.graphimport.ids.PairOutbox;
@@ -10,6 +8,8 @@ import io.stagger.worker.graphimport.ids.RangeLookup;
 import io.stagger.worker.graphimport.ids.SparseRows;
 import io.stagger.worker.graphimport.layout.IndexedGraph;
 import io.stagger.worker.graphimport.rows.RowChunk;
+import io.stagger.worker.runtime.shuffle.Packet;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,19 +45,20 @@ final class NeighborSampler {
 
   private final IndexedGraph graph;
   private final IdDirectory directory;
-  private final Lane lane;
+  private final ShuffleThread thread;
   private final byte[] sourceLevels = new byte[EdgeBatch.CAPACITY];
   private final byte[] targetLevels = new byte[EdgeBatch.CAPACITY];
 
   NeighborSampler(IndexedGraph graph) {
     this.graph = graph;
     directory = graph.directory();
-    lane = graph.getLane();
+    thread = graph.getThread();
   }
 
   /** Samples the neighbors of the owned vertices that {@code isSampled} accepts. Collective. */
   CompletableFuture<NeighborSample> sampleNeighbors(IntPredicate isSampled) {
-    return lane.compute("count degrees", this::countDegrees)
+    return thread
+        .compute("count degrees", this::countDegrees)
         .thenCompose(directory.subscription()::pushSums)
         .thenCompose(degrees -> exchangeNeighbors(degrees, isSampled));
   }
@@ -67,15 +68,15 @@ final class NeighborSampler {
     return directory
         .subscription()
         .pullValues(() -> computeLevels(degrees, isSampled))
-        .thenCompose(levels -> lane.computeAllToAll("sample edges", () -> sampleEdges(levels)))
+        .thenCompose(levels -> thread.computeAllToAll("sample edges", () -> sampleEdges(levels)))
         .thenCompose(packets ->
-            lane.compute("sort neighbors", () -> SparseRows.decode(packets, degrees.length)))
-        .thenCompose(rows -> Adjacency.subscribe(lane, directory.firstIndexes(), rows))
+            thread.compute("sort neighbors", () -> SparseRows.decode(packets, degrees.length)))
+        .thenCompose(rows -> Adjacency.subscribe(thread, directory.firstIndexes(), rows))
         .thenApply(adjacency -> new NeighborSample(degrees, adjacency));
   }
 
   private int[] countDegrees() {
-    int[] counts = graph.laneDegrees().clone();
+    int[] counts = graph.threadDegrees().clone();
     for (RowChunk chunk : graph.edges()) {
       IndexArrays.countIndexes(chunk.targets(), counts);
     }
@@ -106,13 +107,13 @@ final class NeighborSampler {
 
   private List<Packet> sampleEdges(int[] wideLevels) {
     byte[] levels = narrowLevels(wideLevels);
-    PairOutbox outbox = new PairOutbox(lane.getGroup().getLaneCount());
+    PairOutbox outbox = new PairOutbox(thread.getShuffle().getThreadCount());
     RangeLookup owners = new RangeLookup(directory.firstIndexes());
     int[] buffer = RowChunk.allocateSourceBuffer();
     int[] pairs = new int[4 * buffer.length];
     for (RowChunk chunk : graph.edges()) {
       int count = selectPairs(chunk.expandSources(buffer), chunk.targets(), levels, pairs);
-      IndexArrays.gatherRange(graph.idOrder().laneIndexes(), pairs, 0, count, pairs);
+      IndexArrays.gatherRange(graph.idOrder().threadIndexes(), pairs, 0, count, pairs);
       routePairs(pairs, count, owners, outbox);
     }
     return outbox.encodePackets();

@@ -1,11 +1,11 @@
 package io.stagger.worker.graphimport.clustering;
 
 import io.stagger.api.StaggerException;
-import io.stagger.worker.graphimport.exchange.Lane;
 import io.stagger.worker.graphimport.ids.OrderHints;
 import io.stagger.worker.graphimport.layout.IndexedGraph;
 import io.stagger.worker.graphimport.layout.VertexOrder;
 import io.stagger.worker.graphimport.rows.RowChunk;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import java.util.concurrent.CompletableFuture;
 
 /** Chooses the order of the vertices, whose ranges become the partitions. */
@@ -41,7 +41,7 @@ public enum Partitioner {
 
   /** Orders the vertices of {@code graph}. This is a collective operation. */
   public CompletableFuture<VertexOrder> orderVertices(IndexedGraph graph, OrderHints hints) {
-    Lane lane = graph.getLane();
+    ShuffleThread thread = graph.getThread();
     return switch (this) {
       case RANGE -> CompletableFuture.completedFuture(graph.idOrder());
       case CLUSTER ->
@@ -53,15 +53,16 @@ public enum Partitioner {
       case AUTO ->
           graph.directory().getIdCount() < MIN_CLUSTERED_VERTEX_COUNT
               ? RANGE.orderVertices(graph, hints)
-              : lane.compute("sample locality", () -> sampleShortEdges(graph))
-                  .thenCompose(sample -> sample.sumOverLanes(lane))
+              : thread
+                  .compute("sample locality", () -> sampleShortEdges(graph))
+                  .thenCompose(sample -> sample.sumOverThreads(thread))
                   .thenApply(fraction -> fraction < MIN_SHORT_EDGE_FRACTION ? CLUSTER : RANGE)
                   .thenCompose(choice -> choice.orderVertices(graph, hints));
     };
   }
 
   private static Fraction sampleShortEdges(IndexedGraph graph) {
-    int[] indexes = graph.idOrder().laneIndexes();
+    int[] indexes = graph.idOrder().threadIndexes();
     int maxSpan = graph.directory().getIdCount() / SHORT_EDGE_DIVISOR;
     long shortCount = 0;
     long sampleCount = 0;

@@ -1,11 +1,11 @@
 package io.stagger.worker.graphimport.ids;
 
 import io.stagger.api.graph.VertexIds;
-import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Numbers the distinct ids of one lane. Used once, by one thread at a time. */
+/** Numbers the distinct ids of one thread. Used once, by one thread at a time. */
 public abstract sealed class IdDictionary permits NumericDictionary, TextDictionary {
   private static final String TASK_NAME = "index ids";
 
@@ -37,15 +37,15 @@ public abstract sealed class IdDictionary permits NumericDictionary, TextDiction
   }
 
   /**
-   * Builds one id table with the siblings of {@code lane}, and fills the arrays of {@link #addIds}
-   * with indexes into it. This is a collective operation.
+   * Builds one id table with the siblings of {@code thread}, and fills the arrays of {@link
+   * #addIds} with indexes into it. This is a collective operation.
    */
-  public final CompletableFuture<IdSegment> sortSharedIds(Lane lane) {
-    int part = lane.getSiblingIndex();
+  public final CompletableFuture<IdSegment> sortSharedIds(ShuffleThread thread) {
+    int part = thread.getSiblingIndex();
     CompletableFuture<Indexer> created =
-        lane.combineWithSiblings(CompletableFuture.completedFuture(this), this::createIndexer);
+        thread.combineWithSiblings(CompletableFuture.completedFuture(this), this::createIndexer);
     CompletableFuture<Indexer> scanned =
-        lane.computeAfter(
+        thread.computeAfter(
             created,
             TASK_NAME,
             indexer -> {
@@ -53,12 +53,12 @@ public abstract sealed class IdDictionary permits NumericDictionary, TextDiction
               return indexer;
             });
     CompletableFuture<VertexIds> listed =
-        lane.computeAfter(
-            lane.combineWithSiblings(scanned, List::getFirst),
+        thread.computeAfter(
+            thread.combineWithSiblings(scanned, List::getFirst),
             TASK_NAME,
             indexer -> indexer.listSegment(part));
-    return lane.computeAfter(
-        lane.combineWithSiblings(listed, IdDictionary::listSegmentStarts),
+    return thread.computeAfter(
+        thread.combineWithSiblings(listed, IdDictionary::listSegmentStarts),
         TASK_NAME,
         starts -> {
           created.join().storeIndexes(part, starts);

@@ -2,29 +2,30 @@ package io.stagger.worker.graphimport.ids;
 
 import io.stagger.api.StaggerException;
 import io.stagger.api.graph.VertexIds;
-import io.stagger.worker.graphimport.exchange.Lane;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One lane's part of the sorted union of all lanes' ids. Each lane owns a range of ids, and the
- * position of an id in the union is its global index.
+ * One thread's part of the sorted union of all threads' ids. Each thread owns a range of ids, and
+ * the position of an id in the union is its global index.
  *
- * @param ownedIds the distinct ids of this lane's range, ascending
- * @param firstIndexes the first global index of each lane, followed by the size of the union
- * @param subscription links the ids that each lane contributed to their owners
+ * @param ownedIds the distinct ids of this thread's range, ascending
+ * @param firstIndexes the first global index of each thread, followed by the size of the union
+ * @param subscription links the ids that each thread contributed to their owners
  */
 public record IdDirectory(
-    Lane lane, VertexIds ownedIds, int[] firstIndexes, Subscription subscription) {
+    ShuffleThread thread, VertexIds ownedIds, int[] firstIndexes, Subscription subscription) {
   private static final int MAX_ID_COUNT = Integer.MAX_VALUE - 8;
 
-  /** Numbers the ids of all lanes' ranges. This is one collective operation. */
+  /** Numbers the ids of all threads' ranges. This is one collective operation. */
   public static CompletableFuture<IdDirectory> build(IdRange range) {
     return range
-        .lane()
+        .thread()
         .computePrefixSums(range.ownedIds().getCount())
         .thenApply(sums ->
-            new IdDirectory(range.lane(), range.ownedIds(), toIndexes(sums), range.subscription()));
+            new IdDirectory(
+                range.thread(), range.ownedIds(), toIndexes(sums), range.subscription()));
   }
 
   public int getIdCount() {
@@ -33,7 +34,7 @@ public record IdDirectory(
 
   /** Returns the global index of the first owned id. */
   public int getFirstIndex() {
-    return firstIndexes[lane.getIndex()];
+    return firstIndexes[thread.getIndex()];
   }
 
   private static int[] toIndexes(long[] prefixSums) {

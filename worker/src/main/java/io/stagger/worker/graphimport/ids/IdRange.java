@@ -3,54 +3,55 @@ package io.stagger.worker.graphimport.ids;
 import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
 import io.stagger.api.graph.VertexIds;
-import io.stagger.worker.graphimport.exchange.Lane;
-import io.stagger.worker.graphimport.exchange.Packet;
+import io.stagger.worker.runtime.shuffle.Packet;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One lane's range of the sorted union of all lanes' ids, built by a sample sort.
+ * One thread's range of the sorted union of all threads' ids, built by a sample sort.
  *
  * @param ownedIds the distinct ids of the range, ascending
- * @param subscription links the ids that each lane contributed to their owners
+ * @param subscription links the ids that each thread contributed to their owners
  */
-public record IdRange(Lane lane, VertexIds ownedIds, Subscription subscription) {
-  private static final int MIN_LANE_SAMPLE_COUNT = 32;
+public record IdRange(ShuffleThread thread, VertexIds ownedIds, Subscription subscription) {
+  private static final int MIN_THREAD_SAMPLE_COUNT = 32;
   private static final int TOTAL_SAMPLE_COUNT = 2048;
 
-  /** Sorts the ids in all lanes' segments. This is a collective operation. */
-  public static CompletableFuture<IdRange> sortIds(Lane lane, IdSegment segment) {
-    return findRunStarts(lane, segment.ids())
+  /** Sorts the ids in all threads' segments. This is a collective operation. */
+  public static CompletableFuture<IdRange> sortIds(ShuffleThread thread, IdSegment segment) {
+    return findRunStarts(thread, segment.ids())
         .thenCompose(runStarts ->
-            lane.computeAfter(
-                lane.computeAllToAll("route ids", () -> encodeRuns(segment.ids(), runStarts)),
+            thread.computeAfter(
+                thread.computeAllToAll("route ids", () -> encodeRuns(segment.ids(), runStarts)),
                 "merge ids",
-                runs -> mergeRuns(lane, segment, runs, runStarts)));
+                runs -> mergeRuns(thread, segment, runs, runStarts)));
   }
 
   /**
-   * Divides the union of all lanes' {@code sortedIds} into one range for each lane, by its speed.
-   * This is a collective operation.
+   * Divides the union of all threads' {@code sortedIds} into one range for each thread, by its
+   * speed. This is a collective operation.
    *
    * @return the first index of {@code sortedIds} in each range, followed by their count
    */
-  public static CompletableFuture<int[]> findRunStarts(Lane lane, VertexIds sortedIds) {
-    return lane.computeAfter(
-        lane.allGather(encodeSamples(lane, sortedIds))
-            .thenCombine(lane.awaitSpeeds(), (samples, _) -> samples),
+  public static CompletableFuture<int[]> findRunStarts(ShuffleThread thread, VertexIds sortedIds) {
+    return thread.computeAfter(
+        thread
+            .allGather(encodeSamples(thread, sortedIds))
+            .thenCombine(thread.awaitSpeeds(), (samples, _) -> samples),
         "choose splitters",
-        samples -> computeRunStarts(lane, sortedIds, samples));
+        samples -> computeRunStarts(thread, sortedIds, samples));
   }
 
-  private static ByteBuffer encodeSamples(Lane lane, VertexIds sortedIds) {
-    int laneCount = lane.getGroup().getLaneCount();
+  private static ByteBuffer encodeSamples(ShuffleThread thread, VertexIds sortedIds) {
+    int threadCount = thread.getShuffle().getThreadCount();
     int idCount = sortedIds.getCount();
-    int sampleCount = Math.max(MIN_LANE_SAMPLE_COUNT, TOTAL_SAMPLE_COUNT / laneCount);
+    int sampleCount = Math.max(MIN_THREAD_SAMPLE_COUNT, TOTAL_SAMPLE_COUNT / threadCount);
     int[] indexes = new int[Math.min(idCount, sampleCount)];
-    // Lanes whose ids have the same distribution must not all pick the same quantiles.
-    double phase = (lane.getIndex() + 0.5) / laneCount;
+    // Threads whose ids have the same distribution must not all pick the same quantiles.
+    double phase = (thread.getIndex() + 0.5) / threadCount;
     for (int i = 0; i < indexes.length; i++) {
       indexes[i] = (int) ((i + phase) * idCount / indexes.length);
     }
@@ -58,36 +59,36 @@ public record IdRange(Lane lane, VertexIds ownedIds, Subscription subscription) 
   }
 
   private static int[] computeRunStarts(
-      Lane lane, VertexIds sortedIds, List<Packet> samplePackets) {
-    int laneCount = samplePackets.size();
+      ShuffleThread thread, VertexIds sortedIds, List<Packet> samplePackets) {
+    int threadCount = samplePackets.size();
     IdDictionary dictionary = IdDictionary.create(sortedIds instanceof VertexIds.Text);
-    int[] idCounts = new int[laneCount];
-    int[][] sampleIndexes = new int[laneCount][];
+    int[] idCounts = new int[threadCount];
+    int[][] sampleIndexes = new int[threadCount][];
     double totalWeight = 0;
     double totalSpeed = 0;
     for (Packet packet : samplePackets) {
       ColumnReader reader = new ColumnReader(packet.content());
-      idCounts[packet.lane()] = reader.readInt();
-      sampleIndexes[packet.lane()] = dictionary.addIds(reader.readIds());
-      totalWeight += idCounts[packet.lane()];
-      totalSpeed += lane.getGroup().getLaneSpeed(packet.lane());
+      idCounts[packet.thread()] = reader.readInt();
+      sampleIndexes[packet.thread()] = dictionary.addIds(reader.readIds());
+      totalWeight += idCounts[packet.thread()];
+      totalSpeed += thread.getShuffle().getThreadSpeed(packet.thread());
     }
     VertexIds samples = dictionary.sortIds();
     double[] weights = new double[samples.getCount()];
-    for (int source = 0; source < laneCount; source++) {
+    for (int source = 0; source < threadCount; source++) {
       for (int sample : sampleIndexes[source]) {
         weights[sample] += (double) idCounts[source] / sampleIndexes[source].length;
       }
     }
-    int[] runStarts = new int[laneCount + 1];
+    int[] runStarts = new int[threadCount + 1];
     int sample = 0;
     double missingWeight = 0;
-    for (int owner = 0; owner < laneCount; owner++) {
-      missingWeight += totalWeight * lane.getGroup().getLaneSpeed(owner) / totalSpeed;
+    for (int owner = 0; owner < threadCount; owner++) {
+      missingWeight += totalWeight * thread.getShuffle().getThreadSpeed(owner) / totalSpeed;
       while (sample < weights.length && missingWeight > weights[sample] / 2) {
         missingWeight -= weights[sample++];
       }
-      boolean unbounded = sample == weights.length || owner == laneCount - 1;
+      boolean unbounded = sample == weights.length || owner == threadCount - 1;
       int end =
           unbounded ? sortedIds.getCount() : IdOrder.countSmallerIds(sortedIds, samples, sample);
       runStarts[owner + 1] = end;
@@ -110,18 +111,18 @@ public record IdRange(Lane lane, VertexIds ownedIds, Subscription subscription) 
   }
 
   private static IdRange mergeRuns(
-      Lane lane, IdSegment segment, List<Packet> runs, int[] runStarts) {
+      ShuffleThread thread, IdSegment segment, List<Packet> runs, int[] runStarts) {
     boolean isText = segment.ids() instanceof VertexIds.Text;
     IdDictionary dictionary = IdDictionary.create(isText);
     int[][] subscribedIndexes = new int[runStarts.length - 1][0];
     for (Packet run : runs) {
-      subscribedIndexes[run.lane()] =
+      subscribedIndexes[run.thread()] =
           dictionary.addIds(SortedIdCodec.readIds(new ColumnReader(run.content()), isText));
     }
     VertexIds ownedIds = dictionary.sortIds();
     return new IdRange(
-        lane,
+        thread,
         ownedIds,
-        new Subscription(lane, segment, runStarts, subscribedIndexes, ownedIds.getCount()));
+        new Subscription(thread, segment, runStarts, subscribedIndexes, ownedIds.getCount()));
   }
 }

@@ -4,8 +4,8 @@ import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
 import io.stagger.api.graph.VertexIds;
 import io.stagger.formats.file.FileSplit;
-import io.stagger.worker.graphimport.exchange.Lane;
-import io.stagger.worker.graphimport.exchange.Packet;
+import io.stagger.worker.runtime.shuffle.Packet;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of an earlier result that one lane has read. A result lists its vertices partition by
+ * The rows of an earlier result that one thread has read. A result lists its vertices partition by
  * partition, so the <em>position</em> of a row tells which vertices were stored together.
  */
 public final class OrderHints {
@@ -39,7 +39,7 @@ public final class OrderHints {
     dictionary = IdDictionary.create(textIds);
   }
 
-  /** Equal on all lanes. */
+  /** Equal on all threads. */
   public boolean hasFiles() {
     return !fileNames.isEmpty();
   }
@@ -60,13 +60,14 @@ public final class OrderHints {
 
   /** Returns the position of each owned id. This is a collective operation. */
   public CompletableFuture<int[]> findPositions(IdDirectory directory) {
-    Lane lane = directory.lane();
+    ShuffleThread thread = directory.thread();
     VertexIds ownedIds = directory.ownedIds();
     VertexIds firstId = ownedIds.copyRange(0, Math.min(1, ownedIds.getCount()));
-    return lane.computeAfter(
-        lane.allGather(new ColumnWriter().writeIds(firstId).toBuffer())
+    return thread.computeAfter(
+        thread
+            .allGather(new ColumnWriter().writeIds(firstId).toBuffer())
             .thenCompose(
-                firstIds -> lane.computeAllToAll("route hints", () -> encodeRuns(firstIds))),
+                firstIds -> thread.computeAllToAll("route hints", () -> encodeRuns(firstIds))),
         "match hints",
         runs -> matchRuns(runs, ownedIds));
   }
@@ -89,7 +90,7 @@ public final class OrderHints {
       if (from < to) {
         SortedIdCodec.writeIds(ids, from, to, writer);
         runs.add(
-            new Packet(packet.lane(), writer.writePackedInts(positions, from, to).drainBuffer()));
+            new Packet(packet.thread(), writer.writePackedInts(positions, from, to).drainBuffer()));
       }
       to = from;
     }

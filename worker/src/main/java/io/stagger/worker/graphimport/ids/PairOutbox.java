@@ -1,11 +1,11 @@
 package io.stagger.worker.graphimport.ids;
 
 import io.stagger.api.graph.ColumnWriter;
-import io.stagger.worker.graphimport.exchange.Packet;
+import io.stagger.worker.runtime.shuffle.Packet;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Collects (row, value) pairs for each lane, in packets that {@link SparseRows} decodes. */
+/** Collects (row, value) pairs for each thread, in packets that {@link SparseRows} decodes. */
 public final class PairOutbox {
   private static final int MIN_PACKET_PAIR_COUNT = 256;
   private static final int BUFFERED_PAIR_COUNT = 1 << 16;
@@ -17,43 +17,43 @@ public final class PairOutbox {
   private final int[] counts;
   private final List<Packet> packets = new ArrayList<>();
 
-  public PairOutbox(int laneCount) {
-    // An odd multiple of the cache line keeps the lanes' buffers in different cache sets.
-    capacity = (Math.max(MIN_PACKET_PAIR_COUNT, BUFFERED_PAIR_COUNT / laneCount) & -32) - 16;
-    rows = new int[laneCount * capacity];
-    values = new int[laneCount * capacity];
-    counts = new int[laneCount];
+  public PairOutbox(int threadCount) {
+    // An odd multiple of the cache line keeps the threads' buffers in different cache sets.
+    capacity = (Math.max(MIN_PACKET_PAIR_COUNT, BUFFERED_PAIR_COUNT / threadCount) & -32) - 16;
+    rows = new int[threadCount * capacity];
+    values = new int[threadCount * capacity];
+    counts = new int[threadCount];
   }
 
-  public void addPair(int lane, int row, int value) {
-    int position = lane * capacity + counts[lane];
+  public void addPair(int thread, int row, int value) {
+    int position = thread * capacity + counts[thread];
     rows[position] = row;
     values[position] = value;
-    if (++counts[lane] == capacity) {
-      encodePacket(lane);
+    if (++counts[thread] == capacity) {
+      encodePacket(thread);
     }
   }
 
   public List<Packet> encodePackets() {
-    for (int lane = 0; lane < counts.length; lane++) {
-      if (counts[lane] > 0) {
-        encodePacket(lane);
+    for (int thread = 0; thread < counts.length; thread++) {
+      if (counts[thread] > 0) {
+        encodePacket(thread);
       }
     }
     return packets;
   }
 
-  private void encodePacket(int lane) {
-    int from = lane * capacity;
-    int to = from + counts[lane];
+  private void encodePacket(int thread) {
+    int from = thread * capacity;
+    int to = from + counts[thread];
 
     packets.add(
         new Packet(
-            lane,
+            thread,
             writer
                 .writePackedInts(rows, from, to)
                 .writePackedInts(values, from, to)
                 .drainBuffer()));
-    counts[lane] = 0;
+    counts[thread] = 0;
   }
 }

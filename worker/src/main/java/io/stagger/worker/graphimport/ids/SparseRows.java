@@ -1,7 +1,7 @@
 package io.stagger.worker.graphimport.ids;
 
 import io.stagger.api.graph.ColumnReader;
-import io.stagger.worker.graphimport.exchange.Packet;
+import io.stagger.worker.runtime.shuffle.Packet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,7 +11,7 @@ import java.util.List;
  * @param offsets the start of each row in {@code values}, followed by the value count
  */
 public record SparseRows(int[] offsets, int[] values) {
-  /** Groups the pairs that all lanes' {@link PairOutbox}es sent to this lane. */
+  /** Groups the pairs that all threads' {@link PairOutbox}es sent to this thread. */
   public static SparseRows decode(List<Packet> packets, int rowCount) {
     int[] offsets = new int[rowCount + 1];
     List<ColumnReader> readers = new ArrayList<>();

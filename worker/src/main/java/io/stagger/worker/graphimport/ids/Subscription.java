@@ -3,8 +3,8 @@ package io.stagger.worker.graphimport.ids;
 import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
 import io.stagger.api.graph.VertexIds;
-import io.stagger.worker.graphimport.exchange.Lane;
-import io.stagger.worker.graphimport.exchange.Packet;
+import io.stagger.worker.runtime.shuffle.Packet;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /**
- * Links the keys that a lane and its siblings use to the lanes that own them. Each sibling
+ * Links the keys that a thread and its siblings use to the threads that own them. Each sibling
  * exchanges the values of one segment of their key table. Both sides know the order of the keys, so
  * later exchanges carry values alone. Pulls and pushes are collective operations.
  */
@@ -23,18 +23,18 @@ public final class Subscription {
     void writeRun(int[] values, int count, ColumnWriter writer);
   }
 
-  private final Lane lane;
+  private final ShuffleThread thread;
 
   private final int segmentStart;
   private final int keyCount;
 
   /**
-   * For each owner, the first key of this lane's segment that it owns, followed by the segment
+   * For each owner, the first key of this thread's segment that it owns, followed by the segment
    * size.
    */
   private final int[] runStarts;
 
-  /** For each subscriber, the indexes of its keys among the keys that this lane owns. */
+  /** For each subscriber, the indexes of its keys among the keys that this thread owns. */
   private final int[][] subscribedIndexes;
 
   private final int ownedCount;
@@ -45,8 +45,12 @@ public final class Subscription {
   private CompletableFuture<int[]> mirroredValues = new CompletableFuture<>();
 
   Subscription(
-      Lane lane, IdSegment segment, int[] runStarts, int[][] subscribedIndexes, int ownedCount) {
-    this.lane = lane;
+      ShuffleThread thread,
+      IdSegment segment,
+      int[] runStarts,
+      int[][] subscribedIndexes,
+      int ownedCount) {
+    this.thread = thread;
     segmentStart = segment.start();
     keyCount = segment.tableSize();
     this.runStarts = runStarts;
@@ -58,38 +62,39 @@ public final class Subscription {
    * Subscribes to global indexes, and replaces each of {@code keys} with its position in the result
    * of {@link #pullValues}. This is a collective operation.
    *
-   * @param firstIndexes the first global index of each lane, followed by the index count
+   * @param firstIndexes the first global index of each thread, followed by the index count
    */
   public static CompletableFuture<Subscription> subscribe(
-      Lane lane, int[] firstIndexes, int[] keys) {
+      ShuffleThread thread, int[] firstIndexes, int[] keys) {
     NumericDictionary dictionary = new NumericDictionary();
     dictionary.addIdsInPlace(keys, firstIndexes[firstIndexes.length - 1]);
     return dictionary
-        .sortSharedIds(lane)
-        .thenCompose(segment -> subscribeSegment(lane, firstIndexes, segment));
+        .sortSharedIds(thread)
+        .thenCompose(segment -> subscribeSegment(thread, firstIndexes, segment));
   }
 
   private static CompletableFuture<Subscription> subscribeSegment(
-      Lane lane, int[] firstIndexes, IdSegment segment) {
-    int laneCount = firstIndexes.length - 1;
-    int ownedCount = firstIndexes[lane.getIndex() + 1] - firstIndexes[lane.getIndex()];
+      ShuffleThread thread, int[] firstIndexes, IdSegment segment) {
+    int threadCount = firstIndexes.length - 1;
+    int ownedCount = firstIndexes[thread.getIndex() + 1] - firstIndexes[thread.getIndex()];
     long[] keys = ((VertexIds.Numeric) segment.ids()).values();
     Subscription subscription =
-        new Subscription(lane, segment, new int[laneCount + 1], new int[laneCount][0], ownedCount);
+        new Subscription(
+            thread, segment, new int[threadCount + 1], new int[threadCount][0], ownedCount);
     subscription.mirroredValues =
-        lane.computeAfter(
+        thread.computeAfter(
             subscription.allocateSharedValues(),
             "subscribe",
             values -> {
               subscription.publishedValues =
-                  IndexArrays.fillAscending(new int[ownedCount], firstIndexes[lane.getIndex()]);
+                  IndexArrays.fillAscending(new int[ownedCount], firstIndexes[thread.getIndex()]);
               for (int i = 0; i < keys.length; i++) {
                 values[segment.start() + i] = (int) keys[i];
               }
               return values;
             });
-    return lane.computeAfter(
-        lane.computeAllToAll("subscribe", () -> subscription.encodeKeys(firstIndexes, keys)),
+    return thread.computeAfter(
+        thread.computeAllToAll("subscribe", () -> subscription.encodeKeys(firstIndexes, keys)),
         "add subscribers",
         subscription::addSubscribers);
   }
@@ -117,12 +122,12 @@ public final class Subscription {
 
   private Subscription addSubscribers(List<Packet> packets) {
     for (Packet packet : packets) {
-      subscribedIndexes[packet.lane()] = new ColumnReader(packet.content()).readPackedInts();
+      subscribedIndexes[packet.thread()] = new ColumnReader(packet.content()).readPackedInts();
     }
     return this;
   }
 
-  /** Returns the number of keys that this lane and its siblings use. */
+  /** Returns the number of keys that this thread and its siblings use. */
   public int getKeyCount() {
     return keyCount;
   }
@@ -135,7 +140,7 @@ public final class Subscription {
    */
   public CompletableFuture<int[]> pullValues(Supplier<int[]> ownedValues) {
     return receiveValues(
-        lane.computeAllToAll(
+        thread.computeAllToAll(
             "publish values",
             () ->
                 encodeOwnedValues(
@@ -146,11 +151,12 @@ public final class Subscription {
 
   /**
    * Like {@link #pullValues} for the keys' global indexes. The owners send their local indexes, so
-   * the operation need not wait for {@code firstIndexes}, the first global index of each lane.
+   * the operation need not wait for {@code firstIndexes}, the first global index of each thread.
    */
   public CompletableFuture<int[]> pullIndexes(CompletableFuture<int[]> firstIndexes) {
     return receiveValues(
-        lane.computeAllToAll("publish values", this::encodeSubscribedIndexes)
+        thread
+            .computeAllToAll("publish values", this::encodeSubscribedIndexes)
             .thenCombine(firstIndexes, (packets, _) -> packets),
         owner -> firstIndexes.join()[owner]);
   }
@@ -161,11 +167,12 @@ public final class Subscription {
    */
   public CompletableFuture<int[]> pullChanges(Supplier<int[]> ownedValues) {
     CompletableFuture<List<Packet>> received =
-        lane.computeAllToAll("publish changes", () -> encodeChanges(ownedValues.get()));
+        thread.computeAllToAll("publish changes", () -> encodeChanges(ownedValues.get()));
     CompletableFuture<int[]> applied =
         mirroredValues.thenCompose(values ->
-            lane.computeAfter(received, "apply changes", packets -> applyChanges(packets, values)));
-    return lane.combineWithSiblings(applied, List::getFirst);
+            thread.computeAfter(
+                received, "apply changes", packets -> applyChanges(packets, values)));
+    return thread.combineWithSiblings(applied, List::getFirst);
   }
 
   private List<Packet> encodeChanges(int[] ownedValues) {
@@ -180,14 +187,15 @@ public final class Subscription {
   private int[] applyChanges(List<Packet> packets, int[] values) {
     for (Packet packet : packets) {
       SparseRunCodec.applyChanges(
-          new ColumnReader(packet.content()), values, segmentStart + runStarts[packet.lane()]);
+          new ColumnReader(packet.content()), values, segmentStart + runStarts[packet.thread()]);
     }
     return values;
   }
 
   private CompletableFuture<int[]> allocateSharedValues() {
-    return lane.combineWithSiblings(
-        lane.compute("receive values", () -> new int[lane.getSiblingIndex() == 0 ? keyCount : 0]),
+    return thread.combineWithSiblings(
+        thread.compute(
+            "receive values", () -> new int[thread.getSiblingIndex() == 0 ? keyCount : 0]),
         List::getFirst);
   }
 
@@ -196,23 +204,23 @@ public final class Subscription {
     CompletableFuture<int[]> decoded =
         allocateSharedValues()
             .thenCompose(values ->
-                lane.computeAfter(
+                thread.computeAfter(
                     received,
                     "receive values",
                     packets -> decodeValues(packets, offsetByOwner, values)));
-    return lane.combineWithSiblings(decoded, List::getFirst);
+    return thread.combineWithSiblings(decoded, List::getFirst);
   }
 
   /**
    * Returns for each owned key the sum of its subscribers' values.
    *
-   * @param values this lane's value for each key
+   * @param values this thread's value for each key
    */
   public CompletableFuture<int[]> pushSums(int[] values) {
     CompletableFuture<List<int[]>> siblingValues =
-        lane.combineWithSiblings(CompletableFuture.completedFuture(values), Function.identity());
-    return lane.computeAfter(
-        lane.allToAll(lane.computeAfter(siblingValues, "push values", this::encodeSums)),
+        thread.combineWithSiblings(CompletableFuture.completedFuture(values), Function.identity());
+    return thread.computeAfter(
+        thread.allToAll(thread.computeAfter(siblingValues, "push values", this::encodeSums)),
         "sum values",
         this::sumValues);
   }
@@ -247,7 +255,7 @@ public final class Subscription {
 
   private int[] decodeValues(List<Packet> packets, IntUnaryOperator offsetByOwner, int[] values) {
     for (Packet packet : packets) {
-      int owner = packet.lane();
+      int owner = packet.thread();
       int from = segmentStart + runStarts[owner];
       new ColumnReader(packet.content()).readPackedInts(values, from);
       IndexArrays.addOffset(
@@ -265,7 +273,7 @@ public final class Subscription {
       for (int[] values : siblingValues) {
         usedBits |= addRange(values, segmentStart + runStarts[owner], sums);
       }
-      // With sorted input, a lane has no out-edge of the vertices of most owners.
+      // With sorted input, a thread has no out-edge of the vertices of most owners.
       if (usedBits != 0) {
         packets.add(encodeRun(writer, owner, sums, 0, sums.length));
       }
@@ -288,7 +296,7 @@ public final class Subscription {
     int[] sums = new int[ownedCount];
     for (Packet packet : packets) {
       int[] values = new ColumnReader(packet.content()).readPackedInts();
-      IndexArrays.addValues(values, subscribedIndexes[packet.lane()], sums);
+      IndexArrays.addValues(values, subscribedIndexes[packet.thread()], sums);
     }
     return sums;
   }

@@ -19,10 +19,10 @@ public final class CutStatistics {
    * Returns the contribution of {@code partitions} to the share of all edges that leave their
    * worker, and to the share that leave their partition.
    *
-   * @param memberPartitions all partitions of the worker that owns {@code partitions}
+   * @param workerPartitions all partitions of the worker that owns {@code partitions}
    */
   public static Map<String, Double> computeMetrics(
-      GraphMetadata metadata, int[] memberPartitions, List<GraphPartition> partitions) {
+      GraphMetadata metadata, int[] workerPartitions, List<GraphPartition> partitions) {
     long remoteCount = 0;
     long sameWorkerCount = 0;
     long remoteTargetCount = 0;
@@ -31,7 +31,7 @@ public final class CutStatistics {
       remoteTargetCount += partition.remoteTargets().length;
       textIdBytes += partition.ids() instanceof VertexIds.Text text ? text.utf8().length : 0;
       remoteCount += partition.getEdgeCount() - partition.getLocalEdgeCount();
-      for (int other : memberPartitions) {
+      for (int other : workerPartitions) {
         sameWorkerCount +=
             findRemoteOffset(partition, metadata.firstVertices()[other + 1])
                 - findRemoteOffset(partition, metadata.firstVertices()[other]);

@@ -2,9 +2,9 @@ package io.stagger.worker.graphimport.layout;
 
 import io.stagger.api.graph.ColumnWriter;
 import io.stagger.api.graph.GraphPartition;
-import io.stagger.worker.graphimport.exchange.Lane;
-import io.stagger.worker.graphimport.exchange.LaneGroup;
-import io.stagger.worker.graphimport.exchange.Packet;
+import io.stagger.worker.runtime.shuffle.Packet;
+import io.stagger.worker.runtime.shuffle.Shuffle;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,9 +19,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 
 /**
- * Moves edges and ids to the members that own their partitions. The layout gives the size of each
- * partition, so it is built as soon as its own fragments have arrived, on any thread. All lanes of
- * a member share one instance, through which they pass fragments without encoding them.
+ * Moves edges and ids to the workers that own their partitions. The layout gives the size of each
+ * partition, so it is built as soon as its own fragments have arrived, on any thread. All threads
+ * of a worker share one instance, through which they pass fragments without encoding them.
  */
 public final class EdgeShuffle {
   private record RoutedFragments(List<PartitionFragment> local, List<Packet> remote) {}
@@ -29,7 +29,7 @@ public final class EdgeShuffle {
   /** Confined to the event loop. */
   private static final class PendingPartition {
     /** Sorted, so that the order of edges does not depend on timing. */
-    final SortedMap<Integer, Supplier<PartitionFragment>> fragmentsBySourceLane = new TreeMap<>();
+    final SortedMap<Integer, Supplier<PartitionFragment>> fragmentsBySourceThread = new TreeMap<>();
 
     final CompletableFuture<GraphPartition> result = new CompletableFuture<>();
     long receivedItemCount;
@@ -37,41 +37,43 @@ public final class EdgeShuffle {
 
   private final Map<Integer, PendingPartition> partitions = new HashMap<>();
   private final Queue<PartitionBuilder> idleBuilders = new ConcurrentLinkedQueue<>();
-  private int finishedLaneCount;
+  private int finishedThreadCount;
 
-  /** Returns the partitions of the graph's lane. This is a collective operation. */
+  /** Returns the partitions of the graph's thread. This is a collective operation. */
   public CompletableFuture<List<GraphPartition>> buildPartitions(
       IndexedGraph graph, VertexOrder order, PartitionLayout layout) {
-    Lane lane = graph.getLane();
+    ShuffleThread thread = graph.getThread();
     CompletableFuture<List<Packet>> packets =
-        lane.compute("split edges", () -> routeFragments(graph, order, layout))
+        thread
+            .compute("split edges", () -> routeFragments(graph, order, layout))
             .thenApply(routed -> {
               for (PartitionFragment fragment : routed.local()) {
-                addFragment(lane, layout, lane.getIndex(), fragment.getHeader(), () -> fragment);
+                addFragment(
+                    thread, layout, thread.getIndex(), fragment.getHeader(), () -> fragment);
               }
               return routed.remote();
             });
-    lane.streamAllToAll(
+    thread.streamAllToAll(
         packets,
         packet ->
             addFragment(
-                lane,
+                thread,
                 layout,
-                packet.lane(),
+                packet.thread(),
                 PartitionFragment.decodeHeader(packet.content()),
                 () -> PartitionFragment.decode(packet.content())));
-    return awaitPartitions(lane, layout);
+    return awaitPartitions(thread, layout);
   }
 
   private CompletableFuture<List<GraphPartition>> awaitPartitions(
-      Lane lane, PartitionLayout layout) {
+      ShuffleThread thread, PartitionLayout layout) {
     List<CompletableFuture<GraphPartition>> results =
-        Arrays.stream(layout.listPartitions(lane.getIndex()))
+        Arrays.stream(layout.listPartitions(thread.getIndex()))
             .mapToObj(partition -> getPending(partition).result)
             .toList();
     return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
         .thenApply(_ -> {
-          if (++finishedLaneCount == lane.getGroup().getLocalLanes().size()) {
+          if (++finishedThreadCount == thread.getShuffle().getLocalThreads().size()) {
             idleBuilders.clear();
             partitions.clear();
           }
@@ -85,38 +87,39 @@ public final class EdgeShuffle {
 
   private static RoutedFragments routeFragments(
       IndexedGraph graph, VertexOrder order, PartitionLayout layout) {
-    LaneGroup group = graph.getLane().getGroup();
+    Shuffle shuffle = graph.getThread().getShuffle();
     List<PartitionFragment> fragments = new GraphSplitter(graph, order, layout).splitGraph();
     RoutedFragments routed = new RoutedFragments(new ArrayList<>(), new ArrayList<>());
     ColumnWriter writer = new ColumnWriter();
     while (!fragments.isEmpty()) {
       PartitionFragment fragment = fragments.removeLast();
-      int ownerLane = layout.ownerLanes()[fragment.partition()];
-      if (group.getMember(ownerLane) == group.getMemberIndex()) {
+      int ownerThread = layout.ownerThreads()[fragment.partition()];
+      if (shuffle.getWorker(ownerThread) == shuffle.getWorkerIndex()) {
         routed.local().add(fragment);
       } else {
-        routed.remote().add(new Packet(ownerLane, fragment.encode(writer)));
+        routed.remote().add(new Packet(ownerThread, fragment.encode(writer)));
       }
     }
     return routed;
   }
 
   private void addFragment(
-      Lane lane,
+      ShuffleThread thread,
       PartitionLayout layout,
-      int sourceLane,
+      int sourceThread,
       PartitionFragment.Header header,
       Supplier<PartitionFragment> fragment) {
     int partition = header.partition();
     PendingPartition pending = getPending(partition);
-    pending.fragmentsBySourceLane.put(sourceLane, fragment);
+    pending.fragmentsBySourceThread.put(sourceThread, fragment);
     pending.receivedItemCount += header.itemCount();
 
     if (pending.receivedItemCount == layout.itemCounts()[partition]) {
-      var fragments = new ArrayList<>(pending.fragmentsBySourceLane.values());
-      pending.fragmentsBySourceLane.clear();
-      lane.failJobOnError(
-          lane.compute("build", () -> buildPartition(layout, partition, fragments))
+      var fragments = new ArrayList<>(pending.fragmentsBySourceThread.values());
+      pending.fragmentsBySourceThread.clear();
+      thread.failJobOnError(
+          thread
+              .compute("build", () -> buildPartition(layout, partition, fragments))
               .thenAccept(pending.result::complete));
     }
   }

@@ -26,16 +26,16 @@ public record GraphOptions(
   private static final int MAX_REMOTE_TARGET_WORK = 100;
   private static final int MAX_PARTITION_COUNT = 1 << 20;
 
-  public static GraphOptions parse(JobSpec spec, IdType idType, int memberCount) {
+  public static GraphOptions parse(JobSpec spec, IdType idType, int workerCount) {
     JobParameters tuning = TuningSwitches.parse(spec);
-    int partitionsPerMember =
+    int partitionsPerWorker =
         TuningSwitches.parseCount(
-            tuning, InputListing.PARTITIONS_PER_WORKER, 0, 0, MAX_PARTITION_COUNT / memberCount);
+            tuning, InputListing.PARTITIONS_PER_WORKER, 0, 0, MAX_PARTITION_COUNT / workerCount);
     return new GraphOptions(
         idType == IdType.STRING,
         ReadOptions.parse(spec.getInput().getOptionsMap()).weighted(),
         Boolean.parseBoolean(spec.getInput().getOptionsOrDefault("undirected", "false")),
-        partitionsPerMember * memberCount,
+        partitionsPerWorker * workerCount,
         TuningSwitches.parseCount(
             tuning, "remote-target-work", DEFAULT_REMOTE_TARGET_WORK, 0, MAX_REMOTE_TARGET_WORK));
   }

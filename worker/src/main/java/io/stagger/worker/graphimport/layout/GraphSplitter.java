@@ -8,8 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Splits one lane's edges by the partition of their source, and its owned ids likewise. A chunk of
- * edges that lies in one partition, as nearly all of a sorted input do, is not copied.
+ * Splits one thread's edges by the partition of their source, and its owned ids likewise. A chunk
+ * of edges that lies in one partition, as nearly all of a sorted input do, is not copied.
  */
 final class GraphSplitter {
   private final IndexedGraph graph;

@@ -1,45 +1,46 @@
 package io.stagger.worker.graphimport.layout;
 
-import io.stagger.worker.graphimport.exchange.LaneGroup;
+import io.stagger.worker.runtime.shuffle.Shuffle;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 
 /**
- * Gives each lane a run of consecutive partitions, preferably the one whose edges it has read. Slow
- * lanes then pass the end of their runs to others, which leaves all other runs where they are.
+ * Gives each thread a run of consecutive partitions, preferably the one whose edges it has read.
+ * Slow threads then pass the end of their runs to others, which leaves all other runs where they
+ * are.
  */
 final class PartitionAssigner {
-  /** The median source of a lane without edges. */
+  /** The median source of a thread without edges. */
   static final int NO_SOURCE = -1;
 
-  private final LaneGroup group;
-  private final int laneCount;
+  private final Shuffle shuffle;
+  private final int threadCount;
 
   /** The number of equal shares of work before each partition, followed by the share count. */
   private final int[] firstShares;
 
-  PartitionAssigner(LaneGroup group, int[] firstShares) {
-    this.group = group;
+  PartitionAssigner(Shuffle shuffle, int[] firstShares) {
+    this.shuffle = shuffle;
     this.firstShares = firstShares;
-    laneCount = group.getLaneCount();
+    threadCount = shuffle.getThreadCount();
   }
 
-  /** Returns the lane of each partition. */
-  int[] assignLanes(int[] medianSources, int vertexCount) {
-    int[] laneOrder = orderLanes(medianSources, vertexCount);
+  /** Returns the thread of each partition. */
+  int[] assignThreads(int[] medianSources, int vertexCount) {
+    int[] threadOrder = orderThreads(medianSources, vertexCount);
     int[] owners = new int[firstShares.length - 1];
     int shareCount = firstShares[owners.length];
-    int[] loads = new int[laneCount];
+    int[] loads = new int[threadCount];
     for (int partition = 0; partition < owners.length; partition++) {
       long middleShare = firstShares[partition] + (countShares(partition) - 1L) / 2;
-      owners[partition] = laneOrder[(int) (middleShare * laneCount / shareCount)];
+      owners[partition] = threadOrder[(int) (middleShare * threadCount / shareCount)];
       loads[owners[partition]] += countShares(partition);
     }
     for (int partition = owners.length - 1; partition >= 0; partition--) {
-      if (group.getLaneSpeed(owners[partition]) < 1) {
+      if (shuffle.getThreadSpeed(owners[partition]) < 1) {
         loads[owners[partition]] -= countShares(partition);
-        owners[partition] = findFastestLane(owners[partition], countShares(partition), loads);
+        owners[partition] = findFastestThread(owners[partition], countShares(partition), loads);
         loads[owners[partition]] += countShares(partition);
       }
     }
@@ -50,43 +51,43 @@ final class PartitionAssigner {
     return firstShares[partition + 1] - firstShares[partition];
   }
 
-  /** Orders members by the sources they read if the input is sorted, and by index otherwise. */
-  private int[] orderLanes(int[] medianSources, int vertexCount) {
-    int[] memberMedians = new int[group.getMemberCount()];
-    for (int member = 0; member < memberMedians.length; member++) {
+  /** Orders workers by the sources they read if the input is sorted, and by index otherwise. */
+  private int[] orderThreads(int[] medianSources, int vertexCount) {
+    int[] workerMedians = new int[shuffle.getWorkerCount()];
+    for (int worker = 0; worker < workerMedians.length; worker++) {
       int[] medians =
           Arrays.copyOfRange(
-              medianSources, group.getFirstLane(member), group.getFirstLane(member + 1));
+              medianSources, shuffle.getFirstThread(worker), shuffle.getFirstThread(worker + 1));
       Arrays.sort(medians);
-      memberMedians[member] = medians[medians.length / 2];
+      workerMedians[worker] = medians[medians.length / 2];
     }
-    int[] lanes = new int[laneCount];
-    Arrays.setAll(lanes, lane -> lane);
+    int[] threads = new int[threadCount];
+    Arrays.setAll(threads, thread -> thread);
     IntSummaryStatistics spread =
-        Arrays.stream(memberMedians).filter(median -> median != NO_SOURCE).summaryStatistics();
-    if (2 * spread.getCount() > memberMedians.length
+        Arrays.stream(workerMedians).filter(median -> median != NO_SOURCE).summaryStatistics();
+    if (2 * spread.getCount() > workerMedians.length
         && spread.getMax() - spread.getMin() > vertexCount / 4) {
       IntArrays.mergeSort(
-          lanes,
+          threads,
           (left, right) ->
               Integer.compare(
-                  memberMedians[group.getMember(left)], memberMedians[group.getMember(right)]));
+                  workerMedians[shuffle.getWorker(left)], workerMedians[shuffle.getWorker(right)]));
     }
-    return lanes;
+    return threads;
   }
 
-  /** Returns the lane that would finish {@code shareCount} more shares first. */
-  private int findFastestLane(int preferredLane, int shareCount, int[] loads) {
-    int bestLane = preferredLane;
+  /** Returns the thread that would finish {@code shareCount} more shares first. */
+  private int findFastestThread(int preferredThread, int shareCount, int[] loads) {
+    int bestThread = preferredThread;
     double bestTime = Double.POSITIVE_INFINITY;
-    for (int distance = 0; distance < laneCount; distance++) {
-      int lane = (preferredLane + distance) % laneCount;
-      double time = (loads[lane] + shareCount) / group.getLaneSpeed(lane);
+    for (int distance = 0; distance < threadCount; distance++) {
+      int thread = (preferredThread + distance) % threadCount;
+      double time = (loads[thread] + shareCount) / shuffle.getThreadSpeed(thread);
       if (time < bestTime) {
-        bestLane = lane;
+        bestThread = thread;
         bestTime = time;
       }
     }
-    return bestLane;
+    return bestThread;
   }
 }

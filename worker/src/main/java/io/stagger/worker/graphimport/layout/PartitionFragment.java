@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What one lane contributes to one partition.
+ * What one thread contributes to one partition.
  *
  * @param vertices the global index of each of {@code ids}
  * @param edges edges between global indexes

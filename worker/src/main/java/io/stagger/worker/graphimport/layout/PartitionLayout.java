@@ -1,24 +1,24 @@
 package io.stagger.worker.graphimport.layout;
 
 import io.stagger.api.graph.GraphMetadata;
-import io.stagger.worker.graphimport.exchange.LaneGroup;
+import io.stagger.worker.runtime.shuffle.Shuffle;
 import java.util.stream.IntStream;
 
 /**
- * The partitions of a dataset. Every lane computes the same value.
+ * The partitions of a dataset. Every thread computes the same value.
  *
- * @param ownerLanes the lane that stores each partition, on the member that then owns it
+ * @param ownerThreads the thread that stores each partition, on the worker that then owns it
  * @param itemCounts the number of vertices plus the number of edges of each partition
  */
-public record PartitionLayout(GraphMetadata metadata, int[] ownerLanes, long[] itemCounts) {
-  /** Returns the partitions of all lanes of this member, ascending. */
-  public int[] listMemberPartitions(LaneGroup group) {
-    return IntStream.range(0, ownerLanes.length)
-        .filter(p -> group.getMember(ownerLanes[p]) == group.getMemberIndex())
+public record PartitionLayout(GraphMetadata metadata, int[] ownerThreads, long[] itemCounts) {
+  /** Returns the partitions of all threads of this worker, ascending. */
+  public int[] listWorkerPartitions(Shuffle shuffle) {
+    return IntStream.range(0, ownerThreads.length)
+        .filter(p -> shuffle.getWorker(ownerThreads[p]) == shuffle.getWorkerIndex())
         .toArray();
   }
 
-  int[] listPartitions(int lane) {
-    return IntStream.range(0, ownerLanes.length).filter(p -> ownerLanes[p] == lane).toArray();
+  int[] listPartitions(int thread) {
+    return IntStream.range(0, ownerThreads.length).filter(p -> ownerThreads[p] == thread).toArray();
   }
 }

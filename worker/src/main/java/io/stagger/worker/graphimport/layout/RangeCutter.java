@@ -4,9 +4,9 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
-import io.stagger.worker.graphimport.exchange.Lane;
-import io.stagger.worker.graphimport.exchange.LaneGroup;
-import io.stagger.worker.graphimport.exchange.Packet;
+import io.stagger.worker.runtime.shuffle.Packet;
+import io.stagger.worker.runtime.shuffle.Shuffle;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
@@ -15,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Cuts a vertex order into ranges of equal work, from out-degrees and {@link VertexWork}. */
 public final class RangeCutter {
-  private static final int PARTITIONS_PER_MEMBER = 16;
-  private static final int MIN_PARTITIONS_PER_LANE = 4;
+  private static final int PARTITIONS_PER_WORKER = 16;
+  private static final int MIN_PARTITIONS_PER_THREAD = 4;
   private static final long MIN_PARTITION_WORK = 1 << 13;
 
   /** Keeps a partition below 2 million vertices, so that a local index fits in 21 bits. */
@@ -25,7 +25,7 @@ public final class RangeCutter {
   private final IndexedGraph graph;
   private final VertexOrder order;
   private final GraphOptions options;
-  private final Lane lane;
+  private final ShuffleThread thread;
   private long totalWork;
   private int shareCount;
 
@@ -33,7 +33,7 @@ public final class RangeCutter {
     this.graph = graph;
     this.order = order;
     this.options = options;
-    lane = graph.getLane();
+    thread = graph.getThread();
   }
 
   /** Computes the layout, and gives the edges global indexes. This is a collective operation. */
@@ -41,12 +41,12 @@ public final class RangeCutter {
     int partitionCount =
         options.partitionCount() > 0
             ? options.partitionCount()
-            : getPartitionsPerLane() * lane.getGroup().getLaneCount();
+            : getPartitionsPerThread() * thread.getShuffle().getThreadCount();
     return new VertexWork.Estimator(graph, order, partitionCount)
         .estimateWork(options.remoteTargetWork())
-        .thenCompose(work -> lane.compute("cut ranges", () -> encodeCuts(work)))
-        .thenCompose(lane::allGather)
-        .thenCompose(cuts -> lane.compute("place partitions", () -> createLayout(cuts)));
+        .thenCompose(work -> thread.compute("cut ranges", () -> encodeCuts(work)))
+        .thenCompose(thread::allGather)
+        .thenCompose(cuts -> thread.compute("place partitions", () -> createLayout(cuts)));
   }
 
   private long getWork(VertexWork vertexWork, int rangeIndex) {
@@ -54,11 +54,11 @@ public final class RangeCutter {
         + vertexWork.getWork(order.rangeStart() + rangeIndex);
   }
 
-  private int getPartitionsPerLane() {
-    LaneGroup group = lane.getGroup();
+  private int getPartitionsPerThread() {
+    Shuffle shuffle = thread.getShuffle();
     return Math.max(
-        MIN_PARTITIONS_PER_LANE,
-        Math.ceilDiv(PARTITIONS_PER_MEMBER * group.getMemberCount(), group.getLaneCount()));
+        MIN_PARTITIONS_PER_THREAD,
+        Math.ceilDiv(PARTITIONS_PER_WORKER * shuffle.getWorkerCount(), shuffle.getThreadCount()));
   }
 
   private int chooseShareCount() {
@@ -66,13 +66,13 @@ public final class RangeCutter {
     if (options.partitionCount() > 0) {
       return Math.max(options.partitionCount(), minCount);
     }
-    int laneCount = lane.getGroup().getLaneCount();
+    int threadCount = thread.getShuffle().getThreadCount();
     long maxCount = Math.ceilDiv(totalWork, MIN_PARTITION_WORK);
-    if (maxCount < laneCount) {
+    if (maxCount < threadCount) {
       return (int) maxCount;
     }
-    int perLane = Math.max(getPartitionsPerLane(), Math.ceilDiv(minCount, laneCount));
-    return (int) Math.min(perLane, maxCount / laneCount) * laneCount;
+    int perThread = Math.max(getPartitionsPerThread(), Math.ceilDiv(minCount, threadCount));
+    return (int) Math.min(perThread, maxCount / threadCount) * threadCount;
   }
 
   /**
@@ -89,7 +89,7 @@ public final class RangeCutter {
     LongArrayList itemCounts = new LongArrayList();
     long itemCount = 0;
     int[] degrees = order.rangeDegrees();
-    long work = workSums[lane.getIndex()];
+    long work = workSums[thread.getIndex()];
     long share = work * shareCount / totalWork;
     for (int i = 0; i < degrees.length; i++) {
       work += getWork(vertexWork, i);
@@ -131,7 +131,7 @@ public final class RangeCutter {
     for (Packet packet : cuts) {
       ColumnReader reader = new ColumnReader(packet.content());
       edgeCount += reader.readLong();
-      medianSources[packet.lane()] = reader.readInt();
+      medianSources[packet.thread()] = reader.readInt();
       firstVertices.addElements(firstVertices.size(), reader.readInts());
       firstShares.addElements(firstShares.size(), reader.readInts());
       long[] rangeItemCounts = reader.readLongs();
@@ -145,8 +145,8 @@ public final class RangeCutter {
 
     return new PartitionLayout(
         options.createMetadata(firstVertices.toIntArray(), edgeCount),
-        new PartitionAssigner(lane.getGroup(), firstShares.toIntArray())
-            .assignLanes(medianSources, vertexCount),
+        new PartitionAssigner(thread.getShuffle(), firstShares.toIntArray())
+            .assignThreads(medianSources, vertexCount),
         itemCounts.subList(0, itemCounts.size() - 1).toLongArray());
   }
 }

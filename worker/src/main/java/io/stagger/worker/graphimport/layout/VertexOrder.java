@@ -6,38 +6,38 @@ import io.stagger.worker.graphimport.ids.IndexArrays;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One lane's view of a numbering of all vertices of an {@link IndexedGraph}. The lanes' ranges are
- * consecutive and cover all global indexes.
+ * One thread's view of a numbering of all vertices of an {@link IndexedGraph}. The threads' ranges
+ * are consecutive and cover all global indexes.
  *
- * @param laneIndexes the global index of each lane vertex
+ * @param threadIndexes the global index of each thread vertex
  * @param ownedIndexes the global index of each owned vertex
- * @param rangeStart the first global index of this lane's range
+ * @param rangeStart the first global index of this thread's range
  * @param rangeDegrees the out-degree of the vertex at each global index of the range
  */
 public record VertexOrder(
-    int[] laneIndexes, int[] ownedIndexes, int rangeStart, int[] rangeDegrees) {
+    int[] threadIndexes, int[] ownedIndexes, int rangeStart, int[] rangeDegrees) {
 
   /** The numbering of ids by their value. */
   public record ById(IdDirectory directory, VertexOrder order) {}
 
-  /** Numbers the ids of all lanes' ranges, in one exchange. This is a collective operation. */
-  public static CompletableFuture<ById> numberIds(IdRange range, int[] laneDegrees) {
-    range.lane().fuseNextOperations(3);
+  /** Numbers the ids of all threads' ranges, in one exchange. This is a collective operation. */
+  public static CompletableFuture<ById> numberIds(IdRange range, int[] threadDegrees) {
+    range.thread().fuseNextOperations(3);
     CompletableFuture<IdDirectory> directory = IdDirectory.build(range);
-    CompletableFuture<int[]> laneIndexes =
+    CompletableFuture<int[]> threadIndexes =
         range.subscription().pullIndexes(directory.thenApply(IdDirectory::firstIndexes));
-    CompletableFuture<int[]> degrees = range.subscription().pushSums(laneDegrees);
+    CompletableFuture<int[]> degrees = range.subscription().pushSums(threadDegrees);
     return range
-        .lane()
+        .thread()
         .computeAfter(
-            degrees.thenCombine(laneIndexes, (sums, _) -> sums),
+            degrees.thenCombine(threadIndexes, (sums, _) -> sums),
             "number ids",
             sums -> {
               int firstIndex = directory.join().getFirstIndex();
               int[] ownedIndexes = IndexArrays.fillAscending(new int[sums.length], firstIndex);
               return new ById(
                   directory.join(),
-                  new VertexOrder(laneIndexes.join(), ownedIndexes, firstIndex, sums));
+                  new VertexOrder(threadIndexes.join(), ownedIndexes, firstIndex, sums));
             });
   }
 }

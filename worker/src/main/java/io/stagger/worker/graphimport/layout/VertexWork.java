@@ -2,12 +2,12 @@ package io.stagger.worker.graphimport.layout;
 
 import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
-import io.stagger.worker.graphimport.exchange.Lane;
-import io.stagger.worker.graphimport.exchange.Packet;
 import io.stagger.worker.graphimport.ids.IndexArrays;
 import io.stagger.worker.graphimport.ids.PairOutbox;
 import io.stagger.worker.graphimport.ids.SparseRows;
 import io.stagger.worker.graphimport.rows.RowChunk;
+import io.stagger.worker.runtime.shuffle.Packet;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.nio.ByteBuffer;
@@ -22,7 +22,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param intervalBits the base-2 logarithm of the vertex count of an interval
  * @param workByInterval the cost of one vertex in each interval of global indexes
- * @param prefixSums the work, edges included, before the range of each lane, followed by the total
+ * @param prefixSums the work, edges included, before the range of each thread, followed by the
+ *     total
  */
 record VertexWork(int intervalBits, int[] workByInterval, long[] prefixSums) {
   static final int MIN_VERTEX_WORK = 6;
@@ -53,40 +54,41 @@ record VertexWork(int intervalBits, int[] workByInterval, long[] prefixSums) {
 
     private final IndexedGraph graph;
     private final VertexOrder order;
-    private final Lane lane;
-    private final int laneCount;
+    private final ShuffleThread thread;
+    private final int threadCount;
     private final int intervalBits;
-    private final int intervalsPerLane;
+    private final int intervalsPerThread;
 
     Estimator(IndexedGraph graph, VertexOrder order, int partitionCount) {
       this.graph = graph;
       this.order = order;
-      lane = graph.getLane();
-      laneCount = lane.getGroup().getLaneCount();
+      thread = graph.getThread();
+      threadCount = thread.getShuffle().getThreadCount();
       int vertexCount = graph.directory().getIdCount();
       long maxSize =
           Math.max(MIN_INTERVAL_SIZE, 3L * vertexCount / 2 / Math.max(2, partitionCount));
       intervalBits = Long.numberOfTrailingZeros(Long.highestOneBit(maxSize));
-      intervalsPerLane = (vertexCount >>> intervalBits) / laneCount + 1;
+      intervalsPerThread = (vertexCount >>> intervalBits) / threadCount + 1;
     }
 
     /**
-     * Estimates the work, given that of one remote target, and replaces the lane vertices of the
+     * Estimates the work, given that of one remote target, and replaces the thread vertices of the
      * edges with global indexes in the same pass. This is a collective operation.
      */
     CompletableFuture<VertexWork> estimateWork(int remoteTargetWork) {
-      return lane.computeAllToAll("renumber edges", this::sampleTargets)
-          .thenCompose(
-              packets -> lane.compute("count targets", () -> encodeWork(packets, remoteTargetWork)))
-          .thenCompose(lane::allGather)
+      return thread
+          .computeAllToAll("renumber edges", this::sampleTargets)
+          .thenCompose(packets ->
+              thread.compute("count targets", () -> encodeWork(packets, remoteTargetWork)))
+          .thenCompose(thread::allGather)
           .thenApply(this::decodeWork);
     }
 
     private List<Packet> sampleTargets() {
-      PairOutbox outbox = new PairOutbox(laneCount);
+      PairOutbox outbox = new PairOutbox(threadCount);
       for (RowChunk chunk : graph.edges()) {
-        IndexArrays.gatherValues(order.laneIndexes(), chunk.sources(), chunk.sources());
-        IndexArrays.gatherValues(order.laneIndexes(), chunk.targets(), chunk.targets());
+        IndexArrays.gatherValues(order.threadIndexes(), chunk.sources(), chunk.sources());
+        IndexArrays.gatherValues(order.threadIndexes(), chunk.targets(), chunk.targets());
         sampleChunk(chunk, outbox);
       }
       return outbox.encodePackets();
@@ -97,7 +99,7 @@ record VertexWork(int intervalBits, int[] workByInterval, long[] prefixSums) {
       for (int i = findSample(targets, 0); i < targets.length; i = findSample(targets, i + 1)) {
         int interval = chunk.findSource(i) >>> intervalBits;
         if (interval != targets[i] >>> intervalBits) {
-          outbox.addPair(interval / intervalsPerLane, interval % intervalsPerLane, targets[i]);
+          outbox.addPair(interval / intervalsPerThread, interval % intervalsPerThread, targets[i]);
         }
       }
     }
@@ -112,10 +114,10 @@ record VertexWork(int intervalBits, int[] workByInterval, long[] prefixSums) {
     }
 
     private ByteBuffer encodeWork(List<Packet> packets, int remoteTargetWork) {
-      SparseRows rows = SparseRows.decode(packets, intervalsPerLane);
+      SparseRows rows = SparseRows.decode(packets, intervalsPerThread);
       int[] offsets = rows.offsets();
-      int[] work = new int[intervalsPerLane];
-      for (int row = 0; row < intervalsPerLane; row++) {
+      int[] work = new int[intervalsPerThread];
+      for (int row = 0; row < intervalsPerThread; row++) {
         long targetCount =
             new IntOpenHashSet(rows.values(), offsets[row], offsets[row + 1] - offsets[row]).size();
         work[row] =
@@ -138,15 +140,15 @@ record VertexWork(int intervalBits, int[] workByInterval, long[] prefixSums) {
     }
 
     private VertexWork decodeWork(List<Packet> packets) {
-      int[] work = new int[laneCount * intervalsPerLane];
+      int[] work = new int[threadCount * intervalsPerThread];
       List<ColumnReader> readers = new ArrayList<>();
       for (Packet packet : packets) {
         readers.add(new ColumnReader(packet.content()));
-        readers.getLast().readInts(work, packet.lane() * intervalsPerLane);
+        readers.getLast().readInts(work, packet.thread() * intervalsPerThread);
       }
-      long[] sums = new long[laneCount + 1];
+      long[] sums = new long[threadCount + 1];
       VertexWork result = new VertexWork(intervalBits, work, sums);
-      for (int source = 0, rangeStart = 0; source < laneCount; source++) {
+      for (int source = 0, rangeStart = 0; source < threadCount; source++) {
         int rangeEnd = rangeStart + readers.get(source).readInt();
         sums[source + 1] =
             sums[source] + readers.get(source).readLong() + result.sumWork(rangeStart, rangeEnd);

@@ -5,13 +5,13 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.EdgeBatch;
 import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
-import io.stagger.worker.graphimport.exchange.Lane;
-import io.stagger.worker.graphimport.exchange.Packet;
 import io.stagger.worker.graphimport.ids.IdDictionary;
 import io.stagger.worker.graphimport.ids.OrderHints;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.InputSplit;
 import io.stagger.worker.input.StageInput;
+import io.stagger.worker.runtime.shuffle.Packet;
+import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Parses splits for one lane until none is left. A lane that has to read far more than its share,
- * such as one compressed file, distributes the excess rows over all lanes as it reads them.
+ * Parses splits for one thread until none is left. A thread that has to read far more than its
+ * share, such as one compressed file, distributes the excess rows over all threads as it reads
+ * them.
  */
 public final class RowLoader {
   private static final int MAX_TASK_ROW_COUNT = 1 << 18;
@@ -39,13 +40,13 @@ public final class RowLoader {
     }
   }
 
-  private final Lane lane;
+  private final ShuffleThread thread;
 
   private final StageInput input;
   private final List<RowFormat> formats;
   private final long shareBytes;
 
-  /** Equal on all lanes. If false, no lane waits for the others before it indexes its ids. */
+  /** Equal on all threads. If false, no thread waits for the others before it indexes its ids. */
   private final boolean distributesRows;
 
   private final List<List<RowChunk>> chunksByInput = new ArrayList<>();
@@ -57,40 +58,42 @@ public final class RowLoader {
   private long claimedBytes;
   private long rowCount;
   private long parseNanos;
-  private int nextTargetLane;
+  private int nextTargetThread;
 
   public RowLoader(
-      Lane lane,
+      ShuffleThread thread,
       StageInput input,
       InputListing listing,
       List<RowFormat> formats,
       IdDictionary dictionary,
       CancellableReader reader) {
-    this.lane = lane;
+    this.thread = thread;
     this.input = input;
     this.formats = formats;
     this.dictionary = dictionary;
     this.reader = reader;
-    shareBytes = Math.max(1, listing.getTotalBytes() / lane.getGroup().getLaneCount());
+    shareBytes = Math.max(1, listing.getTotalBytes() / thread.getShuffle().getThreadCount());
     distributesRows = listing.computeMaxThreadBytes() > MAX_SHARE_FACTOR * shareBytes;
     formats.forEach(_ -> chunksByInput.add(new ArrayList<>()));
-    nextTargetLane = lane.getIndex();
+    nextTargetThread = thread.getIndex();
   }
 
-  /** Loads this lane's rows. This is a collective operation. */
-  public CompletableFuture<LaneRows> loadRows() {
+  /** Loads this thread's rows. This is a collective operation. */
+  public CompletableFuture<ThreadRows> loadRows() {
     requestSplit();
     return exhausted.thenCompose(_ -> {
       CompletableFuture<IdDictionary> filled =
           distributesRows
-              ? lane.computeAfter(lane.allToAll(List.of()), "receive rows", this::addReceivedRows)
+              ? thread.computeAfter(
+                  thread.allToAll(List.of()), "receive rows", this::addReceivedRows)
               : CompletableFuture.completedFuture(dictionary);
-      lane.shareSpeed(rowCount, parseNanos);
+      thread.shareSpeed(rowCount, parseNanos);
       CompletableFuture<Long> badRowCount = sumBadRowCounts();
       return filled
-          .thenCompose(ids -> ids.sortSharedIds(lane))
+          .thenCompose(ids -> ids.sortSharedIds(thread))
           .thenCombine(
-              badRowCount, (ids, count) -> new LaneRows(ids, chunksByInput, batch.idSigns, count));
+              badRowCount,
+              (ids, count) -> new ThreadRows(ids, chunksByInput, batch.idSigns, count));
     });
   }
 
@@ -102,7 +105,8 @@ public final class RowLoader {
     if (options.maxBadRowCount() == 0) {
       return CompletableFuture.completedFuture(0L);
     }
-    return lane.allGather(ByteBuffer.allocate(Long.BYTES).putLong(0, batch.badRowCount))
+    return thread
+        .allGather(ByteBuffer.allocate(Long.BYTES).putLong(0, batch.badRowCount))
         .thenApply(packets -> {
           long total =
               packets.stream().mapToLong(packet -> packet.content().duplicate().getLong()).sum();
@@ -112,7 +116,7 @@ public final class RowLoader {
   }
 
   private void requestSplit() {
-    lane.reportProgress(0.5 * Math.min(1, (double) claimedBytes / shareBytes));
+    thread.reportProgress(0.5 * Math.min(1, (double) claimedBytes / shareBytes));
     input.requestSplit(
         split -> {
           claimedBytes += split.fileSplit().end() - split.fileSplit().start();
@@ -123,12 +127,14 @@ public final class RowLoader {
 
   private void submitParseTask(InputSplit split) {
     List<Packet> packets = new ArrayList<>();
-    long startNanos = lane.getNanoTime();
-    lane.failJobOnError(
-        lane.compute("parse", () -> parseRows(split, packets))
+    long startNanos = thread.getNanoTime();
+    thread.failJobOnError(
+        thread
+            .compute("parse", () -> parseRows(split, packets))
             .thenCompose(hasMoreRows -> {
-              parseNanos += lane.getNanoTime() - startNanos;
-              return lane.sendAhead(packets)
+              parseNanos += thread.getNanoTime() - startNanos;
+              return thread
+                  .sendAhead(packets)
                   .thenRun(hasMoreRows ? () -> submitParseTask(split) : this::requestSplit);
             }));
   }
@@ -147,8 +153,8 @@ public final class RowLoader {
       if (format.hints.isPresent()) {
         format.hints.get().addRows(split.fileSplit(), rows.sources(), rows.sourceCount());
       } else if (distributesRows && claimedBytes > MAX_SHARE_FACTOR * shareBytes) {
-        nextTargetLane = (nextTargetLane + 1) % lane.getGroup().getLaneCount();
-        packets.add(new Packet(nextTargetLane, rows.encode()));
+        nextTargetThread = (nextTargetThread + 1) % thread.getShuffle().getThreadCount();
+        packets.add(new Packet(nextTargetThread, rows.encode()));
       } else {
         addRows(rows);
       }

@@ -1,7 +1,7 @@
-package io.stagger.worker.graphimport.exchange;
+package io.stagger.worker.runtime.shuffle;
 
-import io.stagger.worker.graphimport.proto.ExchangeHeader;
 import io.stagger.worker.runtime.Channel;
+import io.stagger.worker.runtime.proto.ExchangeHeader;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 final class LinkScheduler {
   static final int MESSAGE_BYTES = 256 << 10;
   private static final int LINK_WINDOW_BYTES = 2 << 20;
-  private static final int MEMBER_WINDOW_BYTES = 8 << 20;
+  private static final int WORKER_WINDOW_BYTES = 8 << 20;
 
   /**
    * A link's last message up to this size is outside the windows, and needs no acknowledgement of
@@ -25,7 +25,7 @@ final class LinkScheduler {
   private final Channel<ExchangeHeader> channel;
   private final Queue<Link> readyLinks = new ArrayDeque<>();
   private final Queue<CompletableFuture<Void>> capacityWaiters = new ArrayDeque<>();
-  private long memberBytesInFlight;
+  private long workerBytesInFlight;
 
   LinkScheduler(Channel<ExchangeHeader> channel) {
     this.channel = channel;
@@ -41,7 +41,7 @@ final class LinkScheduler {
 
   private void sendMessages() {
     int blockedCount = 0;
-    while (blockedCount < readyLinks.size() && memberBytesInFlight < MEMBER_WINDOW_BYTES) {
+    while (blockedCount < readyLinks.size() && workerBytesInFlight < WORKER_WINDOW_BYTES) {
       Link link = readyLinks.remove();
       if (link.bytesInFlight < LINK_WINDOW_BYTES) {
         link.sendMessage();
@@ -58,9 +58,9 @@ final class LinkScheduler {
     }
   }
 
-  /** The fragments of one exchange and hop that go to one other member. */
+  /** The fragments of one exchange and hop that go to one other worker. */
   final class Link implements FragmentSink {
-    private final int member;
+    private final int worker;
     private final ExchangeHeader header;
     private final Queue<Fragment> fragments = new ArrayDeque<>();
     private long queuedBytes;
@@ -68,8 +68,8 @@ final class LinkScheduler {
     private boolean closed;
     private boolean ready;
 
-    Link(int member, ExchangeHeader header) {
-      this.member = member;
+    Link(int worker, ExchangeHeader header) {
+      this.worker = worker;
       this.header = header;
     }
 
@@ -113,12 +113,12 @@ final class LinkScheduler {
       ready = closed ? !last : queuedBytes >= MESSAGE_BYTES;
       ExchangeHeader message = header.toBuilder().setLast(last).build();
       if (length <= SMALL_MESSAGE_BYTES) {
-        channel.send(member, message, payload.flip());
+        channel.send(worker, message, payload.flip());
         return;
       }
       addBytesInFlight(length);
       channel.send(
-          member,
+          worker,
           message,
           payload.flip(),
           () -> {
@@ -129,7 +129,7 @@ final class LinkScheduler {
 
     private void addBytesInFlight(int byteCount) {
       bytesInFlight += byteCount;
-      memberBytesInFlight += byteCount;
+      workerBytesInFlight += byteCount;
     }
   }
 }

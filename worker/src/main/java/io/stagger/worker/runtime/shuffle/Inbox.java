@@ -1,4 +1,4 @@
-package io.stagger.worker.graphimport.exchange;
+package io.stagger.worker.runtime.shuffle;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -9,11 +9,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Reassembles the packets that one exchange delivers to the lanes of a member. */
+/** Reassembles the packets that one exchange delivers to the threads of a worker. */
 final class Inbox implements FragmentSink {
-  private record Target(int operation, int lane) {}
+  private record Target(int operation, int thread) {}
 
-  private record Route(int sourceLane, Target target) {}
+  private record Route(int sourceThread, Target target) {}
 
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final Map<Target, List<Packet>> packetsByTarget = new HashMap<>();
@@ -36,10 +36,10 @@ final class Inbox implements FragmentSink {
       openDirectLinkCount++;
       return;
     }
-    Target target = new Target(fragment.operation(), fragment.targetLane());
+    Target target = new Target(fragment.operation(), fragment.targetThread());
     ByteBuffer content = fragment.content();
     if (content.remaining() < fragment.packetLength()) {
-      Route route = new Route(fragment.sourceLane(), target);
+      Route route = new Route(fragment.sourceThread(), target);
       content =
           partialPackets
               .computeIfAbsent(route, _ -> ByteBuffer.allocate(fragment.packetLength()))
@@ -50,7 +50,7 @@ final class Inbox implements FragmentSink {
       partialPackets.remove(route);
       content.flip();
     }
-    Packet packet = new Packet(fragment.sourceLane(), content);
+    Packet packet = new Packet(fragment.sourceThread(), content);
     Consumer<Packet> consumer = consumersByTarget.get(target);
     if (consumer == null) {
       packetsByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(packet);
@@ -59,9 +59,9 @@ final class Inbox implements FragmentSink {
     }
   }
 
-  /** Passes the earlier and later packets of {@code lane} to {@code consumer}, and keeps none. */
-  void streamPackets(int operation, int lane, Consumer<Packet> consumer) {
-    Target target = new Target(operation, lane);
+  /** Passes the earlier and later packets of {@code thread} to {@code consumer}, and keeps none. */
+  void streamPackets(int operation, int thread, Consumer<Packet> consumer) {
+    Target target = new Target(operation, thread);
     consumersByTarget.put(target, consumer);
     packetsByTarget.getOrDefault(target, List.of()).forEach(consumer);
     packetsByTarget.remove(target);
@@ -86,14 +86,14 @@ final class Inbox implements FragmentSink {
     }
   }
 
-  /** Returns the packets for {@code lane} by source lane, once all have arrived. */
-  CompletableFuture<List<Packet>> awaitPackets(int operation, int lane) {
+  /** Returns the packets for {@code thread} by source thread, once all have arrived. */
+  CompletableFuture<List<Packet>> awaitPackets(int operation, int thread) {
     return completion.thenApply(_ -> {
       List<Packet> packets =
-          new ArrayList<>(packetsByTarget.getOrDefault(new Target(operation, lane), List.of()));
+          new ArrayList<>(packetsByTarget.getOrDefault(new Target(operation, thread), List.of()));
       packets.addAll(
-          packetsByTarget.getOrDefault(new Target(operation, Packet.ALL_LANES), List.of()));
-      packets.sort(Comparator.comparingInt(Packet::lane));
+          packetsByTarget.getOrDefault(new Target(operation, Packet.ALL_THREADS), List.of()));
+      packets.sort(Comparator.comparingInt(Packet::thread));
       return packets;
     });
   }

@@ -1,4 +1,4 @@
-package io.stagger.worker.graphimport.exchange;
+package io.stagger.worker.runtime.shuffle;
 
 import java.nio.ByteBuffer;
 
@@ -8,12 +8,12 @@ import java.nio.ByteBuffer;
  * @param operation the index of the collective operation among those that share the exchange
  */
 record Fragment(
-    int operation, int sourceLane, int targetLane, int packetLength, ByteBuffer content) {
+    int operation, int sourceThread, int targetThread, int packetLength, ByteBuffer content) {
   private static final int HEADER_BYTES = Byte.BYTES + 4 * Integer.BYTES;
 
   /** Returns a fragment of no packet, which makes its target wait for one more direct link. */
-  static Fragment announceDirectLink(int sourceLane, int targetLane) {
-    return new Fragment(0, sourceLane, targetLane, -1, ByteBuffer.allocate(0));
+  static Fragment announceDirectLink(int sourceThread, int targetThread) {
+    return new Fragment(0, sourceThread, targetThread, -1, ByteBuffer.allocate(0));
   }
 
   boolean announcesDirectLink() {
@@ -22,17 +22,17 @@ record Fragment(
 
   static Fragment readFrom(ByteBuffer payload) {
     int operation = payload.get();
-    int sourceLane = payload.getInt();
-    int targetLane = payload.getInt();
+    int sourceThread = payload.getInt();
+    int targetThread = payload.getInt();
     int packetLength = payload.getInt();
     int length = payload.getInt();
     ByteBuffer content = payload.slice(payload.position(), length);
     payload.position(payload.position() + length);
-    return new Fragment(operation, sourceLane, targetLane, packetLength, content);
+    return new Fragment(operation, sourceThread, targetThread, packetLength, content);
   }
 
   void writeTo(ByteBuffer payload) {
-    payload.put((byte) operation).putInt(sourceLane).putInt(targetLane).putInt(packetLength);
+    payload.put((byte) operation).putInt(sourceThread).putInt(targetThread).putInt(packetLength);
     payload.putInt(content.remaining()).put(content.duplicate());
   }
 

@@ -1,14 +1,14 @@
-package io.stagger.worker.graphimport.exchange;
+package io.stagger.worker.runtime.shuffle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
-import io.stagger.worker.graphimport.proto.ExchangeHeader;
 import io.stagger.worker.node.StageHarness;
 import io.stagger.worker.runtime.RuntimeStage;
 import io.stagger.worker.runtime.proto.Envelope;
+import io.stagger.worker.runtime.proto.ExchangeHeader;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
@@ -26,58 +26,59 @@ class ExchangeTest {
   private static final int LARGE_PACKET_BYTES = 300_000;
 
   private final Map<ExchangeHeader.Hop, Long> bytesByHop = new EnumMap<>(ExchangeHeader.Hop.class);
-  private final SortedMap<Integer, List<Packet>> packetsByLane = new TreeMap<>();
+  private final SortedMap<Integer, List<Packet>> packetsByThread = new TreeMap<>();
 
   @ParameterizedTest
   @CsvSource({"9, 1, 1", "11, 2, 1", "23, 1, 3"})
-  void sendsLargePacketsPastRelays(int memberCount, int threadCount, int membersPerDomain) {
-    int laneCount = memberCount * threadCount;
+  void sendsLargePacketsPastRelays(int workerCount, int threadsPerWorker, int workersPerDomain) {
+    int threadCount = workerCount * threadsPerWorker;
     StageHarness harness =
-        new StageHarness(memberCount, memberCount, threadCount, membersPerDomain);
+        new StageHarness(workerCount, workerCount, threadsPerWorker, workersPerDomain);
     harness.startAttempt(
         StageAssignment.newBuilder().setKind(StageKind.STAGE_KIND_IMPORT), CountingStage::new);
 
-    harness.runUntil(() -> packetsByLane.size() == laneCount);
+    harness.runUntil(() -> packetsByThread.size() == threadCount);
 
-    packetsByLane.forEach((target, packets) ->
+    packetsByThread.forEach((target, packets) ->
         assertThat(packets)
             .isEqualTo(
-                IntStream.range(0, laneCount)
+                IntStream.range(0, threadCount)
                     .mapToObj(
-                        source -> new Packet(source, createContent(source, target, laneCount)))
+                        source -> new Packet(source, createContent(source, target, threadCount)))
                     .toList()));
     assertThat(bytesByHop).containsKey(ExchangeHeader.Hop.HOP_DIRECT);
     assertThat(bytesByHop.values().stream().mapToLong(Long::longValue).sum())
-        .isLessThan((laneCount + 1L) * LARGE_PACKET_BYTES);
+        .isLessThan((threadCount + 1L) * LARGE_PACKET_BYTES);
   }
 
-  private static ByteBuffer createContent(int source, int target, int laneCount) {
+  private static ByteBuffer createContent(int source, int target, int threadCount) {
     byte[] bytes =
-        new byte[target == (source + laneCount / 2) % laneCount ? LARGE_PACKET_BYTES : 9];
-    new SplittableRandom((long) source * laneCount + target).nextBytes(bytes);
+        new byte[target == (source + threadCount / 2) % threadCount ? LARGE_PACKET_BYTES : 9];
+    new SplittableRandom((long) source * threadCount + target).nextBytes(bytes);
     return ByteBuffer.wrap(bytes);
   }
 
   private final class AllToAllStage extends RuntimeStage {
-    private final LaneGroup group;
+    private final Shuffle shuffle;
 
     AllToAllStage(StageContext context) {
       super(context);
-      group = new LaneGroup(context, topology, messenger, executor);
+      shuffle = new Shuffle(context, topology, messenger, executor);
     }
 
     @Override
     public void start() {
-      int laneCount = group.getLaneCount();
-      for (Lane lane : group.getLocalLanes()) {
+      int threadCount = shuffle.getThreadCount();
+      for (ShuffleThread thread : shuffle.getLocalThreads()) {
         List<Packet> packets =
-            IntStream.range(0, laneCount)
-                .mapToObj(
-                    target -> new Packet(target, createContent(lane.getIndex(), target, laneCount)))
+            IntStream.range(0, threadCount)
+                .mapToObj(target ->
+                    new Packet(target, createContent(thread.getIndex(), target, threadCount)))
                 .toList();
-        lane.failJobOnError(
-            lane.allToAll(packets)
-                .thenAccept(received -> packetsByLane.put(lane.getIndex(), received)));
+        thread.failJobOnError(
+            thread
+                .allToAll(packets)
+                .thenAccept(received -> packetsByThread.put(thread.getIndex(), received)));
       }
     }
   }

@@ -1,5 +1,5 @@
 /**
  * Collective operations among all compute threads of a stage: all-to-all and all-gather, routed
- * over a grid of members. Knows nothing of graphs.
+ * over a grid of workers. Knows nothing of graphs.
  */
-package io.stagger.worker.graphimport.exchange;
+package io.stagger.worker.runtime.shuffle;

@@ -1,4 +1,4 @@
-package io.stagger.worker.graphimport.exchange;
+package io.stagger.worker.runtime.shuffle;
 
 import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
@@ -7,40 +7,40 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 
-/** Estimates each member's speed, relative to the median member, from one phase's throughput. */
-final class MemberSpeeds {
+/** Estimates each worker's speed, relative to the median worker, from one phase's throughput. */
+final class WorkerSpeeds {
   /** A shorter measurement is mostly class loading and scheduling noise. */
   private static final long MIN_MEASURED_NANOS = Duration.ofMillis(25).toNanos();
 
-  /** Healthy members differ by less than this, and all count as 1. */
+  /** Healthy workers differ by less than this, and all count as 1. */
   private static final double SLOW_THRESHOLD = 0.45;
 
-  /** A slow member also handles as many messages as any other, which leaves less for its share. */
+  /** A slow worker also handles as many messages as any other, which leaves less for its share. */
   private static final double SLOW_SHARE_FACTOR = 0.75;
 
   private static final double MIN_SPEED = 0.05;
 
-  private MemberSpeeds() {}
+  private WorkerSpeeds() {}
 
   static ByteBuffer encodeMeasurement(long itemCount, long nanos) {
     return new ColumnWriter().writeLong(itemCount).writeLong(nanos).toBuffer();
   }
 
-  static double[] estimateSpeeds(LaneGroup group, List<Packet> measurements) {
-    double[] itemCounts = new double[group.getMemberCount()];
+  static double[] estimateSpeeds(Shuffle shuffle, List<Packet> measurements) {
+    double[] itemCounts = new double[shuffle.getWorkerCount()];
     double[] nanos = new double[itemCounts.length];
     for (Packet measurement : measurements) {
       ColumnReader reader = new ColumnReader(measurement.content());
       long itemCount = reader.readLong();
       long measuredNanos = reader.readLong();
       if (measuredNanos >= MIN_MEASURED_NANOS) {
-        int member = group.getMember(measurement.lane());
-        itemCounts[member] += (double) itemCount;
-        nanos[member] += (double) measuredNanos;
+        int worker = shuffle.getWorker(measurement.thread());
+        itemCounts[worker] += (double) itemCount;
+        nanos[worker] += (double) measuredNanos;
       }
     }
     double[] rates = new double[nanos.length];
-    Arrays.setAll(rates, member -> nanos[member] == 0 ? 0 : itemCounts[member] / nanos[member]);
+    Arrays.setAll(rates, worker -> nanos[worker] == 0 ? 0 : itemCounts[worker] / nanos[worker]);
     double[] measuredRates = Arrays.stream(rates).filter(rate -> rate > 0).sorted().toArray();
     double median = measuredRates.length == 0 ? 0 : measuredRates[measuredRates.length / 2];
     return Arrays.stream(rates)

@@ -5,12 +5,12 @@ import io.stagger.worker.graphimport.ids.IdSegment;
 import java.util.List;
 
 /**
- * The rows that one lane holds.
+ * The rows that one thread holds.
  *
- * @param ids this lane's segment of the id table
+ * @param ids this thread's segment of the id table
  * @param chunksByInput the rows of each input, as indexes into the whole table
- * @param idSigns the signs of the integer ids that this lane has parsed
- * @param badRowCount the number of rows that all lanes have skipped
+ * @param idSigns the signs of the integer ids that this thread has parsed
+ * @param badRowCount the number of rows that all threads have skipped
  */
-public record LaneRows(
+public record ThreadRows(
     IdSegment ids, List<List<RowChunk>> chunksByInput, IdSigns idSigns, long badRowCount) {}

@@ -1,6 +1,6 @@
-package io.stagger.worker.graphimport.exchange;
+package io.stagger.worker.runtime.shuffle;
 
-/** The next hop of a route, on this member or another. */
+/** The next hop of a route, on this worker or another. */
 interface FragmentSink {
   void addFragment(Fragment fragment);
 

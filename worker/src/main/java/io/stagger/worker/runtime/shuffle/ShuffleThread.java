@@ -1,4 +1,4 @@
-package io.stagger.worker.graphimport.exchange;
+package io.stagger.worker.runtime.shuffle;
 
 import io.stagger.transport.proto.StageProgress;
 import io.stagger.worker.runtime.TaskExecutor;
@@ -14,15 +14,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One participant of a data-parallel program. A member has one lane for each compute thread, so
- * single-threaded kernels use all threads. A few lanes of a member are <em>siblings</em>, which
+ * One participant of a data-parallel program. A worker has one thread for each compute thread, so
+ * single-threaded kernels use all threads. A few threads of a worker are <em>siblings</em>, which
  * share one table of ids.
  *
- * <p>All lanes must start the same collective operations in the same order. Call every method on
+ * <p>All threads must start the same collective operations in the same order. Call every method on
  * the event loop, where the futures also complete.
  */
-public final class Lane {
-  /** The operations of this lane that share one exchange. */
+public final class ShuffleThread {
+  /** The operations of this thread that share one exchange. */
   private static final class Batch {
     final Exchange exchange;
     final int operationCount;
@@ -39,24 +39,20 @@ public final class Lane {
 
   private final StageContext context;
   private final TaskExecutor executor;
-  private final LaneGroup group;
+  private final Shuffle shuffle;
   private final int index;
-  private final SiblingGroup siblings;
+  private final Siblings siblings;
   private CompletableFuture<Void> speedsShared = CompletableFuture.completedFuture(null);
   private @Nullable Batch openBatch;
   private int exchangeNumber;
   private int siblingOperationNumber;
 
-  Lane(
-      StageContext context,
-      TaskExecutor executor,
-      LaneGroup group,
-      SiblingGroup siblings,
-      int index) {
+  ShuffleThread(
+      StageContext context, TaskExecutor executor, Shuffle shuffle, Siblings siblings, int index) {
     this.executor = executor;
     this.siblings = siblings;
     this.context = context;
-    this.group = group;
+    this.shuffle = shuffle;
     this.index = index;
   }
 
@@ -64,13 +60,13 @@ public final class Lane {
     return index;
   }
 
-  /** Returns the position of this lane among its siblings. */
+  /** Returns the position of this thread among its siblings. */
   public int getSiblingIndex() {
-    return index - siblings.getFirstLane();
+    return index - siblings.getFirstThread();
   }
 
-  public LaneGroup getGroup() {
-    return group;
+  public Shuffle getShuffle() {
+    return shuffle;
   }
 
   public long getNanoTime() {
@@ -87,22 +83,23 @@ public final class Lane {
         });
   }
 
-  /** Publishes the completed {@code fraction} of the stage as this member's progress. */
+  /** Publishes the completed {@code fraction} of the stage as this worker's progress. */
   public void reportProgress(double fraction) {
     context.reportProgress(StageProgress.newBuilder().setFraction(fraction).build());
   }
 
   /**
-   * Contributes this lane's throughput to {@link LaneGroup#getLaneSpeed}, in the exchange of the
+   * Contributes this thread's throughput to {@link Shuffle#getThreadSpeed}, in the exchange of the
    * next operation. Collective.
    */
   public void shareSpeed(long itemCount, long nanos) {
     fuseNextOperations(2);
     speedsShared =
-        allGather(MemberSpeeds.encodeMeasurement(itemCount, nanos)).thenAccept(group::updateSpeeds);
+        allGather(WorkerSpeeds.encodeMeasurement(itemCount, nanos))
+            .thenAccept(shuffle::updateSpeeds);
   }
 
-  /** Returns a future that completes once {@link LaneGroup#getLaneSpeed} has its final values. */
+  /** Returns a future that completes once {@link Shuffle#getThreadSpeed} has its final values. */
   public CompletableFuture<Void> awaitSpeeds() {
     return speedsShared;
   }
@@ -135,10 +132,12 @@ public final class Lane {
    * together, so none may wait for the result of another.
    */
   public void fuseNextOperations(int operationCount) {
-    openBatch = new Batch(group.getExchange(exchangeNumber++, false), operationCount);
+    openBatch = new Batch(shuffle.getExchange(exchangeNumber++, false), operationCount);
   }
 
-  /** Sends {@code packets}, and returns the packets for this lane in the order of their sources. */
+  /**
+   * Sends {@code packets}, and returns the packets for this thread in the order of their sources.
+   */
   public CompletableFuture<List<Packet>> allToAll(List<Packet> packets) {
     return exchangePackets(startOperation(), packets);
   }
@@ -157,9 +156,11 @@ public final class Lane {
     failJobOnError(packets.thenCompose(result -> exchangePackets(operation, result)));
   }
 
-  /** Sends {@code content} to lane 0, which gets one packet from each lane. The others get none. */
+  /**
+   * Sends {@code content} to thread 0, which gets one packet from each thread. The others get none.
+   */
   public CompletableFuture<List<Packet>> gather(ByteBuffer content) {
-    Batch batch = new Batch(group.getExchange(exchangeNumber++, true), 1);
+    Batch batch = new Batch(shuffle.getExchange(exchangeNumber++, true), 1);
     CompletableFuture<List<Packet>> packets =
         exchangePackets(new Operation(batch, 0), List.of(new Packet(0, content)));
     return index == 0 ? packets : CompletableFuture.completedFuture(List.of());
@@ -187,26 +188,28 @@ public final class Lane {
     Batch batch = operation.batch;
     batch.exchange.sendAllPackets(operation.index, index, packets);
     if (++batch.sentCount == batch.operationCount) {
-      batch.exchange.closeLane();
+      batch.exchange.closeThread();
     }
     return batch.exchange.getInbox().awaitPackets(operation.index, index);
   }
 
-  /** Returns for each lane the sum of the values of the lanes before it, followed by the total. */
+  /**
+   * Returns for each thread the sum of the values of the threads before it, followed by the total.
+   */
   public CompletableFuture<long[]> computePrefixSums(long value) {
     return allGather(ByteBuffer.allocate(Long.BYTES).putLong(0, value))
         .thenApply(packets -> {
           long[] sums = new long[packets.size() + 1];
-          for (int lane = 0; lane < packets.size(); lane++) {
-            sums[lane + 1] = sums[lane] + packets.get(lane).content().slice().getLong();
+          for (int thread = 0; thread < packets.size(); thread++) {
+            sums[thread + 1] = sums[thread] + packets.get(thread).content().slice().getLong();
           }
           return sums;
         });
   }
 
-  /** Sends {@code content} to all lanes, and returns one packet from each, in lane order. */
+  /** Sends {@code content} to all threads, and returns one packet from each, in thread order. */
   public CompletableFuture<List<Packet>> allGather(ByteBuffer content) {
-    return allToAll(List.of(new Packet(Packet.ALL_LANES, content)));
+    return allToAll(List.of(new Packet(Packet.ALL_THREADS, content)));
   }
 
   /**
@@ -217,8 +220,8 @@ public final class Lane {
    */
   public CompletableFuture<Void> sendAhead(List<Packet> packets) {
     for (Packet packet : packets) {
-      group.getExchange(exchangeNumber, false).sendPacket(0, index, packet);
+      shuffle.getExchange(exchangeNumber, false).sendPacket(0, index, packet);
     }
-    return group.getScheduler().awaitCapacity();
+    return shuffle.getScheduler().awaitCapacity();
   }
 }
