@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -55,8 +56,14 @@ public final class S3FileStore implements FileStore {
   @Override
   public List<InputFile> listFiles(String location, NameFilter filter) throws IOException {
     S3Location parsed = parseAllowed(location);
-    List<S3Objects.Entry> entries = getObjects().listObjectsBelow(parsed);
-    if (entries.isEmpty()) {
+    String namePrefix = parsed.isInDirectoryBucket() ? "" : filter.getLiteralPrefix();
+    List<S3Objects.Entry> entries =
+        new ArrayList<>(getObjects().listObjectsBelow(parsed, namePrefix));
+    if (!namePrefix.isEmpty()) {
+      // The filter must see whether a writer has yet to commit some parts.
+      entries.addAll(
+          getObjects().listObjectsBelow(parsed.resolveName(NameFilter.UNCOMMITTED_DIRECTORY)));
+    } else if (entries.isEmpty()) {
       return getObjects().findObject(parsed).map(this::describeFile).stream().toList();
     }
     int prefixLength = parsed.getPrefix().length();

@@ -22,6 +22,11 @@ public record S3Location(String bucket, String key) {
     return key.isEmpty() ? "" : key + "/";
   }
 
+  /** A directory bucket lists only prefixes that end with a slash. */
+  boolean isInDirectoryBucket() {
+    return bucket.endsWith("--x-s3");
+  }
+
   S3Location resolveName(String name) {
     return new S3Location(bucket, getPrefix() + name);
   }

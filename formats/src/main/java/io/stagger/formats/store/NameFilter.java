@@ -16,6 +16,7 @@ public final class NameFilter {
   public static final NameFilter UNCOMMITTED_PARTS = new NameFilter("", _ -> {}, true);
 
   private final boolean acceptsUncommitted;
+  private final String literalPrefix;
   private final List<PathMatcher> matchersByDepth;
   private final Consumer<Path> onHiddenPath;
 
@@ -30,11 +31,17 @@ public final class NameFilter {
   private NameFilter(String relativeGlob, Consumer<Path> onHiddenPath, boolean acceptsUncommitted) {
     this.acceptsUncommitted = acceptsUncommitted;
     this.onHiddenPath = onHiddenPath;
+    literalPrefix = relativeGlob.split("[*?\\[{\\\\]", 2)[0];
     matchersByDepth =
         Arrays.stream(relativeGlob.split("/", -1))
             .filter(component -> !component.isEmpty())
             .map(component -> FileSystems.getDefault().getPathMatcher("glob:" + component))
             .toList();
+  }
+
+  /** Returns the text with which the relative path of every accepted file starts. */
+  public String getLiteralPrefix() {
+    return literalPrefix;
   }
 
   public boolean acceptsFile(Path relativePath) {

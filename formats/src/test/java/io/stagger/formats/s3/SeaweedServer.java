@@ -83,7 +83,7 @@ final class SeaweedServer implements AutoCloseable {
 
   /** Waits until the server answers, and creates the bucket. */
   void createBucket() {
-    try (S3Client client = S3Objects.createClient(environment)) {
+    try (S3Client client = new S3Settings(environment).createClient()) {
       await()
           .atMost(Duration.ofMinutes(2))
           .ignoreExceptions()

@@ -1,0 +1,234 @@
+package io.stagger.formats.s3;
+
+import io.stagger.api.StaggerException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.client.builder.AwsClientBuilder;
+import software.amazon.awssdk.awscore.client.builder.AwsSyncClientBuilder;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.sts.StsClient;
+import software.amazon.awssdk.services.sts.auth.StsWebIdentityTokenFileCredentialsProvider;
+
+/**
+ * Creates the S3 client that a process's environment describes.
+ *
+ * <p>The SDK's default chains are never used. So it contacts no address but the store and its
+ * proxy, unless the environment selects a credentials provider.
+ */
+final class S3Settings {
+  private static final String PROVIDER_VARIABLE = "STAGGER_S3_CREDENTIALS";
+
+  /** With the backoff below, a request outlasts an outage of about 45 s. */
+  private static final int MAX_ATTEMPT_COUNT = 36;
+
+  private final Map<String, String> environment;
+  private final String providerName;
+  private final String profileName;
+  private final ProfileFile profiles;
+
+  S3Settings(Map<String, String> environment) {
+    this.environment = environment;
+    Optional<String> profile = findVariable("AWS_PROFILE");
+    boolean hasKeys = findVariable("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY").isPresent();
+    providerName =
+        findVariable(PROVIDER_VARIABLE)
+            .orElse(profile.isPresent() && !hasKeys ? "profile" : "environment");
+    profileName = profile.orElse("default");
+    ProfileFile.Aggregator files = ProfileFile.aggregator();
+    if (providerName.equals("profile")) {
+      readProfiles("AWS_SHARED_CREDENTIALS_FILE", "credentials", ProfileFile.Type.CREDENTIALS)
+          .ifPresent(files::addFile);
+      readProfiles("AWS_CONFIG_FILE", "config", ProfileFile.Type.CONFIGURATION)
+          .ifPresent(files::addFile);
+    }
+    profiles = files.build();
+  }
+
+  S3Client createClient() {
+    return configureClient(S3Client.builder(), "s3")
+        .forcePathStyle(findEndpoint("s3").isPresent())
+        .credentialsProvider(createCredentials())
+        // Many S3-compatible servers reject the SDK's optional checksum trailers.
+        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+        .build();
+  }
+
+  private <B extends AwsClientBuilder<B, C> & AwsSyncClientBuilder<B, C>, C> B configureClient(
+      B builder, String service) {
+    Optional<URI> endpoint = findEndpoint(service);
+    String region =
+        findVariable("AWS_REGION", "AWS_DEFAULT_REGION")
+            .or(() -> profiles.profile(profileName).flatMap(profile -> profile.property("region")))
+            .or(() -> endpoint.map(_ -> Region.US_EAST_1.id()))
+            .orElseThrow(S3Settings::createEndpointError);
+    endpoint.ifPresent(builder::endpointOverride);
+    URI target =
+        endpoint.orElseGet(
+            () -> URI.create("https://%s.%s.amazonaws.com".formatted(service, region)));
+    return builder
+        .httpClientBuilder(
+            UrlConnectionHttpClient.builder().proxyConfiguration(selectProxy(target)))
+        .defaultsMode(DefaultsMode.STANDARD)
+        .overrideConfiguration(overrides ->
+            overrides
+                .defaultProfileFile(ProfileFile.aggregator().build())
+                .retryStrategy(createRetryStrategy()))
+        .region(Region.of(region));
+  }
+
+  private Optional<URI> findEndpoint(String service) {
+    Optional<String> url =
+        findVariable("AWS_ENDPOINT_URL_" + service.toUpperCase(Locale.ROOT), "AWS_ENDPOINT_URL")
+            .or(() ->
+                profiles.profile(profileName).flatMap(profile -> profile.property("endpoint_url")));
+    if (url.isPresent() && !url.get().matches("https?://.+")) {
+      throw createEndpointError();
+    }
+    return url.map(URI::create);
+  }
+
+  private static StaggerException createEndpointError() {
+    return StaggerException.invalidInput(
+        "s3:// needs AWS_REGION, or an HTTP(S) URL in AWS_ENDPOINT_URL, in the environment"
+            + " of the client and of each worker");
+  }
+
+  /** The SDK by itself reads only {@code http_proxy}, whatever the scheme of {@code target}. */
+  private ProxyConfiguration selectProxy(URI target) {
+    ProxyConfiguration.Builder proxy =
+        ProxyConfiguration.builder().useEnvironmentVariablesValues(false);
+    String name = target.getScheme() + "_proxy";
+    Optional<String> url = findVariable(name, name.toUpperCase(Locale.ROOT));
+    String host = "." + target.getAuthority().replaceFirst(":\\d+$", "").toLowerCase(Locale.ROOT);
+    boolean isExcluded =
+        Pattern.compile("[,\\s]+")
+            .splitAsStream(findVariable("no_proxy", "NO_PROXY").orElse("").toLowerCase(Locale.ROOT))
+            .anyMatch(
+                entry -> entry.equals("*") || host.endsWith(entry.replaceFirst("^\\*?\\.?", ".")));
+    if (url.isPresent() && !isExcluded) {
+      URI uri = URI.create(url.get().contains("://") ? url.get() : "http://" + url.get());
+      proxy.endpoint(
+          URI.create("http://" + uri.getHost() + ":" + (uri.getPort() < 0 ? 80 : uri.getPort())));
+      if (uri.getUserInfo() != null) {
+        String[] user = uri.getUserInfo().split(":", 2);
+        proxy.username(user[0]).password(user.length > 1 ? user[1] : "");
+      }
+    }
+    return proxy.build();
+  }
+
+  /**
+   * The SDK's default fails within a second, and its circuit breaker ends retries during an outage.
+   */
+  private static RetryStrategy createRetryStrategy() {
+    BackoffStrategy backoff =
+        BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(50), Duration.ofSeconds(2));
+    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+        .maxAttempts(MAX_ATTEMPT_COUNT)
+        .backoffStrategy(backoff)
+        .throttlingBackoffStrategy(backoff)
+        .circuitBreakerEnabled(false)
+        // A truncated listing arrives as the cause of an XML parse error.
+        .retryOnRootCauseInstanceOf(IOException.class)
+        .build();
+  }
+
+  private AwsCredentialsProvider createCredentials() {
+    return switch (providerName) {
+      case "environment" -> createStaticCredentials();
+      case "profile" ->
+          ProfileCredentialsProvider.builder()
+              .profileFile(profiles)
+              .profileName(profileName)
+              .build();
+      case "web-identity" ->
+          StsWebIdentityTokenFileCredentialsProvider.builder()
+              .roleArn(getRequiredVariable("AWS_ROLE_ARN"))
+              .webIdentityTokenFile(Path.of(getRequiredVariable("AWS_WEB_IDENTITY_TOKEN_FILE")))
+              .roleSessionName(findVariable("AWS_ROLE_SESSION_NAME").orElse("stagger"))
+              .stsClient(
+                  configureClient(StsClient.builder(), "sts")
+                      .credentialsProvider(AnonymousCredentialsProvider.create())
+                      .build())
+              .build();
+      case "instance" ->
+          InstanceProfileCredentialsProvider.builder()
+              .profileFile(profiles)
+              .endpoint(findVariable("AWS_EC2_METADATA_SERVICE_ENDPOINT").orElse(null))
+              .build();
+      default ->
+          throw StaggerException.invalidInput(
+              "%s must be environment, profile, web-identity or instance, but is '%s'"
+                  .formatted(PROVIDER_VARIABLE, providerName));
+    };
+  }
+
+  private AwsCredentialsProvider createStaticCredentials() {
+    Optional<String> keyId = findVariable("AWS_ACCESS_KEY_ID");
+    Optional<String> secret = findVariable("AWS_SECRET_ACCESS_KEY");
+    if (keyId.isEmpty() != secret.isEmpty()) {
+      throw StaggerException.invalidInput(
+          "set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or neither for anonymous requests");
+    }
+    if (keyId.isEmpty()) {
+      return AnonymousCredentialsProvider.create();
+    }
+    Optional<String> token = findVariable("AWS_SESSION_TOKEN");
+    return StaticCredentialsProvider.create(
+        token.isEmpty()
+            ? AwsBasicCredentials.create(keyId.get(), secret.get())
+            : AwsSessionCredentials.create(keyId.get(), secret.get(), token.get()));
+  }
+
+  private Optional<ProfileFile> readProfiles(
+      String variable, String defaultName, ProfileFile.Type type) {
+    Path file =
+        findVariable(variable)
+            .map(Path::of)
+            .orElseGet(() -> Path.of(System.getProperty("user.home"), ".aws", defaultName));
+    return Files.exists(file)
+        ? Optional.of(ProfileFile.builder().content(file).type(type).build())
+        : Optional.empty();
+  }
+
+  private String getRequiredVariable(String name) {
+    return findVariable(name)
+        .orElseThrow(() ->
+            StaggerException.invalidInput(
+                "%s=%s needs %s".formatted(PROVIDER_VARIABLE, providerName, name)));
+  }
+
+  /** Returns the first value of {@code names} that is not blank. */
+  private Optional<String> findVariable(String... names) {
+    return Stream.of(names)
+        .map(name -> environment.getOrDefault(name, "").strip())
+        .filter(value -> !value.isEmpty())
+        .findFirst();
+  }
+}
