@@ -170,6 +170,27 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void warmStartsFromTheLatestCompleteNightAndSkipsANightAfterABackfill() throws IOException {
+    Files.writeString(
+        directory.resolve("dates.toml"),
+        "[pagerank]\ninput = 'graph'\noutput = 'dated/{date}'\nwarm-start = 'dated/{previous-date}'\n");
+    Files.createDirectories(directory.resolve("dated/2030-02-01"));
+    Files.createDirectories(directory.resolve("dated/2030-02-03"));
+    Files.writeString(
+        Files.createDirectories(directory.resolve("dated/2030-02-04/ranks")).resolve("part-0.tsv"),
+        "1");
+    String command = "run @dates.toml --date 2030-02-0";
+    assertThat(captureStandardError(command + 2)).contains("without a warm start");
+    assertThat(captureStandardError(command + 1)).contains("without a warm start");
+    assertThat(captureStandardError(command + 2)).contains("already complete");
+    assertThat(captureStandardError(command + 5)).containsPattern("Warm start from .*2030-02-02");
+    assertThat(
+            captureStandardError(
+                "kmeans --input @points --k 3 --output @cold --warm-start @dated/2030-02-03"))
+        .contains("without a warm start");
+  }
+
+  @Test
   void reportsThatARunReusesAnEarlierJob() throws IOException {
     Files.writeString(
         directory.resolve("reuse.toml"), "[pagerank]\ninput = 'graph'\noutput = 'reused'\n");

@@ -90,12 +90,17 @@ final class JobWatcher {
 
   <T> T retryThroughOutage(String jobId, String idempotencyKey, Supplier<T> operation) {
     var backoff = new Backoff();
-    while (true) {
+    for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
       try {
         return operation.get();
       } catch (StaggerException e) {
         if (!LeaderConnection.isContactFailure(e)) {
           throw e;
+        }
+        if (isFirstAttempt) {
+          waitListener.accept(
+              "lost contact with job %s, and retrying for %d s: %s"
+                  .formatted(jobId, outageTimeout.toSeconds(), e.getMessage()));
         }
         if (!backoff.waitBeforeRetry(outageTimeout)) {
           throw describeUnknownOutcome("job " + jobId, idempotencyKey, e);

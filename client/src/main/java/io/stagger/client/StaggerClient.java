@@ -73,7 +73,7 @@ public final class StaggerClient {
         DEFAULT_OUTAGE_TIMEOUT);
   }
 
-  /** Sets the receiver of each reason why an export or an input listing makes no progress. */
+  /** Sets the receiver of each reason for a wait: lost contact, or a blocked export or listing. */
   public void setWaitListener(Consumer<String> listener) {
     watcher.setWaitListener(listener);
   }
@@ -91,6 +91,11 @@ public final class StaggerClient {
   /** Returns once the job has ended. {@code onProgress} gets about five reports a second. */
   public JobStatus waitForJob(String jobId, Consumer<JobStatus> onProgress) {
     return waitUntilEnded(getKnownJob(jobId), onProgress);
+  }
+
+  /** Like {@link #waitForJob(String, Consumer)}, for a job that is known to exist. */
+  public JobStatus waitForJob(JobStatus job, Consumer<JobStatus> onProgress) {
+    return waitUntilEnded(job, onProgress);
   }
 
   public JobStatus getJob(String jobId) {

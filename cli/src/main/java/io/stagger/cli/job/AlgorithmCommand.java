@@ -40,6 +40,9 @@ abstract class AlgorithmCommand extends JobHostCommand {
   @Option(names = "--detach", description = "Return once the job is accepted. Needs no --output.")
   boolean detach;
 
+  /** The value of {@code --warm-start}, in the commands that have this option. */
+  @Nullable String warmStart;
+
   @Mixin InputFormatOptions formatOptions = new InputFormatOptions();
   @Mixin SideInputOptions sideOptions = new SideInputOptions();
   @Mixin OutputOptions outputOptions = new OutputOptions();
@@ -53,6 +56,7 @@ abstract class AlgorithmCommand extends JobHostCommand {
       throw StaggerException.invalidInput("pass exactly one of --input and --dataset");
     }
 
+    warmStart = WarmStarts.skipIfEmpty(warmStart);
     Map<String, String> inputOptions = formatOptions.toMap();
     inputOptions.keySet().forEach(this::requireInput);
     ReadOptions.parse(inputOptions);

@@ -51,12 +51,20 @@ public final class JobRunner {
   public JobStatus runJob(JobRequest request, @Nullable JobOutput output) {
     return followJob(
         request.getIdempotencyKey(),
-        onProgress -> {
-          JobStatus job = client.runJob(request, onProgress);
-          return job.state() == JobState.COMPLETE && output != null
-              ? client.exportResult(job.id(), output)
-              : job;
-        });
+        onProgress -> exportIfComplete(client.runJob(request, onProgress), output));
+  }
+
+  /** Like {@link #runJob}, for a job that was submitted earlier. */
+  JobStatus resumeJob(JobStatus job, JobOutput output) {
+    return followJob(
+        job.idempotencyKey(),
+        onProgress -> exportIfComplete(client.waitForJob(job, onProgress), output));
+  }
+
+  private JobStatus exportIfComplete(JobStatus job, @Nullable JobOutput output) {
+    return job.state() == JobState.COMPLETE && output != null
+        ? client.exportResult(job.id(), output)
+        : job;
   }
 
   JobStatus waitForJob(String jobId) {

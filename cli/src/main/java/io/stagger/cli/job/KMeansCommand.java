@@ -37,10 +37,18 @@ public final class KMeansCommand extends AlgorithmCommand {
   int maxRounds = 30;
 
   @Option(
-      names = {"--init", "--warm-start"},
+      names = "--init",
       paramLabel = "PATH",
       description = "Initial centroids: a file of K rows, or an earlier output directory.")
-  @Nullable String init;
+  @Nullable String initOption;
+
+  @Option(
+      names = "--warm-start",
+      paramLabel = "PATH",
+      description = "Like --init, but an empty directory gives a cold start.")
+  void setWarmStart(@Nullable String location) {
+    warmStart = location;
+  }
 
   @Option(
       names = "--seed",
@@ -75,6 +83,10 @@ public final class KMeansCommand extends AlgorithmCommand {
     if (seed != null) {
       request.putParameter("seed", seed);
     }
+    if (initOption != null && warmStart != null) {
+      throw StaggerException.invalidInput("--init and --warm-start exclude each other");
+    }
+    String init = initOption == null ? warmStart : initOption;
     if (init != null) {
       PointMatrix centroids =
           InitialCentroids.readCentroids(init, input, inputOptions, sideOptions);

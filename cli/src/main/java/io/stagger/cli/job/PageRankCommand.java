@@ -43,7 +43,9 @@ public final class PageRankCommand extends GraphCommand {
       names = "--warm-start",
       paramLabel = "PATH",
       description = "Start from an earlier output directory, or from 'id rank' rows.")
-  @Nullable String warmStart;
+  void setWarmStart(@Nullable String location) {
+    warmStart = location;
+  }
 
   @Option(
       names = "--rounds",

@@ -39,12 +39,7 @@ record RunFile(List<String> runArguments, Map<String, List<String>> jobs) {
   static RunFile readFile(Path file, LocalDate date) throws IOException {
     JsonNode root;
     try {
-      root =
-          new TomlMapper()
-              .readTree(
-                  Files.readString(file)
-                      .replace("{date}", date.toString())
-                      .replace("{previous-date}", date.minusDays(1).toString()));
+      root = new TomlMapper().readTree(Files.readString(file).replace("{date}", date.toString()));
     } catch (JacksonException e) {
       throw StaggerException.invalidInput(
           "%s, line %d: %s".formatted(file, e.getLocation().getLineNr(), e.getOriginalMessage()));
@@ -61,26 +56,25 @@ record RunFile(List<String> runArguments, Map<String, List<String>> jobs) {
           .propertyStream()
           .filter(entry -> !entry.getKey().equals("command"))
           .forEach(entry -> addArguments(arguments, file, entry.getKey(), "", entry.getValue()));
-      arguments.removeIf(argument -> isMissingWarmStart(argument, date.minusDays(1)));
+      arguments.replaceAll(argument -> replacePreviousDate(argument, date));
       jobs.put(name, arguments);
     });
     if (jobs.isEmpty()) {
       throw StaggerException.invalidInput(file + " has no job table, such as [pagerank]");
     }
+    runArguments.replaceAll(argument -> replacePreviousDate(argument, date));
     return new RunFile(runArguments, jobs);
   }
 
-  // Otherwise the first night, and every night after a missed one, would fail.
-  private static boolean isMissingWarmStart(String argument, LocalDate previousDate) {
-    String location = argument.substring(argument.indexOf('=') + 1);
-    boolean missing =
-        argument.startsWith("--warm-start=")
-            && location.contains(previousDate.toString())
-            && !FileAccess.createUnrestricted().isVisible(location);
-    if (missing) {
-      System.err.printf("%s does not exist, so its job runs without a warm start.%n", location);
-    }
-    return missing;
+  /** Returns whether {@code argument} is a warm start whose date is chosen when its job starts. */
+  static boolean isDatedWarmStart(String argument) {
+    return argument.startsWith("--warm-start=") && argument.contains(WarmStarts.PREVIOUS_DATE);
+  }
+
+  private static String replacePreviousDate(String argument, LocalDate date) {
+    return isDatedWarmStart(argument)
+        ? argument
+        : argument.replace(WarmStarts.PREVIOUS_DATE, date.minusDays(1).toString());
   }
 
   private static String resolvePath(Path file, String text) {

@@ -42,13 +42,20 @@ record RunStep(
 
   JobStatus runJob(JobRunner runner, List<JobStatus> history, @Nullable Instant deadline)
       throws IOException, NoSuchAlgorithmException {
-    JobRequest request = command.createRequest();
+    // Another night may become the latest one later, so the job's identity excludes that choice.
+    Optional<String> warmStartTemplate =
+        arguments.stream()
+            .filter(RunFile::isDatedWarmStart)
+            .map(argument -> argument.split("=", 2)[1])
+            .findFirst();
+    warmStartTemplate.ifPresent(_ -> command.warmStart = null);
     Optional<JobStatus> unfinishedJob =
         history.stream()
             .filter(
                 job -> !job.state().hasEnded() && job.idempotencyKey().startsWith(getKeyPrefix()))
             .findFirst();
-    String baseKey = getKeyPrefix() + computeFingerprint(runner, request, unfinishedJob) + "/";
+    String baseKey =
+        getKeyPrefix() + computeFingerprint(runner, command.createRequest(), unfinishedJob) + "/";
     // A job may have ended while the listing waited for a host.
     List<JobStatus> jobs = unfinishedJob.isPresent() ? runner.getClient().listJobs() : history;
     Set<String> failedKeys =
@@ -74,10 +81,18 @@ record RunStep(
       return exported.get();
     }
     StaggerClient.checkOutput(output);
-    request.setIdempotencyKey(baseKey + attempt);
-    jobs.stream()
-        .filter(job -> job.idempotencyKey().equals(request.getIdempotencyKey()))
-        .forEach(this::printReuseNotice);
+    String key = baseKey + attempt;
+    Optional<JobStatus> earlierJob =
+        jobs.stream().filter(job -> job.idempotencyKey().equals(key)).findAny();
+    earlierJob.ifPresent(this::printReuseNotice);
+    // A job that is not accepted may still need an upload.
+    if (earlierJob.isPresent() && earlierJob.get().accepted()) {
+      return runner.resumeJob(earlierJob.get(), output);
+    }
+    warmStartTemplate
+        .flatMap(template -> WarmStarts.findLatestResult(template, date))
+        .ifPresent(location -> command.warmStart = location);
+    JobRequest request = command.createRequest().setIdempotencyKey(key);
     if (deadline != null) {
       request.setDeadline(
           Duration.ofMillis(Math.max(1, Duration.between(Instant.now(), deadline).toMillis())));
@@ -135,7 +150,9 @@ record RunStep(
     for (String argument : arguments) {
       Matcher matcher = INPUT_ARGUMENT.matcher(argument);
 
-      if (matcher.matches() && !isInOwnOutput(matcher.group(1))) {
+      if (matcher.matches()
+          && !RunFile.isDatedWarmStart(argument)
+          && !isInOwnOutput(matcher.group(1))) {
         parts.add(describeFiles(matcher.group(1)));
       }
     }

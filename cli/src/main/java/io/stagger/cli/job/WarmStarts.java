@@ -1,0 +1,60 @@
+package io.stagger.cli.job;
+
+import io.stagger.client.model.JobState;
+import io.stagger.formats.location.FileAccess;
+import java.io.File;
+import java.time.LocalDate;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a job starts from an earlier result, and from which. */
+final class WarmStarts {
+  static final String PREVIOUS_DATE = "{previous-date}";
+  private static final int MAX_AGE_DAYS = 62;
+
+  private WarmStarts() {}
+
+  /** Replaces {@link #PREVIOUS_DATE} by the latest date before {@code date} that has a result. */
+  static Optional<String> findLatestResult(String template, LocalDate date) {
+    FileAccess files = FileAccess.createUnrestricted();
+    Optional<String> latest =
+        IntStream.rangeClosed(1, MAX_AGE_DAYS)
+            .mapToObj(age -> template.replace(PREVIOUS_DATE, date.minusDays(age).toString()))
+            .filter(location -> files.isVisible(location) && isComplete(files, location))
+            .findFirst();
+    System.err.println(
+        latest
+            .map(location -> "Warm start from " + location)
+            .orElse(
+                "%s has no earlier result, so its job runs without a warm start."
+                    .formatted(template)));
+    return latest;
+  }
+
+  /** Returns null for an empty directory, such as the one that is prepared for the first night. */
+  static @Nullable String skipIfEmpty(@Nullable String location) {
+    String[] names = location == null ? null : new File(location).list();
+    if (names == null || names.length > 0) {
+      return location;
+    }
+    System.err.printf("%s is empty, so its job runs without a warm start.%n", location);
+    return null;
+  }
+
+  /** Without a {@code job.json}, the location is either plain files or an interrupted export. */
+  private static boolean isComplete(FileAccess files, String location) {
+    return JobFile.findJob(location)
+        .map(job -> job.state() == JobState.COMPLETE)
+        .orElseGet(() ->
+            Stream.of(
+                        "ranks",
+                        "assignments",
+                        "assignments.npy",
+                        "cluster-sizes.npy",
+                        "initial-centroids.npy")
+                    .noneMatch(name -> files.isVisible(JobFile.resolveName(location, name)))
+                && !files.listFiles(location).isEmpty());
+  }
+}
