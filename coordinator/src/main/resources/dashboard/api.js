@@ -4,6 +4,8 @@ const TOKEN_KEY = "stagger-token";
 
 export class SignInRequiredError extends Error {}
 
+export class UnreachableError extends Error {}
+
 export function getToken() {
   return sessionStorage.getItem(TOKEN_KEY);
 }
@@ -35,12 +37,15 @@ export async function fetchResponse(path) {
     headers: { Authorization: `Bearer ${getToken()}` },
     redirect: "error",
     signal: AbortSignal.timeout(30_000),
+  }).catch((error) => {
+    throw new UnreachableError(error.message);
   });
   if (response.status === 401) {
     throw new SignInRequiredError("The cluster rejects this token.");
   }
   if (!response.ok) {
-    throw new Error((await response.json()).error.message);
+    const { error } = await response.json();
+    throw new Error(error.message, { cause: error.code });
   }
   return response;
 }
@@ -49,16 +54,9 @@ export async function fetchJson(path) {
   return (await fetchResponse(path)).json();
 }
 
-/** Throws unless this coordinator leads, and opens the leader's page if there is another. */
-export async function requireLeader() {
-  const coordinator = await fetchJson("/v1/coordinator");
-  if (coordinator.leader) {
-    return;
-  }
-  if (coordinator.leaderUrl && coordinator.leaderUrl !== coordinator.url) {
-    const fragment = getFragment();
-    fragment.set("token", getToken());
-    location.replace(`${coordinator.leaderUrl}/#${fragment}`);
-  }
-  throw new Error(`${coordinator.id} is waiting for a leader`);
+/** Opens this page on the coordinator at `url`, signed in. */
+export function openCoordinator(url) {
+  const fragment = getFragment();
+  fragment.set("token", getToken());
+  location.replace(`${url}/#${fragment}`);
 }

@@ -1,6 +1,6 @@
 // The curve of one of a job's metrics over its rounds.
 
-import { formatNumber } from "./rendering.js";
+import { formatNumber, updateChildren } from "./rendering.js";
 
 const HEIGHT = 210;
 const MARGIN = { left: 130, right: 30, top: 12, bottom: 26 };
@@ -56,7 +56,7 @@ export function renderConvergence(svg, samples, metric) {
   const points = getPoints(samples, metric);
   svg.setAttribute("height", points.length ? HEIGHT : 24);
   if (!points.length) {
-    svg.replaceChildren(createShape("text", { y: 16 }, "This leader has too few samples of the job."));
+    updateChildren(svg, [createShape("text", { y: 16 }, "The job has too few samples for a curve.")]);
     return;
   }
   const axis = createValueAxis(points.map(([, value]) => value));
@@ -83,5 +83,5 @@ export function renderConvergence(svg, samples, metric) {
     const title = createShape("title", {}, `round ${round}: ${value}`);
     shapes.push(createShape("circle", { cx, cy, r: 2.5 }, title));
   });
-  svg.replaceChildren(...shapes);
+  updateChildren(svg, shapes);
 }

@@ -1,36 +1,30 @@
 // Sign-in, the refresh loop, and the tables.
 
 import * as api from "./api.js";
-import { listChangingMetrics, renderConvergence } from "./convergence.js";
+import { renderJob } from "./job.js";
 import {
   compareNames,
   createElement,
+  createStateLabel,
   formatBytes,
   formatNumber,
   formatPercent,
   formatSeconds,
+  formatTime,
+  getElement,
   renderFigures,
   renderTable,
   updateChildren,
+  updateText,
 } from "./rendering.js";
-import { renderLegend, renderTimeline } from "./timeline.js";
+import { renderLegend } from "./timeline.js";
 
 const REFRESH_INTERVAL_MILLIS = 1500;
-const STATE_CLASSES = {
-  COMPLETE: "good",
-  UP: "good",
-  FAILED: "bad",
-  DOWN: "bad",
-  CANCELLED: "warning",
-  DRAINING: "warning",
-};
+const EMPTY_TIMELINE = { workers: [], samples: [] };
 
-const getElement = (selector) => document.querySelector(selector);
 const getJobPath = (job) => `/v1/jobs/${encodeURIComponent(job.id)}`;
-const formatTime = (instant) => instant && new Date(instant).toLocaleString("sv");
-const createStateLabel = ({ state }) =>
-  createElement("span", { className: STATE_CLASSES[state] ?? "" }, state);
 
+let coordinators = [];
 let refreshTimer;
 let latestRefreshId = 0;
 
@@ -38,7 +32,7 @@ function renderCluster(cluster) {
   const upCount = cluster.workers.filter((worker) => worker.state === "UP").length;
   const { answeringFailureDomains: answering, requiredFailureDomains: required } = cluster;
   const { underReplicatedBlockCount: underReplicated, unavailableBlockCount: unavailable } = cluster;
-  getElement("#leader").textContent = `Leader: ${cluster.leader}`;
+  updateText(getElement("#leader"), `Leader: ${cluster.leader}`);
   renderFigures(getElement("#health"), [
     ["Workers up", `${upCount} of ${cluster.workers.length}`, upCount < cluster.workers.length ? "warning" : "good"],
     ["Failure domains", `${answering} (${required} needed)`, answering < required ? "bad" : "good"],
@@ -88,33 +82,16 @@ function renderJobs(jobs, selectedJob) {
   renderTable(getElement("#jobs"), columns, jobs.toReversed(), "No job has been submitted.");
 }
 
-function renderJob(job, timeline) {
-  getElement("#job-title").textContent = `${job.id}: ${job.algorithm ?? "import"}`;
-  const problem = [job.waitReason, job.error?.message, job.error?.stackTrace].filter(Boolean);
-  getElement("#job-problem").hidden = !problem.length;
-  updateChildren(getElement("#job-problem"), [new Text(problem.join("\n"))]);
-  const formatMetric = (name) => (name in job ? formatNumber(job[name]) : undefined);
-  renderFigures(getElement("#job-figures"), [
-    ["Import", formatSeconds(job.seconds.import)],
-    ["Iterate", formatSeconds(job.seconds.iterate)],
-    ["Rounds (global)", `${job.rounds} (${job.globalRounds})`],
-    ["Error bound", formatMetric("errorBound")],
-    ["Inertia", formatMetric("inertia")],
-    ["Waiting", formatPercent(job.waitFraction)],
-    ["Discarded", formatPercent(job.discardedFraction)],
-    ["Reassigned partitions", formatNumber(job.reassignedPartitions)],
-    ["Network", formatBytes(job.networkBytes.import + job.networkBytes.iterate)],
-    ["Estimated finish", formatTime(job.estimatedFinishTime)],
-  ]);
-  renderTimeline(getElement("#timeline"), getElement("#timeline-detail"), timeline);
-  const metricSelect = getElement("#metric");
-  updateChildren(metricSelect, listChangingMetrics(timeline.samples).map((name) => new Option(name, name)));
-  metricSelect.hidden = !metricSelect.length;
-  metricSelect.onchange = () =>
-    renderConvergence(getElement("#convergence"), timeline.samples, metricSelect.value);
-  metricSelect.onchange();
-  getElement("#download-trace").onclick = () =>
-    downloadTrace(job).catch((error) => showNotice(`Cannot download the trace: ${error.message}`));
+/** Runs beside the refresh, because a paused coordinator delays the answer. */
+async function refreshCoordinators() {
+  coordinators = await api.fetchJson("/v1/coordinators");
+  const columns = {
+    Coordinator: ({ id }) => id,
+    State: createStateLabel,
+    Role: ({ leader }) => (leader ? "leader" : ""),
+    Address: ({ url }) => url,
+  };
+  renderTable(getElement("#coordinators"), columns, coordinators, "");
 }
 
 async function downloadTrace(job) {
@@ -124,8 +101,20 @@ async function downloadTrace(job) {
   URL.revokeObjectURL(href);
 }
 
-function showNotice(text) {
-  Object.assign(getElement("#notice"), { textContent: text, hidden: !text });
+function showNotice(text, ...links) {
+  updateChildren(getElement("#notice"), [new Text(text), ...links]);
+  getElement("#notice").hidden = !text;
+}
+
+function showUnreachableNotice() {
+  const links = coordinators
+    .filter(({ url }) => url !== location.origin)
+    .map(({ id, url }) => createElement("button", { onclick: () => api.openCoordinator(url) }, `Open ${id}`));
+  showNotice(
+    `The coordinator at ${location.host} does not answer, so this page is out of date.` +
+      ' Open another coordinator, or run "stagger cluster dashboard" for a new link. ',
+    ...links,
+  );
 }
 
 function setSignedIn(signedIn) {
@@ -136,20 +125,35 @@ function setSignedIn(signedIn) {
 }
 
 async function fetchPageData() {
-  await api.requireLeader();
+  // The other requests report a failure.
+  refreshCoordinators().catch(() => {});
   const [cluster, jobs] = await Promise.all(["/v1/cluster", "/v1/jobs"].map(api.fetchJson));
-  const job = jobs.find(({ id }) => id === api.getFragment().get("job")) ?? jobs.at(-1);
-  return { cluster, jobs, job, timeline: job && (await api.fetchJson(`${getJobPath(job)}/timeline`)) };
+  const selectedId = api.getFragment().get("job") ?? jobs.at(-1)?.id;
+  const job = jobs.find(({ id }) => id === selectedId);
+  return { cluster, jobs, selectedId, job, timeline: job && (await fetchTimeline(job)) };
 }
 
-function renderPage({ cluster, jobs, job, timeline }) {
-  showNotice("");
+async function fetchTimeline(job) {
+  try {
+    return await api.fetchJson(`${getJobPath(job)}/timeline`);
+  } catch (error) {
+    if (error.cause === "NOT_FOUND") {
+      return EMPTY_TIMELINE;
+    }
+    throw error;
+  }
+}
+
+function renderPage({ cluster, jobs, selectedId, job, timeline }) {
+  showNotice(selectedId && !job ? `The cluster has no job ${selectedId}. It may have been deleted.` : "");
   setSignedIn(true);
   renderCluster(cluster);
   renderJobs(jobs, job);
   getElement("#job").hidden = !job;
   if (job) {
     renderJob(job, timeline);
+    getElement("#download-trace").onclick = () =>
+      downloadTrace(job).catch((error) => showNotice(`Cannot download the trace: ${error.message}`));
   }
 }
 
@@ -170,6 +174,8 @@ async function refreshPage() {
     if (error instanceof api.SignInRequiredError) {
       showNotice(error.message);
       signOut();
+    } else if (error instanceof api.UnreachableError) {
+      showUnreachableNotice();
     } else {
       showNotice(`Cannot refresh: ${error.message}. Retrying.`);
     }

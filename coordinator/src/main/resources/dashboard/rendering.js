@@ -6,20 +6,52 @@ export function createElement(tag, properties, ...children) {
   return element;
 }
 
-/** Replaces the children only if they differ, which keeps the focus and the text selection. */
-export function updateChildren(parent, children) {
-  const unchanged =
-    children.length === parent.childNodes.length &&
-    children.every((child, index) => child.isEqualNode(parent.childNodes[index]));
-  if (!unchanged) {
-    parent.replaceChildren(...children);
+const getKey = (node) => `${node.nodeName} ${node.dataset?.key ?? ""}`;
+
+function updateNode(node, expected) {
+  if (node instanceof Text) {
+    node.data = expected.data;
+    return;
   }
+  node.getAttributeNames().filter((name) => !expected.hasAttribute(name)).forEach((name) => node.removeAttribute(name));
+  for (const { name, value } of expected.attributes) {
+    node.setAttribute(name, value);
+  }
+  updateChildren(node, [...expected.childNodes]);
 }
 
-/** `columns` maps each heading to a function from a row to the content of its cell. */
+/**
+ * Changes only the nodes that differ, which keeps the focus, the text selection and a click in
+ * progress. Children are matched by tag and `data-key`, in order.
+ */
+export function updateChildren(parent, children) {
+  const unusedByKey = Map.groupBy(parent.childNodes, getKey);
+  const nodes = children.map((child) => {
+    const node = unusedByKey.get(getKey(child))?.shift() ?? child;
+    if (!node.isEqualNode(child)) {
+      updateNode(node, child);
+    }
+    return node;
+  });
+  unusedByKey.forEach((unused) => unused.forEach((node) => node.remove()));
+  nodes.forEach((node, index) => {
+    if (parent.childNodes[index] !== node) {
+      parent.insertBefore(node, parent.childNodes[index] ?? null);
+    }
+  });
+}
+
+export function updateText(element, text) {
+  updateChildren(element, [new Text(text)]);
+}
+
+/** `columns` maps each heading to a function from a row to its cell. The first cell identifies the row. */
 export function renderTable(table, columns, rows, emptyText) {
-  const createRow = (tag, cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell ?? "")));
+  const createRow = (tag, cells) => {
+    const row = createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell ?? "")));
+    row.dataset.key = row.firstChild.textContent;
+    return row;
+  };
   const bodyRows = rows.map((row) =>
     createRow("td", Object.values(columns).map((getCell) => getCell(row))),
   );
@@ -56,3 +88,20 @@ export function formatBytes(byteCount) {
   const exponent = Math.floor(Math.log10(Math.max(1, byteCount)) / 3);
   return `${(byteCount / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${units[exponent]}`;
 }
+
+export const formatTime = (instant) => instant && new Date(instant).toLocaleString("sv");
+
+export const getElement = (selector) => document.querySelector(selector);
+
+const STATE_CLASSES = {
+  COMPLETE: "good",
+  UP: "good",
+  FAILED: "bad",
+  DOWN: "bad",
+  CANCELLED: "warning",
+  DRAINING: "warning",
+  RECOVERING: "warning",
+};
+
+export const createStateLabel = ({ state }) =>
+  createElement("span", { className: STATE_CLASSES[state] ?? "" }, state);

@@ -1,7 +1,7 @@
 // The per-worker timeline. In a large cluster, stragglers keep rows of their own and the other
 // workers are averaged in bands.
 
-import { compareNames, createElement, formatSeconds } from "./rendering.js";
+import { compareNames, createElement, formatSeconds, updateText } from "./rendering.js";
 
 const MAX_ROW_COUNT = 40;
 const MAX_STRAGGLER_ROW_COUNT = 24;
@@ -11,15 +11,12 @@ const RIGHT_MARGIN = 30;
 const AXIS_HEIGHT = 20;
 const TICK_COUNT = 8;
 
-/** Busy percentages at which a worker counts as blocking: it computes while the median waits. */
-const BLOCKING_MIN_PERCENT = 85;
-const BLOCKING_MAX_MEDIAN_PERCENT = 50;
-
 const COLORS = {
   computing: "#8db2d9",
   waiting: "#f4f6f9",
-  blocking: "#d62f2f",
-  relieved: "#f5a623",
+  slow: "#f5a623",
+  paused: "#d62f2f",
+  lost: "#30343b",
   gaveUp: "#5b2a00",
   tookOver: "#0b6b3a",
 };
@@ -28,8 +25,9 @@ export function renderLegend(list) {
   const labels = {
     computing: "computing",
     waiting: "waiting",
-    blocking: "straggler: computing while most wait",
-    relieved: "straggler: peers run its partitions",
+    slow: "slow",
+    paused: "paused",
+    lost: "lost",
     gaveUp: "gave up a partition",
     tookOver: "took over a partition",
   };
@@ -40,28 +38,18 @@ export function renderLegend(list) {
   }
 }
 
-function getMedian(values) {
-  return Float64Array.from(values).sort()[(values.length - 1) >> 1];
-}
-
 /** Returns a row for each worker, with a straggler color or undefined for each interval. */
 function createWorkerRows({ workers, reassignments, seconds }) {
   const intervalCount = workers[0].busyPercent.length;
-  const medians = workers[0].busyPercent.map((_, index) =>
-    getMedian(workers.map((worker) => worker.busyPercent[index])),
-  );
   const movesFrom = Map.groupBy(reassignments, (move) => move.from);
   const movesTo = Map.groupBy(reassignments, (move) => move.to);
   return workers.map((worker) => {
     const gaveUp = movesFrom.get(worker.id) ?? [];
     const tookOver = movesTo.get(worker.id) ?? [];
-    const highlights = worker.busyPercent.map((busy, index) => {
-      const hasHappened = (move) => move.seconds <= ((index + 1) * seconds) / intervalCount;
-      if (busy >= BLOCKING_MIN_PERCENT && medians[index] <= BLOCKING_MAX_MEDIAN_PERCENT) {
-        return COLORS.blocking;
-      }
-      const relieved = gaveUp.filter(hasHappened).length > tookOver.filter(hasHappened).length;
-      return relieved ? COLORS.relieved : undefined;
+    const highlights = worker.busyPercent.map((_, index) => {
+      const middleSeconds = ((index + 0.5) * seconds) / intervalCount;
+      const coversInterval = (episode) => episode.startSeconds <= middleSeconds && middleSeconds <= episode.endSeconds;
+      return COLORS[worker.episodes.findLast(coversInterval)?.kind];
     });
     return { ...worker, label: worker.id, description: worker.id, gaveUp, tookOver, highlights };
   });
@@ -83,15 +71,6 @@ function mergeRows(rows) {
     waitSeconds: getMean((row) => row.waitSeconds),
     discardedSeconds: getMean((row) => row.discardedSeconds),
   };
-}
-
-/** Returns the rows that straggle clearly more often than the median row, the worst first. */
-function findStragglers(rows) {
-  const countHighlights = (row) => row.highlights.filter(Boolean).length;
-  const medianCount = getMedian(rows.map(countHighlights));
-  return rows
-    .filter((row) => countHighlights(row) > 2 * medianCount + row.highlights.length * 0.02)
-    .sort((first, second) => countHighlights(second) - countHighlights(first));
 }
 
 function limitRows(rows, stragglers) {
@@ -162,14 +141,14 @@ function describeStragglers(workerCount, stragglers) {
 }
 
 /** Draws `timeline`. `caption` names the stragglers, or describes the row under the pointer. */
-export function renderTimeline(canvas, caption, timeline) {
+export function renderTimeline(canvas, caption, timeline, stragglerIds) {
   canvas.hidden = !timeline.workers.length;
   if (canvas.hidden) {
-    caption.textContent = "This leader has no trace of the job.";
+    updateText(caption, "The job has no timeline.");
     return;
   }
   const workerRows = createWorkerRows(timeline).sort((a, b) => compareNames(a.id, b.id));
-  const stragglers = findStragglers(workerRows);
+  const stragglers = stragglerIds.flatMap((id) => workerRows.filter((row) => row.id === id));
   const rows = limitRows(workerRows, stragglers);
   drawRows(canvas, rows, timeline.seconds);
   const summary = describeStragglers(workerRows.length, stragglers);
@@ -180,6 +159,6 @@ export function renderTimeline(canvas, caption, timeline) {
   };
   canvas.onpointerleave = () => (caption.textContent = summary);
   if (!canvas.matches(":hover")) {
-    caption.textContent = summary;
+    updateText(caption, summary);
   }
 }

@@ -82,6 +82,7 @@ final class HttpTransport implements ApiTransport {
     connection.setHostnameVerifier((_, _) -> true);
     connection.setRequestMethod(request.method());
     connection.setRequestProperty("Authorization", "Bearer " + config.token());
+    connection.setRequestProperty(CoordinatorPeers.NO_FORWARD_HEADER, "true");
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
     connection.setReadTimeout((int) request.responseTimeout().toMillis());

@@ -21,6 +21,8 @@ public final class TextFormat {
   private static final Map<String, Integer> UNIT_MILLIS =
       Map.of("ms", 1, "s", 1000, "m", 60_000, "h", 3_600_000, "d", 86_400_000);
 
+  private static final int MAX_PRINTED_STRAGGLERS = 8;
+
   private TextFormat() {}
 
   static Duration parseDuration(String text) {
@@ -86,10 +88,33 @@ public final class TextFormat {
             text.append(' ').append(value);
           }
         });
+    job.stragglers().stream()
+        .limit(MAX_PRINTED_STRAGGLERS)
+        .forEach(worker -> text.append("\n  ").append(describeStraggler(worker)));
+    if (job.stragglers().size() > MAX_PRINTED_STRAGGLERS) {
+      text.append(
+          "\n  --json lists %d more stragglers"
+              .formatted(job.stragglers().size() - MAX_PRINTED_STRAGGLERS));
+    }
     if (job.waitReason() != null) {
       text.append("\n  waiting: ").append(job.waitReason());
     }
     return text.toString();
+  }
+
+  private static String describeStraggler(JobStatus.Straggler worker) {
+    List<String> states = new ArrayList<>();
+    if (worker.slowSeconds() > 0) {
+      states.add("%.1fx slow for %.1f s".formatted(worker.slowdown(), worker.slowSeconds()));
+    }
+    if (worker.pausedSeconds() > 0) {
+      states.add("paused for %.1f s".formatted(worker.pausedSeconds()));
+    }
+    if (worker.lostSeconds() > 0) {
+      states.add("lost for %.1f s".formatted(worker.lostSeconds()));
+    }
+    return "straggler %s: %s; cost the job about %.1f s"
+        .formatted(worker.worker(), String.join(", ", states), worker.costSeconds());
   }
 
   public static String getJobName(JobStatus job) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param committedRounds the round count of the last committed global round, if there is one
  * @param waitFraction the share of worker time during iteration with no runnable task
  * @param discardedFraction the share of that time spent on work that was thrown away
+ * @param stragglers the workers that were slow, paused or lost, the most costly first
  * @param waitReason why the job makes no progress now
  * @param metrics the algorithm's figures, such as {@code errorBound}; top-level fields in JSON
  */
@@ -41,6 +42,7 @@ public record JobStatus(
     long reassignedPartitions,
     NetworkBytes networkBytes,
     List<Stage> stages,
+    List<Straggler> stragglers,
     @Nullable String waitReason,
     @Nullable ErrorDetail error,
     @JsonAnyGetter @JsonAnySetter Map<String, Object> metrics) {
@@ -71,6 +73,22 @@ public record JobStatus(
       long messageCount,
       long messageBytes,
       long blockBytes) {}
+
+  /**
+   * A worker that was slow, paused or lost during the job.
+   *
+   * @param slowdown its time for a task over that of the median worker, while it was slow
+   * @param pausedSeconds the time in which it sent no heartbeat, and was not yet declared down
+   * @param lostSeconds the time from being declared down until it worked on the job again
+   * @param costSeconds an estimate of how much longer the job took because of this worker
+   */
+  public record Straggler(
+      String worker,
+      double slowSeconds,
+      @Nullable Double slowdown,
+      double pausedSeconds,
+      double lostSeconds,
+      double costSeconds) {}
 
   public OptionalDouble findMetric(String name) {
     return metrics.get(name) instanceof Number value
@@ -108,6 +126,7 @@ public record JobStatus(
         reassignedPartitions,
         networkBytes,
         stages,
+        stragglers,
         waitReason,
         error,
         metrics);

@@ -1,13 +1,20 @@
 package io.stagger.coordinator.core;
 
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.history.JobActivity;
+import io.stagger.coordinator.history.StragglerDetector;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.coordinator.proto.EndJob;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.JobTimeline;
+import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.Heartbeat;
-import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.WorkerInfo;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,22 +22,28 @@ import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** Routes workers' reports to the activity of their jobs, which it keeps for recent jobs. */
+/** Routes workers' reports to the activity of their jobs, and stores each job's history. */
 final class JobMonitor {
   private static final int RETAINED_ENDED_JOBS = 16;
 
-  private record AttemptOwner(String jobId, StageKind kind) {}
+  /** A running job's history is stored this often, which bounds what an election loses. */
+  private static final long STORE_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final Term term;
+  private final WorkerSessions sessions;
   private final JobTable jobs;
   private final SequencedMap<String, JobActivity> activities = new LinkedHashMap<>();
 
   /** Outlives the attempts, because final statistics arrive after the final commit. */
-  private final Map<Long, AttemptOwner> attemptOwners = new HashMap<>();
+  private final Map<Long, String> jobIdsByAttempt = new HashMap<>();
 
   private final Map<String, String> waitReasons = new HashMap<>();
 
-  JobMonitor(Term term) {
+  /** For each job whose final history is not stored yet, when to store it next. */
+  private final Map<String, Long> storeNanosByJob = new LinkedHashMap<>();
+
+  JobMonitor(Term term, WorkerSessions sessions) {
+    this.sessions = sessions;
     this.term = term;
     jobs = term.getState().getJobs();
   }
@@ -40,27 +53,77 @@ final class JobMonitor {
     waitReasons.clear();
     for (JobStage stage : jobs.listRunningStages()) {
       String jobId = stage.job().getId();
-      if (attemptOwners.put(stage.getAttemptId(), new AttemptOwner(jobId, stage.getKind()))
-          == null) {
-        activities.computeIfAbsent(jobId, _ -> new JobActivity()).addAttempt(stage);
+      if (jobIdsByAttempt.put(stage.getAttemptId(), jobId) == null) {
+        activities.computeIfAbsent(jobId, this::getActivity).addAttempt(stage);
+        if (!JobTable.isAuxiliary(stage.job())) {
+          storeNanosByJob.putIfAbsent(jobId, term.getLoop().nanoTime() + STORE_INTERVAL_NANOS);
+        }
         evictEndedJobs();
       }
     }
   }
 
+  /** The final history follows the entry that ends its job, so that it never delays the client. */
+  void onTick() {
+    storeNanosByJob.keySet().removeIf(jobId -> jobs.findJob(jobId) == null);
+    long nowNanos = term.getLoop().nanoTime();
+    for (Map.Entry<String, Long> entry : storeNanosByJob.entrySet()) {
+      JobActivity activity = getActivity(entry.getKey());
+      boolean isActive = JobTable.isActive(jobs.getJob(entry.getKey()));
+      if (isActive) {
+        activity
+            .getDetector()
+            .observeWorkers(
+                term.getState().getWorkers().listWorkers(),
+                this::isSilent,
+                term.getLoop().currentTimeMillis());
+      }
+      if (!isActive || nowNanos >= entry.getValue()) {
+        entry.setValue(nowNanos + STORE_INTERVAL_NANOS);
+        // The entry fails only if the job was deleted, or if this leader's term has ended.
+        term.proposeEntry(
+            LogEntry.newBuilder()
+                .setRecordHistory(activity.buildHistory().setJobId(entry.getKey())),
+            _ -> {},
+            _ -> {});
+      }
+    }
+    storeNanosByJob.keySet().removeIf(jobId -> !JobTable.isActive(jobs.getJob(jobId)));
+  }
+
+  /** After an election, a healthy worker needs some heartbeats to find the new leader. */
+  private boolean isSilent(WorkerInfo worker) {
+    return sessions.isLate(
+        worker, StragglerDetector.MIN_PAUSE.multipliedBy(sessions.hasAnswered(worker, 0) ? 1 : 4));
+  }
+
   void recordReports(Heartbeat heartbeat) {
     for (AttemptReport report : heartbeat.getAttemptsList()) {
-      AttemptOwner owner = attemptOwners.get(report.getAttemptId());
-      if (owner != null) {
-        getActivity(owner.jobId())
-            .recordReport(
-                owner.kind(), heartbeat.getNodeId(), report, term.getLoop().currentTimeMillis());
+      String jobId = jobIdsByAttempt.get(report.getAttemptId());
+      if (jobId != null) {
+        getActivity(jobId)
+            .recordReport(heartbeat.getNodeId(), report, term.getLoop().currentTimeMillis());
       }
     }
   }
 
   JobActivity getActivity(String jobId) {
-    return activities.getOrDefault(jobId, new JobActivity());
+    JobActivity activity = activities.get(jobId);
+    return activity == null
+        ? new JobActivity(jobs.getJob(jobId), term.getLoop().currentTimeMillis())
+        : activity;
+  }
+
+  JobTimeline getTimeline(JobRecord job) {
+    if (!JobTable.isActive(job)
+        && !activities.containsKey(job.getId())
+        && job.getTimeline().isEmpty()) {
+      throw new StaggerException(
+          ErrorCode.NOT_FOUND,
+          "job '%s' has no timeline: none was stored, or those of later jobs have replaced it"
+              .formatted(job.getId()));
+    }
+    return getActivity(job.getId()).buildTimeline();
   }
 
   void setWaitReason(String jobId, String reason) {
@@ -85,16 +148,17 @@ final class JobMonitor {
     JobActivity activity = getActivity(job.getId());
     JobStage.listStages(job)
         .forEach(stage -> command.addStatistics(activity.sumStatistics(stage.getKind())));
-    return command;
+    activity.getDetector().closeWindow(term.getLoop().currentTimeMillis());
+    return command.addAllStragglers(activity.getDetector().listStragglers());
   }
 
   private void evictEndedJobs() {
     List<String> activeIds = jobs.listActiveJobs().stream().map(JobRecord::getId).toList();
     activities.sequencedKeySet().reversed().stream()
-        .filter(jobId -> !activeIds.contains(jobId))
+        .filter(jobId -> !activeIds.contains(jobId) && !storeNanosByJob.containsKey(jobId))
         .skip(RETAINED_ENDED_JOBS)
         .toList()
         .forEach(activities::remove);
-    attemptOwners.values().removeIf(owner -> !activities.containsKey(owner.jobId()));
+    jobIdsByAttempt.values().retainAll(activities.keySet());
   }
 }

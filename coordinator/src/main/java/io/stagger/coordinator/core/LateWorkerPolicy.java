@@ -66,9 +66,10 @@ final class LateWorkerPolicy {
         : null;
   }
 
-  /** An export to a shared location hedges each task in a second failure domain. */
+  /** An export that the client publishes hedges each task in a second failure domain. */
   private static int getToleratedDomainCount(JobSpec spec) {
-    return spec.hasExport() && !ExportOptions.parse(spec.getExport().getOptionsMap()).onWorkers()
+    return spec.hasExport()
+            && !ExportOptions.parse(spec.getExport().getOptionsMap()).isPublishedByWorkers()
         ? 1
         : 0;
   }

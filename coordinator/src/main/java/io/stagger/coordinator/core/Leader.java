@@ -44,7 +44,7 @@ final class Leader {
     this.term = term;
     sessions = new WorkerSessions(term, settings.failureTimeout());
     directives = new DirectiveSender(term, sessions);
-    monitor = new JobMonitor(term);
+    monitor = new JobMonitor(term, sessions);
     waiters = new ConditionWaiters(term.getLoop());
     domainProbe = new FailureDomainProbe(term, sessions, directives, waiters);
     admission = new Admission(term, sessions);
@@ -191,6 +191,7 @@ final class Leader {
   private void onTick() {
     if (!stopped) {
       sessions.onTick();
+      monitor.onTick();
       repair.onTick();
       leases.onTick();
       directives.onTick();

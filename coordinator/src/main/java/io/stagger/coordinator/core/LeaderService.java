@@ -161,7 +161,7 @@ final class LeaderService implements ClusterService {
   public CompletableFuture<JobTimeline> getTimeline(String jobId) {
     return runQuery(leader -> {
       JobRecord job = leader.getTerm().getState().getJobs().getJob(jobId);
-      return leader.getMonitor().getActivity(job.getId()).buildTimeline();
+      return leader.getMonitor().getTimeline(job);
     });
   }
 

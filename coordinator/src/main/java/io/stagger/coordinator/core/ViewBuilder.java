@@ -1,5 +1,6 @@
 package io.stagger.coordinator.core;
 
+import io.stagger.coordinator.history.JobActivity;
 import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.JobStage;
@@ -46,7 +47,7 @@ final class ViewBuilder {
 
   JobView describeJob(String jobId) {
     JobRecord job = state.getJobs().getJob(jobId);
-    JobActivity activity = monitor.getActivity(jobId);
+    JobActivity activity = JobTable.isActive(job) ? monitor.getActivity(jobId) : null;
     JobView.Builder view =
         JobView.newBuilder()
             .setId(jobId)
@@ -63,7 +64,9 @@ final class ViewBuilder {
     if (lastRound != null) {
       view.setCommittedRound(lastRound.getSummary());
     }
-    if (JobTable.isActive(job)) {
+    view.addAllStragglers(
+        activity == null ? job.getStragglersList() : activity.getDetector().listStragglers());
+    if (activity != null) {
       view.mergeSummary(activity.getLiveSummary());
       view.setWaitReason(
           Objects.requireNonNullElseGet(
@@ -71,10 +74,10 @@ final class ViewBuilder {
     }
     for (JobStage stage : JobStage.listStages(job)) {
       StageView.Builder stageView = stage.getRecord().getView().toBuilder();
-      if (stage.isRunning()) {
+      if (activity != null && stage.isRunning()) {
         stageView.setFraction(activity.getFraction(stage.getKind()));
       }
-      if (JobTable.isActive(job)) {
+      if (activity != null) {
         stageView.setStatistics(activity.sumStatistics(stage.getKind()));
       }
       if (stageView.getAttemptCount() > 0) {

@@ -6,11 +6,14 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.client.CoordinatorPeers;
 import io.stagger.transport.security.ClientCredentials;
 import io.stagger.transport.security.ClusterCredentials;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -33,6 +36,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private final Router router;
+  private final PeerRequests peerRequests;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final ClientCredentials clientCredentials;
   private final LocalCoordinator coordinator;
@@ -48,6 +52,7 @@ public final class ApiServer implements AutoCloseable {
     clientCredentials = credentials.getClientCredentials();
     this.coordinator = coordinator;
     this.router = router;
+    peerRequests = new PeerRequests(coordinator, clientCredentials);
     server = HttpsServer.create();
     server.setHttpsConfigurator(new HttpsConfigurator(credentials.createSslContext()));
     try {
@@ -101,11 +106,15 @@ public final class ApiServer implements AutoCloseable {
     }
     try {
       String length = exchange.getRequestHeaders().getFirst("Content-Length");
-      return router.dispatchRequest(
-          exchange.getRequestMethod(),
-          exchange.getRequestURI(),
-          length == null ? 0 : Long.parseLong(length),
-          exchange.getRequestBody());
+      long declaredLength = length == null ? 0 : Long.parseLong(length);
+      String method = exchange.getRequestMethod();
+      URI target = exchange.getRequestURI();
+      InputStream body = exchange.getRequestBody();
+      Optional<Response> forwarded =
+          peerRequests.findResponse(exchange, new Request(target, declaredLength, body, List.of()));
+      return forwarded.isPresent()
+          ? forwarded.get()
+          : router.dispatchRequest(method, target, declaredLength, body);
     } catch (Request.BodyTooLargeException e) {
       return Response.ofError(StaggerException.invalidInput(String.valueOf(e.getMessage())))
           .withStatus(413);
@@ -131,6 +140,7 @@ public final class ApiServer implements AutoCloseable {
     Response response = Response.ofError(failure);
     URI leaderUrl = coordinator.getStatus().leaderUrl();
     if (failure.getCode() != ErrorCode.UNAVAILABLE
+        || !exchange.getRequestHeaders().containsKey(CoordinatorPeers.NO_FORWARD_HEADER)
         || leaderUrl == null
         || leaderUrl.equals(coordinator.getUrl())) {
       return response;

@@ -18,6 +18,7 @@ final class DashboardFiles {
           "/", "text/html",
           "/dashboard.css", "text/css",
           "/dashboard.js", "text/javascript",
+          "/job.js", "text/javascript",
           "/api.js", "text/javascript",
           "/rendering.js", "text/javascript",
           "/convergence.js", "text/javascript",

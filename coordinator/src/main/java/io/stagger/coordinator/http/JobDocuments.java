@@ -7,6 +7,7 @@ import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Sync;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.StageView;
+import io.stagger.coordinator.proto.Straggler;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.JobSummary;
@@ -74,6 +75,7 @@ final class JobDocuments {
             getNetworkBytes(importStage) + getNetworkBytes(joinStage),
             getNetworkBytes(iterateStage)),
         job.getStagesList().stream().map(stage -> convertStage(stage, endMillis)).toList(),
+        job.getStragglersList().stream().map(JobDocuments::convertStraggler).toList(),
         omitIfEmpty(job.getWaitReason()),
         job.hasFailure() ? convertFailure(job.getFailure()) : null,
         convertMetrics(job.getSummary()));
@@ -126,6 +128,21 @@ final class JobDocuments {
         stage.getStatistics().getMessageCount(),
         stage.getStatistics().getMessageBytes(),
         stage.getStatistics().getBlockBytes());
+  }
+
+  private static JobStatus.Straggler convertStraggler(Straggler worker) {
+    long slowMillis = worker.getSlowMillis();
+    long productiveMillis =
+        slowMillis + worker.getPausedMillis() + worker.getLostMillis() - worker.getMissedMillis();
+    return new JobStatus.Straggler(
+        worker.getNodeId(),
+        slowMillis / 1e3,
+        slowMillis == 0
+            ? null
+            : Math.round(10.0 * slowMillis / Math.max(1, productiveMillis)) / 10.0,
+        worker.getPausedMillis() / 1e3,
+        worker.getLostMillis() / 1e3,
+        Math.round(worker.getDelayMillis()) / 1e3);
   }
 
   private static ErrorDetail convertFailure(Failure failure) {

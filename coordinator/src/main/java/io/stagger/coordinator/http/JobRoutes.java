@@ -57,11 +57,13 @@ final class JobRoutes {
   }
 
   private Response submitExport(Request request) throws IOException {
+    ExportSubmission export = request.readJson(ExportSubmission.class);
+    JobView job = ServiceCalls.awaitReply(service.getJob(request.getPathParameter(0)));
     return respondWithJob(
         service.submitJob(
             JobSpecs.convertExport(
-                request.getPathParameter(0),
-                request.readJson(ExportSubmission.class),
+                JobDocuments.convertJob(job, System.currentTimeMillis()),
+                export,
                 request.isStaged())));
   }
 

@@ -6,10 +6,13 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.client.model.ExportSubmission;
 import io.stagger.client.model.InputKind;
+import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
+import io.stagger.client.model.Json;
 import io.stagger.client.model.ListingSubmission;
 import io.stagger.client.model.Sync;
 import io.stagger.formats.output.ExportOptions;
+import io.stagger.formats.output.OutputFormat;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.ExportSpec;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -103,15 +107,23 @@ final class JobSpecs {
     }
   }
 
-  static JobSpec convertExport(String jobId, ExportSubmission export, boolean staged) {
+  static JobSpec convertExport(JobStatus job, ExportSubmission export, boolean staged) {
+    Map<String, String> options = new TreeMap<>(checkOptions(export.options(), EXPORT_OPTIONS));
+    OutputFormat.parse(options);
+    if (!staged) {
+      options.putIfAbsent(ExportOptions.JOB_JSON, Json.formatIndented(job) + "\n");
+      if (!ExportOptions.parse(options).onWorkers()) {
+        options.put(ExportOptions.PUBLISH_SHARED, "true");
+      }
+    }
     return JobSpec.newBuilder()
         .setIdempotencyKey(resolveKey(export.idempotencyKey()))
         .setExport(
             ExportSpec.newBuilder()
-                .setSourceJobId(jobId)
+                .setSourceJobId(job.id())
                 .setStaged(staged)
                 .setLocation(requireField("location", export.location()))
-                .putAllOptions(checkOptions(export.options(), EXPORT_OPTIONS)))
+                .putAllOptions(options))
         .build();
   }
 

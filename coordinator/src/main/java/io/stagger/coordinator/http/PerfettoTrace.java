@@ -2,8 +2,10 @@ package io.stagger.coordinator.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.stagger.coordinator.proto.Episode;
 import io.stagger.coordinator.proto.JobTimeline;
 import io.stagger.coordinator.proto.WorkerTimeline;
+import io.stagger.transport.proto.StageStatistics;
 import io.stagger.transport.proto.TraceSpan;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -28,7 +30,18 @@ final class PerfettoTrace {
       int processId = 1;
       for (WorkerTimeline worker : timeline.getWorkersList()) {
         writeWorker(json, worker, processId);
-        processId += writeSpans(json, worker.getSpansList(), processId, originMicros);
+        int threadCount = writeSpans(json, worker.getSpansList(), processId, originMicros);
+        for (Episode episode : worker.getEpisodesList()) {
+          TimelineSummary.Interval interval =
+              TimelineSummary.convertEpisode(episode, originMicros / 1000);
+          writeEventStart(json, interval.kind(), "i", processId, threadCount);
+          json.writeNumberField("ts", Math.round(interval.startSeconds() * 1e6));
+          json.writeObjectFieldStart("args");
+          json.writeNumberField("seconds", interval.endSeconds() - interval.startSeconds());
+          json.writeEndObject();
+          json.writeEndObject();
+        }
+        processId += threadCount + 1;
       }
       json.writeEndArray();
       json.writeEndObject();
@@ -47,9 +60,12 @@ final class PerfettoTrace {
     writeEventStart(json, "iteration totals", "i", processId, 0);
     json.writeNumberField("ts", 0);
     json.writeObjectFieldStart("args");
-    json.writeNumberField("computeSeconds", worker.getStatistics().getComputeNanos() / 1e9);
-    json.writeNumberField("waitSeconds", worker.getStatistics().getWaitNanos() / 1e9);
-    json.writeNumberField("discardedSeconds", worker.getStatistics().getDiscardedNanos() / 1e9);
+    json.writeNumberField(
+        "computeSeconds", TimelineSummary.sumSeconds(worker, StageStatistics::getComputeNanos));
+    json.writeNumberField(
+        "waitSeconds", TimelineSummary.sumSeconds(worker, StageStatistics::getWaitNanos));
+    json.writeNumberField(
+        "discardedSeconds", TimelineSummary.sumSeconds(worker, StageStatistics::getDiscardedNanos));
     json.writeEndObject();
     json.writeEndObject();
   }

@@ -1,16 +1,21 @@
 package io.stagger.coordinator.http;
 
+import io.stagger.coordinator.proto.Episode;
 import io.stagger.coordinator.proto.JobTimeline;
 import io.stagger.coordinator.proto.ProgressSample;
 import io.stagger.coordinator.proto.WorkerTimeline;
+import io.stagger.transport.proto.StageStatistics;
 import io.stagger.transport.proto.TraceSpan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -27,9 +32,13 @@ record TimelineSummary(
   record Worker(
       String id,
       int[] busyPercent,
+      List<Interval> episodes,
       double computeSeconds,
       double waitSeconds,
       double discardedSeconds) {}
+
+  /** A time in which a worker was {@code slow}, {@code paused} or {@code lost}. */
+  record Interval(String kind, double startSeconds, double endSeconds) {}
 
   record Reassignment(double seconds, int partition, String from, String to) {}
 
@@ -38,11 +47,15 @@ record TimelineSummary(
   static TimelineSummary of(JobTimeline timeline) {
     long startMicros = getStartMicros(timeline);
     long endMicros =
-        streamSpans(timeline)
-            .mapToLong(span -> span.getStartMicros() + span.getDurationMicros())
+        LongStream.concat(
+                streamSpans(timeline)
+                    .mapToLong(span -> span.getStartMicros() + span.getDurationMicros()),
+                timeline.getWorkersList().stream()
+                    .flatMap(worker -> worker.getEpisodesList().stream())
+                    .mapToLong(episode -> episode.getEndMillis() * 1000))
             .max()
             .orElse(startMicros);
-    long intervalMicros = (endMicros - startMicros) / INTERVAL_COUNT + 1;
+    long intervalMicros = Math.max(0, endMicros - startMicros) / INTERVAL_COUNT + 1;
     return new TimelineSummary(
         intervalMicros * INTERVAL_COUNT / 1e6,
         timeline.getWorkersList().stream()
@@ -58,8 +71,7 @@ record TimelineSummary(
     return streamSpans(timeline)
         .mapToLong(TraceSpan::getStartMicros)
         .min()
-        .orElse(
-            timeline.getSamplesCount() == 0 ? 0 : timeline.getSamples(0).getTimeMillis() * 1000);
+        .orElse(timeline.getSubmitMillis() * 1000);
   }
 
   private static Stream<TraceSpan> streamSpans(JobTimeline timeline) {
@@ -68,15 +80,24 @@ record TimelineSummary(
 
   private static Worker convertWorker(
       WorkerTimeline worker, long originMicros, long intervalMicros) {
-    long[] busyMicros = new long[INTERVAL_COUNT];
+    double[] busyMicros = new double[INTERVAL_COUNT];
     int threadCount = 1;
+    long mergeMicros = Math.max(1, worker.getMergeIntervalMicros());
     for (TraceSpan span : worker.getSpansList()) {
       threadCount = Math.max(threadCount, span.getThreadIndex() + 1);
+      // The tasks of a merged span ran anywhere from its start to the end of its merge interval.
       long start = span.getStartMicros() - originMicros;
-      long end = start + span.getDurationMicros();
+      long extent =
+          Math.max(
+              span.getDurationMicros(),
+              mergeMicros - Math.floorMod(span.getStartMicros(), mergeMicros));
+      long end = Math.min(start + extent, intervalMicros * INTERVAL_COUNT);
+      double density = (double) span.getDurationMicros() / (end - start);
       for (int index = (int) (start / intervalMicros); index * intervalMicros < end; index++) {
         busyMicros[index] +=
-            Math.min(end, (index + 1) * intervalMicros) - Math.max(start, index * intervalMicros);
+            density
+                * (Math.min(end, (index + 1) * intervalMicros)
+                    - Math.max(start, index * intervalMicros));
       }
     }
     double scale = 100.0 / (intervalMicros * threadCount);
@@ -86,9 +107,24 @@ record TimelineSummary(
         Arrays.stream(busyMicros)
             .mapToInt(busy -> (int) Math.min(100, Math.round(busy * scale)))
             .toArray(),
-        worker.getStatistics().getComputeNanos() / 1e9,
-        worker.getStatistics().getWaitNanos() / 1e9,
-        worker.getStatistics().getDiscardedNanos() / 1e9);
+        worker.getEpisodesList().stream()
+            .map(episode -> convertEpisode(episode, originMicros / 1000))
+            .toList(),
+        sumSeconds(worker, StageStatistics::getComputeNanos),
+        sumSeconds(worker, StageStatistics::getWaitNanos),
+        sumSeconds(worker, StageStatistics::getDiscardedNanos));
+  }
+
+  /** Sums one of a worker's times over the attempts of the iteration. */
+  static double sumSeconds(WorkerTimeline worker, ToLongFunction<StageStatistics> getNanos) {
+    return worker.getAttemptStatisticsMap().values().stream().mapToLong(getNanos).sum() / 1e9;
+  }
+
+  static Interval convertEpisode(Episode episode, long originMillis) {
+    return new Interval(
+        JobDocuments.getShortName(episode.getKind()).toLowerCase(Locale.ROOT),
+        Math.max(0, episode.getStartMillis() - originMillis) / 1e3,
+        Math.max(0, episode.getEndMillis() - originMillis) / 1e3);
   }
 
   private static List<Reassignment> findReassignments(JobTimeline timeline, long originMicros) {

@@ -58,6 +58,8 @@ public final class JobTermination {
             .setState(command.getState())
             .setEndMillis(state.getEntryMillis())
             .setSummary(summarizeJob(job))
+            .clearStragglers()
+            .addAllStragglers(command.getStragglersList())
             .clearSource()
             .clearUploads()
             .clearReservation();

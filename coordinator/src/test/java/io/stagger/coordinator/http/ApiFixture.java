@@ -23,7 +23,7 @@ final class ApiFixture implements AutoCloseable {
   final URI followerUrl;
   final ClientConfig config;
   final ApiServer leader;
-  private final ApiServer follower;
+  final ApiServer follower;
   final ClusterCredentials credentials;
 
   ApiFixture(Path directory) throws IOException {

@@ -127,9 +127,28 @@ class ApiServerTest {
   }
 
   @Test
-  void followerRedirectsToTheLeader() throws Exception {
+  void followerForwardsRequestsAndErrors() throws Exception {
+    String body = "{\"algorithm\": \"pagerank\", \"kind\": \"graph\", \"dataset\": \"web\"}";
     HttpResponse<String> response =
-        sendRequest(createRequest(api.followerUrl, "/v1/jobs/a%20b?waitMillis=5"));
+        sendRequest(
+            createRequest(api.followerUrl, "/v1/jobs")
+                .POST(HttpRequest.BodyPublishers.ofString(body)));
+    assertThat(response.body()).contains("\"id\":\"job-0\"");
+    assertThat(api.service.submissions).hasSize(1);
+    response = sendRequest(createRequest(api.followerUrl, "/v1/jobs/a%20b?waitMillis=5"));
+    assertThat(response.statusCode()).isEqualTo(404);
+    assertThat(response.body()).contains("no job a b");
+    api.leader.close();
+    response = sendRequest(createRequest(api.followerUrl, "/v1/jobs"));
+    assertThat(response.statusCode()).isIn(503, 504);
+  }
+
+  @Test
+  void followerRedirectsARequestThatMustNotBeForwarded() throws Exception {
+    HttpResponse<String> response =
+        sendRequest(
+            createRequest(api.followerUrl, "/v1/jobs/a%20b?waitMillis=5")
+                .header("Stagger-No-Forward", "true"));
     assertThat(response.statusCode()).isEqualTo(307);
     assertThat(response.headers().firstValue("Location"))
         .hasValue(api.leaderUrl + "/v1/jobs/a%20b?waitMillis=5");

@@ -5,10 +5,12 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.stagger.coordinator.proto.ClusterView;
+import io.stagger.coordinator.proto.EpisodeKind;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobTimeline;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.ProgressSample;
+import io.stagger.coordinator.proto.Straggler;
 import io.stagger.coordinator.proto.WorkerState;
 import io.stagger.coordinator.proto.WorkerTimeline;
 import io.stagger.coordinator.proto.WorkerView;
@@ -101,7 +103,7 @@ class DashboardTest {
   }
 
   @Test
-  void followsToTheLeaderAndKeepsUsersTextAsText() {
+  void worksOnAFollowerAndKeepsUsersTextAsText() {
     String markup = "<img src=x onerror=\"document.title='run'\">";
     addJob(markup, markup);
     api.service.jobs.replaceAll(job ->
@@ -115,12 +117,71 @@ class DashboardTest {
     browser.findElement(By.linkText("job-0")).click();
     waitForText("#job-problem", markup);
     assertThat(browser.findElements(By.tagName("img"))).isEmpty();
-    assertThat(browser.getCurrentUrl()).isEqualTo(api.leaderUrl + "/#job=job-0");
+    assertThat(browser.getCurrentUrl()).isEqualTo(api.followerUrl + "/#job=job-0");
+  }
+
+  @Test
+  void showsStateParametersAndTheCauseOfAStallButNoOtherJobForAnUnknownId() {
+    addJob("kmeans", "/data/points");
+    api.service.jobs.replaceAll(job ->
+        job.toBuilder()
+            .setState(JobState.JOB_STATE_RUNNING)
+            .setWaitReason("no heartbeat from worker-3")
+            .setSpec(job.getSpec().toBuilder().putParameters("metric", "cosine"))
+            .build());
+    browser.get(api.leaderUrl + "/#job=job-9&token=" + api.config.token());
+    waitForText("#notice", "no job job-9");
+    assertThat(browser.findElement(By.id("job")).isDisplayed()).isFalse();
+    browser.findElement(By.linkText("job-0")).click();
+    waitForText("#job-figures", "RUNNING");
+    waitForText("#job-parameters", "cosine");
+    waitForText("#job-problem", "no heartbeat from worker-3");
+  }
+
+  @Test
+  void refreshKeepsTheFocusAndTheSelection() {
+    addJob("pagerank", "/data/links");
+    browser.get(api.leaderUrl + "/#token=" + api.config.token());
+    waitForText("#jobs", "job-0");
+    var link = browser.findElement(By.linkText("job-0"));
+    browser.executeScript(
+        "arguments[0].focus(); getSelection().selectAllChildren(arguments[0])", link);
+    api.service.jobs.replaceAll(job -> job.toBuilder().setEndMillis(9000).build());
+    addJob("kmeans", "/data/points");
+    waitForText("#jobs", "job-1");
+    assertThat(browser.switchTo().activeElement()).isEqualTo(link);
+    assertThat(browser.executeScript("return getSelection().toString()")).isEqualTo("job-0");
+  }
+
+  @Test
+  void pageOfADeadCoordinatorOffersTheOthers() {
+    addJob("pagerank", "/data/links");
+    browser.get(api.followerUrl + "/#token=" + api.config.token());
+    waitForText("#coordinators", "coordinator-1 UP leader");
+    api.follower.close();
+    waitForText("#notice", "does not answer");
+    browser.findElement(By.cssSelector("#notice button")).click();
+    waitForText("#coordinators", "coordinator-0 DOWN");
+    waitForText("#jobs", "/data/links");
   }
 
   @Test
   void highlightsStragglersAmongAThousandWorkers() throws IOException {
     addJob("pagerank", "/data/links");
+    api.service.jobs.replaceAll(job ->
+        job.toBuilder()
+            .addStragglers(
+                Straggler.newBuilder()
+                    .setNodeId("worker-713")
+                    .setSlowMillis(1500)
+                    .setMissedMillis(1000)
+                    .setDelayMillis(400))
+            .addStragglers(
+                Straggler.newBuilder()
+                    .setNodeId("worker-42")
+                    .setPausedMillis(300)
+                    .setDelayMillis(300))
+            .build());
     var cluster =
         ClusterView.newBuilder()
             .setRequiredFailureDomains(2)
@@ -150,10 +211,19 @@ class DashboardTest {
 
     waitForText(
         "#timeline-detail", "Of 1000 workers, 2 straggled, worst first: worker-713, worker-42.");
+    waitForText("#stragglers", "worker-713 0.40 s 3x for 1.50 s");
     waitForText("#health", "999 of 1000");
     waitForText("#workers tr:nth-child(2)", "worker-500 DOWN");
     assertThat(browser.findElement(By.id("timeline")).getSize().getHeight()).isLessThan(700);
     assertThat(browser.findElements(By.cssSelector("#convergence circle"))).hasSize(ROUND_COUNT);
+    assertThat(
+            browser.executeScript(
+                """
+                const canvas = document.querySelector('#timeline');
+                return canvas.getContext('2d').getImageData(130 + (canvas.width - 160) * 0.16, 20, 1, 1).data.join();
+                """))
+        .as("the color of worker-42 during its pause")
+        .isEqualTo("214,47,47,255");
     Path screenshots = Files.createDirectories(Path.of("target/screenshots"));
     Files.write(
         screenshots.resolve("thousand-workers.png"), browser.getScreenshotAs(OutputType.BYTES));
@@ -176,6 +246,13 @@ class DashboardTest {
           TraceSpan.newBuilder()
               .setName("reassign partition %d from worker-713".formatted(index))
               .setStartMicros(20 * ROUND_MICROS));
+    }
+    if (index == 42) {
+      worker
+          .addEpisodesBuilder()
+          .setKind(EpisodeKind.EPISODE_KIND_PAUSED)
+          .setStartMillis(500)
+          .setEndMillis(800);
     }
     return worker.build();
   }

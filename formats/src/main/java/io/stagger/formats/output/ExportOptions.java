@@ -6,22 +6,31 @@ import java.util.Map;
  * The options of an export, apart from its {@link OutputFormat}.
  *
  * @param onWorkers whether each worker writes its parts to its own disk, and publishes them
+ * @param publishShared whether workers publish the output at a location that all of them share
  * @param overwrite whether such workers may replace an earlier output
  * @param retry whether {@code overwrite} excludes an output to which a user has added files
  * @param jobJson the content that such workers write to {@code job.json}
  */
-public record ExportOptions(boolean onWorkers, boolean overwrite, boolean retry, String jobJson) {
+public record ExportOptions(
+    boolean onWorkers, boolean publishShared, boolean overwrite, boolean retry, String jobJson) {
   public static final String FORMAT = "format";
   public static final String ON_WORKERS = "on-workers";
+  public static final String PUBLISH_SHARED = "publish-shared";
   public static final String OVERWRITE = "overwrite";
   public static final String RETRY = "retry";
   public static final String JOB_JSON = "job-json";
 
   private static final String MINIMAL_JOB_JSON = "{\"" + StagedOutput.JOB_FILE_FIELD + "\": null}";
 
+  /** Returns false if the client publishes what the workers write. */
+  public boolean isPublishedByWorkers() {
+    return onWorkers || publishShared;
+  }
+
   public static ExportOptions parse(Map<String, String> options) {
     return new ExportOptions(
         Boolean.parseBoolean(options.get(ON_WORKERS)),
+        Boolean.parseBoolean(options.get(PUBLISH_SHARED)),
         Boolean.parseBoolean(options.get(OVERWRITE)),
         Boolean.parseBoolean(options.get(RETRY)),
         options.getOrDefault(JOB_JSON, MINIMAL_JOB_JSON));

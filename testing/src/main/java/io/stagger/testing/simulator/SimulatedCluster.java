@@ -16,6 +16,7 @@ import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
 import io.stagger.transport.runtime.TaskPool;
 import io.stagger.worker.StageFactory;
+import io.stagger.worker.node.CpuClock;
 import io.stagger.worker.node.WorkerEnvironment;
 import io.stagger.worker.node.WorkerNode;
 import io.stagger.worker.node.WorkerSettings;
@@ -267,6 +268,7 @@ final class SimulatedCluster {
       WorkerEnvironment environment =
           new WorkerEnvironment(
               loop,
+              CpuClock.NONE,
               new HostTaskPool(
                   loop.createTaskPool(random.nextInt(1, 3)), () -> beforeTask.accept(getHost())),
               new HostTaskPool(loop.createTaskPool(2), () -> beforeTask.accept(getHost())),

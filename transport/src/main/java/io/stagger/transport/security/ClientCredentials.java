@@ -18,10 +18,12 @@ public final class ClientCredentials {
   private static final int MIN_TOKEN_LENGTH = 32;
 
   private final X509Certificate caCertificate;
+  private final String authorityPem;
   private final String apiToken;
 
   private ClientCredentials(Path directory) {
     caCertificate = CredentialFiles.readCertificate(directory.resolve(CA_CERTIFICATE_FILE));
+    authorityPem = CredentialFiles.readText(directory.resolve(CA_CERTIFICATE_FILE));
     apiToken = CredentialFiles.readText(directory.resolve(API_TOKEN_FILE)).strip();
     if (apiToken.length() < MIN_TOKEN_LENGTH) {
       throw new StaggerException(
@@ -38,6 +40,10 @@ public final class ClientCredentials {
 
   X509Certificate getCaCertificate() {
     return caCertificate;
+  }
+
+  public String getAuthorityPem() {
+    return authorityPem;
   }
 
   public String getApiToken() {

@@ -277,6 +277,7 @@ final class RoundDriver<M>
   }
 
   private IntStream streamAvoidedWorkers() {
+    context.reportSlowdown(stealer.measureSlowdown());
     boolean isSlow = stealer.measureSlowdown() > MAX_REDUCER_SLOWDOWN;
     return IntStream.concat(
         IntStream.of(detector.listSuspectedWorkers()),

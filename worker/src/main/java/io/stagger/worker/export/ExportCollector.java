@@ -1,6 +1,5 @@
 package io.stagger.worker.export;
 
-import io.stagger.api.result.ResultCodec;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.Manifest;
@@ -8,10 +7,10 @@ import io.stagger.worker.export.proto.ExportMessage;
 import io.stagger.worker.stage.StageContext;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Ends an export: collects the reports of all tasks, writes the arrays and commits.
@@ -23,7 +22,6 @@ import java.util.List;
  * <p>In a large cluster the relays also read the array blocks, so a collector has O(sqrt N) peers.
  */
 final class ExportCollector {
-  private static final int MAX_RUNNING_READ_COUNT = 8;
   private static final Duration MIN_BACKUP_DELAY = Duration.ofMillis(500);
   private static final int BACKUP_DELAY_NANOS_PER_BYTE = 10;
 
@@ -32,21 +30,20 @@ final class ExportCollector {
 
   private final StageContext context;
   private final List<ExportTask> tasks;
-  private final ResultWriter writer;
+  private final ArrayAssembler assembler;
   private final BlockRelay relay;
   private final int member;
   private final BitSet reportedTasks = new BitSet();
-  private final Deque<ExportTask> arrayTasks = new ArrayDeque<>();
-  private int runningReadCount;
+  private final List<ExportTask> arrayTasks = new ArrayList<>();
   private boolean isActive;
 
   ExportCollector(
       StageContext context, List<ExportTask> tasks, ResultWriter writer, BlockRelay relay) {
     this.context = context;
     this.tasks = tasks;
-    this.writer = writer;
     this.relay = relay;
     member = context.getMemberIndex();
+    assembler = new ArrayAssembler(context, writer, this::readArrayBlock);
   }
 
   void start() {
@@ -97,39 +94,27 @@ final class ExportCollector {
   }
 
   private void writeArrays() {
-    while (isActive && !arrayTasks.isEmpty() && runningReadCount < MAX_RUNNING_READ_COUNT) {
-      runningReadCount++;
-      readArrayBlock(arrayTasks.removeFirst());
+    if (!isActive) {
+      return;
     }
-    if (isActive && runningReadCount == 0 && reportedTasks.cardinality() == tasks.size()) {
-      context.runBlocking(
-          () -> {
-            writer.finish();
-            return Manifest.getDefaultInstance();
-          },
-          manifest -> context.commit(CommitKind.COMMIT_KIND_FINAL, manifest, _ -> {}));
+    if (reportedTasks.cardinality() == tasks.size()) {
+      assembler.writeLastArrays(
+          arrayTasks,
+          () ->
+              context.commit(CommitKind.COMMIT_KIND_FINAL, Manifest.getDefaultInstance(), _ -> {}));
+    } else {
+      assembler.writeArrays(arrayTasks);
     }
+    arrayTasks.clear();
   }
 
-  private void readArrayBlock(ExportTask task) {
+  private void readArrayBlock(ExportTask task, Consumer<MemorySegment> onBlock) {
     int relayMember = getRelayMember(member, task.candidates().getFirst());
     if (relayMember == member
         || context.getAssignment().getMembersCount() <= MAX_DIRECT_READ_MEMBER_COUNT) {
-      context.getBlocks().read(task.block(), this::writeSlices);
+      context.getBlocks().read(task.block(), onBlock);
     } else {
-      relay.readBlock(task, relayMember, this::writeSlices);
+      relay.readBlock(task, relayMember, onBlock);
     }
-  }
-
-  private void writeSlices(MemorySegment block) {
-    context.runBlocking(
-        () -> {
-          writer.writeArraySlices(ResultCodec.decode(block));
-          return block;
-        },
-        _ -> {
-          runningReadCount--;
-          writeArrays();
-        });
   }
 }

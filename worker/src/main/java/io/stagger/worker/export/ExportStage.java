@@ -63,11 +63,11 @@ public final class ExportStage implements Stage {
     collector = new ExportCollector(context, tasks, writer, relay);
   }
 
-  /** Returns the stage for the option {@code on-workers} of the export. */
+  /** Returns the stage for the options of the export. */
   public static Stage createStage(StageContext context) {
     ExportSpec spec = context.getAssignment().getSpec().getExport();
-    return ExportOptions.parse(spec.getOptionsMap()).onWorkers()
-        ? new WorkerDiskExportStage(context)
+    return ExportOptions.parse(spec.getOptionsMap()).isPublishedByWorkers()
+        ? new PublishingExportStage(context)
         : new ExportStage(context);
   }
 

@@ -20,14 +20,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One member's view of an output directory on its own disk. The members on one file system share a
- * staging directory, which the member that created it publishes or deletes. Every method blocks.
+ * One worker's view of an output. The workers on one file system or object store share a staging
+ * directory, which the worker that created it publishes or deletes. Every method blocks.
  */
 final class WorkerOutput implements AutoCloseable {
   /**
    * The state of the disk when the attempt started.
    *
-   * @param pathHash identifies the output's real path; never 0
+   * @param pathHash identifies the output's real path; 0 on S3
    */
   record Staging(String location, boolean isCreator, boolean hasEarlierOutput, long pathHash) {}
 
@@ -36,6 +36,7 @@ final class WorkerOutput implements AutoCloseable {
   private final ExportOptions options;
   private final String location;
   private @Nullable StagedOutput ownedOutput;
+  private boolean isRepetition;
   private boolean isClosed;
 
   WorkerOutput(FileAccess files, StageAssignment assignment) {
@@ -45,24 +46,41 @@ final class WorkerOutput implements AutoCloseable {
     location = assignment.getSpec().getExport().getLocation();
   }
 
-  synchronized Staging createStaging() throws IOException {
+  /** Returns whether all workers must see the same output. Does not block. */
+  boolean isShared() {
+    return options.publishShared();
+  }
+
+  synchronized Staging createStaging(boolean isRoot) throws IOException {
     if (isClosed) {
       throw new CancellationException("attempt " + assignment.getAttemptId() + " has ended");
     }
-    if (!Path.of(location).isAbsolute()) {
+    String tokenPrefix = assignment.getJobId() + "-";
+    String token = tokenPrefix + assignment.getAttemptId();
+    boolean isOnS3 = options.publishShared() && FileAccess.isS3Location(location);
+    if (isOnS3 && !isRoot) {
+      return new Staging(files.getStagingArea(location, token).getLocation(), false, false, 0);
+    }
+    if (!isOnS3 && !Path.of(location).isAbsolute()) {
       throw StaggerException.invalidInput(
           "an output on the workers' disks must be an absolute path, but is " + location);
     }
-    String tokenPrefix = assignment.getJobId() + "-";
+    isRepetition = options.publishShared() && !options.overwrite() && hasOutputOfSameJob();
     StagedOutput staged =
         StagedOutput.create(
             files,
             location,
-            options.overwrite() || assignment.hasCheckpoint(),
-            tokenPrefix + assignment.getAttemptId());
+            options.overwrite() || isRepetition || assignment.hasCheckpoint(),
+            token);
+    if (isOnS3) {
+      ownedOutput = staged;
+      return new Staging(staged.getStagingLocation(), true, false, 0);
+    }
     if (staged.isCreator()) {
       ownedOutput = staged;
-      OutputGenerations.writeGeneration(files, staged, assignment.getAttemptId());
+      if (!isShared()) {
+        OutputGenerations.writeGeneration(files, staged, assignment.getAttemptId());
+      }
       deleteEarlierAttempts(Path.of(staged.getStagingLocation()).resolveSibling(""), tokenPrefix);
     }
     if (options.retry()) {
@@ -79,6 +97,9 @@ final class WorkerOutput implements AutoCloseable {
   synchronized void publishStaging() {
     if (ownedOutput != null && !isClosed) {
       try (StagedOutput staged = ownedOutput) {
+        if (isRepetition) {
+          staged.checkNoAddedFiles();
+        }
         staged.publish(options.jobJson().getBytes(UTF_8));
       }
     }
@@ -91,6 +112,13 @@ final class WorkerOutput implements AutoCloseable {
     if (ownedOutput != null) {
       ownedOutput.close();
     }
+  }
+
+  private boolean hasOutputOfSameJob() throws IOException {
+    String quotedId = '"' + assignment.getSpec().getExport().getSourceJobId() + '"';
+    return files.isVisible(location.replaceFirst("/*$", "/") + StagedOutput.JOB_FILE)
+        && new String(StagedOutput.readJobFile(files, location), UTF_8)
+            .contains("\"id\" : " + quotedId);
   }
 
   /** A member that was killed or is paused has not deleted its staging directory. */

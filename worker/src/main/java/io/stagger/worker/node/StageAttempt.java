@@ -52,6 +52,7 @@ final class StageAttempt implements StageContext {
   private final PartitionGroups groups;
   private final AttemptLoop loop;
   private final ActivityRecorder activity;
+  private final TaskTimer taskTimer;
   private final AttemptLinks links;
   private final AttemptBlocks blocks;
   private final AttemptReport.Builder report = AttemptReport.newBuilder();
@@ -80,6 +81,7 @@ final class StageAttempt implements StageContext {
     placement = Placement.of(assignment);
     loop = new AttemptLoop(environment.loop(), this::failJob);
     activity = new ActivityRecorder(loop, computeThreads);
+    taskTimer = new TaskTimer(loop, environment.cpuClock());
     links =
         new AttemptLinks(
             loop, environment.network(), assignment, memberIndex, activity, this::deliver);
@@ -151,14 +153,18 @@ final class StageAttempt implements StageContext {
 
   /** Returns the current report, with the spans since the previous call. */
   AttemptReport takeReport() {
-    return report
-        .setEpoch(placement.getEpoch())
-        .setStatistics(activity.getStatistics())
-        .setClosed(loop.isClosed())
-        .setWaitReason(blocks.getWaitReason())
-        .clearSpans()
-        .addAllSpans(activity.takeSpans())
-        .build();
+    AttemptReport taken =
+        report
+            .setTaskTimes(taskTimer.getTimes())
+            .setEpoch(placement.getEpoch())
+            .setStatistics(activity.getStatistics())
+            .setClosed(loop.isClosed())
+            .setWaitReason(blocks.getWaitReason())
+            .clearSpans()
+            .addAllSpans(activity.takeSpans())
+            .build();
+    report.clearSlowdown();
+    return taken;
   }
 
   void close() {
@@ -280,7 +286,7 @@ final class StageAttempt implements StageContext {
     ComputeThreads.Task recorded = activity.recordSubmission(name);
     submitTask(
         environment.computePool(),
-        new AttemptTask<>(name, loop, task),
+        new AttemptTask<>(name, loop, () -> taskTimer.runTask(task)),
         result -> {
           activity.recordCompletion(recorded);
           onResult.accept(result);
@@ -304,6 +310,12 @@ final class StageAttempt implements StageContext {
   @Override
   public void recordReassignment(int partition, int previousMember) {
     activity.recordReassignment(partition, assignment.getMembers(previousMember).getNodeId());
+  }
+
+  @Override
+  public void reportSlowdown(double slowdown) {
+    report.setSlowdown(
+        report.getSlowdown() == 0 ? slowdown : Math.min(report.getSlowdown(), slowdown));
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
  */
 public record WorkerEnvironment(
     EventLoop loop,
+    CpuClock cpuClock,
     TaskPool computePool,
     TaskPool blockingPool,
     Network network,

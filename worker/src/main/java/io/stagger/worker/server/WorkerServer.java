@@ -123,6 +123,7 @@ public final class WorkerServer implements AutoCloseable {
     var environment =
         new WorkerEnvironment(
             eventLoop,
+            new SystemCpuClock(),
             computePool,
             blockingPool,
             network,

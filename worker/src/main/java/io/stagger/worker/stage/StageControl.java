@@ -14,6 +14,9 @@ public interface StageControl {
   /** Records that this worker took over {@code partition} from {@code previousWorker}. */
   void recordReassignment(int partition, int previousWorker);
 
+  /** Reports this worker's time for a unit of work over that of its median peer. */
+  void reportSlowdown(double slowdown);
+
   /** Publishes this worker's progress. The leader averages fractions and shows the newest round. */
   void reportProgress(StageProgress progress);
 

@@ -163,7 +163,7 @@ class ExportStageTest {
             .addAllAbsentHosts(List.of(absentHosts))
             .addAllOutputPathHashes(earlierPathHashes),
         context ->
-            new WorkerDiskExportStage(
+            new PublishingExportStage(
                 replaceLocation(
                     context,
                     directory.resolve(diskByMember.apply(context.getMemberIndex()), "out"))));

@@ -99,6 +99,7 @@ public final class StageHarness {
     WorkerEnvironment environment =
         new WorkerEnvironment(
             process,
+            CpuClock.NONE,
             process.createTaskPool(
                 worker.getThreadCount(),
                 task -> taskDuration.apply(((AttemptTask<?>) task).name())),

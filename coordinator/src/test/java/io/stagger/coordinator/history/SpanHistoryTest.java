@@ -1,4 +1,4 @@
-package io.stagger.coordinator.core;
+package io.stagger.coordinator.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,8 @@
 package io.stagger.worker.export;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
 import io.stagger.api.result.ResultPart;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.transport.proto.CommitKind;
@@ -15,10 +17,13 @@ import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.WorkQueue;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes each part of a result to the output directory on the disk of a worker that holds it. The
- * second holder of a block steals the parts that the first has not started.
+ * Writes and publishes a result with no client. Each part is written by a worker that holds it, to
+ * its own disk or to a location that all workers share. The second holder of a block steals the
+ * parts that the first has not started.
  *
  * <p>No member publishes its {@link WorkerOutput} until all have written their parts and the root
  * has committed a checkpoint. That checkpoint lets a later attempt replace what this one has
@@ -28,7 +33,7 @@ import java.util.List;
  * and learns of the newer generation. It cannot do so for an output without a generation, so
  * replacing one of those needs every host, unless the hosts share one directory.
  */
-final class WorkerDiskExportStage implements Stage {
+final class PublishingExportStage implements Stage {
 
   private final StageContext context;
   private final StageAssignment assignment;
@@ -39,6 +44,7 @@ final class WorkerDiskExportStage implements Stage {
   private final List<ExportTask> tasks;
   private final WorkQueue<ExportTask> queue;
   private long pathHash;
+  private @Nullable ResultWriter arrayWriter;
 
   /** The own writer threads, their file commits and the children that have not finished writing. */
   private int writingCount;
@@ -50,7 +56,7 @@ final class WorkerDiskExportStage implements Stage {
   /** This member and the children that have not published. */
   private int publishingCount;
 
-  WorkerDiskExportStage(StageContext context) {
+  PublishingExportStage(StageContext context) {
     this.context = context;
     assignment = context.getAssignment();
     output = new WorkerOutput(context.getFiles(), assignment);
@@ -67,11 +73,12 @@ final class WorkerDiskExportStage implements Stage {
   public void start() {
     context.closeAfterAttempt(output);
     context.runBlocking(
-        output::createStaging,
+        () -> output.createStaging(member == MemberTree.ROOT),
         staging -> {
           pathHash = staging.pathHash();
           addDirectories(staging.isCreator() ? 1 : 0, staging.hasEarlierOutput());
           ResultWriter writer = ExportStage.createWriter(context, staging.location());
+          arrayWriter = writer;
           for (int thread = 0; thread < context.getThreadCount(); thread++) {
             runNextTask(writer);
           }
@@ -85,6 +92,7 @@ final class WorkerDiskExportStage implements Stage {
     switch (message.getKind()) {
       case KIND_WRITTEN -> {
         addDirectories(message.getDirectoryCount(), message.getReplacesOutput());
+        written.addAllArrayTasks(message.getArrayTasksList());
         onWritten();
       }
       case KIND_STEAL_REQUEST -> queue.onRequest(sender);
@@ -115,6 +123,9 @@ final class WorkerDiskExportStage implements Stage {
         parts.stream()
             .filter(part -> task.chunk() == 0 && part instanceof ResultPart.ArraySlice)
             .toList();
+    if (output.isShared() && !arrays.isEmpty()) {
+      written.addArrayTasks(task.index());
+    }
     context.compute(
         "write result",
         () -> writer.writeTables(parts, task.index(), task.chunk(), task.chunkCount()),
@@ -123,7 +134,7 @@ final class WorkerDiskExportStage implements Stage {
           context.runBlocking(
               () -> {
                 writer.commitFiles(tables);
-                writer.writeArrayParts(arrays);
+                writer.writeArrayParts(output.isShared() ? List.of() : arrays);
                 return task;
               },
               _ -> onWritten());
@@ -135,11 +146,32 @@ final class WorkerDiskExportStage implements Stage {
     if (--writingCount > 0) {
       return;
     }
-    if (member == MemberTree.ROOT) {
+    if (member == MemberTree.ROOT && output.isShared()) {
+      completeSharedOutput();
+    } else if (member == MemberTree.ROOT) {
       commitPublication();
     } else {
       context.send(tree.getParent(member), written.build());
     }
+  }
+
+  /**
+   * One process writes an array's file, since network file systems do not merge writes to a page.
+   */
+  private void completeSharedOutput() {
+    if (written.getDirectoryCount() != 1) {
+      throw new StaggerException(
+          ErrorCode.PATH_NOT_VISIBLE,
+          "the workers do not share %s; export to shared storage, or with the option on-workers"
+              .formatted(assignment.getSpec().getExport().getLocation()));
+    }
+    new ArrayAssembler(
+            context,
+            Objects.requireNonNull(arrayWriter),
+            (task, onBlock) -> context.getBlocks().read(task.block(), onBlock))
+        .writeLastArrays(
+            written.getArrayTasksList().stream().map(tasks::get).toList(),
+            () -> commitAndPublish(false));
   }
 
   private void commitPublication() {
@@ -160,6 +192,10 @@ final class WorkerDiskExportStage implements Stage {
               .formatted(assignment.getSpec().getExport().getLocation()),
           assignment);
     }
+    commitAndPublish(needsAllHosts);
+  }
+
+  private void commitAndPublish(boolean needsAllHosts) {
     context.commit(
         CommitKind.COMMIT_KIND_CHECKPOINT,
         createManifest().setNeedsAllHosts(needsAllHosts).build(),
@@ -201,6 +237,9 @@ final class WorkerDiskExportStage implements Stage {
   }
 
   private Manifest.Builder createManifest() {
+    if (output.isShared()) {
+      return Manifest.newBuilder();
+    }
     return Manifest.newBuilder().setOutputPathHash(pathHash).setHasOutputGeneration(true);
   }
 }

@@ -1,5 +1,6 @@
-package io.stagger.coordinator.core;
+package io.stagger.coordinator.history;
 
+import io.stagger.coordinator.proto.WorkerTimeline;
 import io.stagger.transport.proto.TraceSpan;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,8 +24,7 @@ final class SpanHistory {
   private int coarsenedSpanCount;
 
   /** {@code limit} applies to task spans and to instant events separately. */
-  void addSpan(TraceSpan reported, int limit) {
-    TraceSpan span = reported.toBuilder().setName(reported.getName().intern()).build();
+  void addSpan(TraceSpan span, int limit) {
     if (span.getDurationMicros() > 0) {
       taskSpans.add(span);
     } else if (instantEvents.size() < limit) {
@@ -38,6 +38,22 @@ final class SpanHistory {
       }
       coarsenedSpanCount = taskSpans.size();
     }
+  }
+
+  void restoreSpans(WorkerTimeline stored) {
+    stored
+        .getSpansList()
+        .forEach(span -> (span.getDurationMicros() > 0 ? taskSpans : instantEvents).add(span));
+    if (stored.getMergeIntervalMicros() > 0) {
+      intervalMicros = stored.getMergeIntervalMicros();
+      coarsenedSpanCount = taskSpans.size();
+    }
+  }
+
+  WorkerTimeline.Builder buildTimeline() {
+    return WorkerTimeline.newBuilder()
+        .addAllSpans(listSpans())
+        .setMergeIntervalMicros(coarsenedSpanCount == 0 ? 0 : intervalMicros);
   }
 
   List<TraceSpan> listSpans() {

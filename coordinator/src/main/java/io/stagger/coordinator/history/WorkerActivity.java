@@ -1,0 +1,49 @@
+package io.stagger.coordinator.history;
+
+import io.stagger.coordinator.proto.WorkerTimeline;
+import io.stagger.transport.proto.AttemptReport;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.StageStatistics;
+import io.stagger.transport.proto.TraceSpan;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One worker's trace and iteration statistics in one job. */
+final class WorkerActivity {
+  private static final int MAX_JOB_SPANS = 400_000;
+  private static final int MAX_STORED_JOB_SPANS = 24_000;
+  private static final int MAX_STORED_WORKER_SPANS = 500;
+
+  private final SpanHistory spans = new SpanHistory();
+
+  /** Kept up to date beside {@link #spans}, so that storing it hardly occupies the leader. */
+  private final SpanHistory storedSpans = new SpanHistory();
+
+  private final Map<Long, StageStatistics> statisticsByAttempt = new TreeMap<>();
+
+  void restoreTimeline(WorkerTimeline stored) {
+    spans.restoreSpans(stored);
+    storedSpans.restoreSpans(stored);
+    statisticsByAttempt.putAll(stored.getAttemptStatisticsMap());
+  }
+
+  void recordReport(StageKind kind, AttemptReport report, int workerCount) {
+    for (TraceSpan reported : report.getSpansList()) {
+      TraceSpan span = reported.toBuilder().setName(reported.getName().intern()).build();
+      spans.addSpan(span, MAX_JOB_SPANS / workerCount);
+      storedSpans.addSpan(
+          span, Math.min(MAX_STORED_WORKER_SPANS, MAX_STORED_JOB_SPANS / workerCount));
+    }
+    if (kind == StageKind.STAGE_KIND_ITERATE) {
+      statisticsByAttempt.put(report.getAttemptId(), report.getStatistics());
+    }
+  }
+
+  WorkerTimeline.Builder buildTimeline() {
+    return spans.buildTimeline().putAllAttemptStatistics(statisticsByAttempt);
+  }
+
+  WorkerTimeline.Builder buildStoredTimeline() {
+    return storedSpans.buildTimeline().putAllAttemptStatistics(statisticsByAttempt);
+  }
+}

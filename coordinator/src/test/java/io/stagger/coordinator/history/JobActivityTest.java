@@ -1,0 +1,139 @@
+package io.stagger.coordinator.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.proto.JobHistory;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.StageRecord;
+import io.stagger.coordinator.proto.Straggler;
+import io.stagger.coordinator.proto.WorkerRecord;
+import io.stagger.coordinator.proto.WorkerTimeline;
+import io.stagger.transport.proto.AttemptReport;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.TraceSpan;
+import io.stagger.transport.proto.WorkerInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+class JobActivityTest {
+  private final List<WorkerRecord> records = new ArrayList<>();
+  private final List<AttemptReport.Builder> reports = new ArrayList<>();
+  private final Map<String, Long> heartbeatMillis = new HashMap<>();
+  private final Random random = new Random(1);
+  private long nowMillis = 1_800_000_000_000L;
+  private JobRecord job;
+  private JobActivity activity;
+
+  /** A worker's busy share and its wall time for each unit of processor time. Null is silence. */
+  private record Load(double busyShare, double slowdown) {}
+
+  @Test
+  void namesNobodyWhenAllWorkersShareAnOverloadedMachine() {
+    startJob(8);
+    runSeconds(10, _ -> new Load(1, random.nextDouble(2.5, 3.5)));
+    assertThat(listStragglers()).isEmpty();
+  }
+
+  @Test
+  void slowWorkerCostsItsMissedTimeOnlyIfTheOthersWait() {
+    startJob(8);
+    runSeconds(9, index -> index == 3 ? new Load(1, 3) : new Load(1, 1));
+    runSeconds(9, index -> index == 5 ? new Load(1, 3) : new Load(1.0 / 3, 1));
+    assertThat(listStragglers()).extracting(Straggler::getNodeId).containsExactly("w5", "w3");
+    assertThat(listStragglers()).extracting(Straggler::getSlowMillis).containsOnly(9000L);
+    assertThat(listStragglers().getFirst().getDelayMillis()).isBetween(5800.0, 6200.0);
+    assertThat(listStragglers().getLast().getDelayMillis()).isBetween(700.0, 800.0);
+  }
+
+  @Test
+  void namesTheSilentWorkerAndNotThoseThatTakeOverItsWork() {
+    startJob(8);
+    runSeconds(2, _ -> new Load(1, 1));
+    runSeconds(10, index -> index == 2 ? null : new Load(0, 1));
+    assertThat(activity.getWorkerWaitReason()).isEqualTo("no heartbeat from w2");
+    records.set(2, records.get(2).toBuilder().setUp(false).build());
+    runSeconds(5, index -> index == 2 ? null : new Load(index == 4 ? 1 : 0.4, 1));
+    assertThat(listStragglers()).extracting(Straggler::getNodeId).containsExactly("w2");
+    assertThat(listStragglers().getFirst().getPausedMillis()).isEqualTo(10_000);
+    assertThat(listStragglers().getFirst().getLostMillis()).isEqualTo(5000);
+  }
+
+  @Test
+  void newLeaderContinuesASmallStoredHistory() {
+    startJob(800);
+    runSeconds(30, index -> new Load(1, index == 7 ? 3 : 1));
+    JobHistory stored = activity.buildHistory().build();
+    assertThat(stored.getSerializedSize()).isLessThan(300_000);
+    activity =
+        new JobActivity(job.toBuilder().setTimeline(stored.getTimeline()).build(), nowMillis);
+    runSeconds(5, index -> new Load(1, index == 7 ? 3 : 1));
+    assertThat(listStragglers()).extracting(Straggler::getSlowMillis).containsExactly(34_500L);
+    WorkerTimeline worker = activity.buildTimeline().getWorkers(7);
+    assertThat(worker.getAttemptStatisticsOrThrow(0).getComputeNanos()).isEqualTo(35_000_000_000L);
+    assertThat(worker.getSpansList().stream().mapToLong(TraceSpan::getDurationMicros).sum())
+        .isBetween(28_000_000L, 35_000_000L);
+  }
+
+  private List<Straggler> listStragglers() {
+    return activity.getDetector().listStragglers();
+  }
+
+  private void startJob(int workerCount) {
+    JobRecord.Builder builder = JobRecord.newBuilder();
+    StageRecord.Builder stage = builder.addStagesBuilder();
+    stage.getViewBuilder().setKind(StageKind.STAGE_KIND_ITERATE);
+    for (int index = 0; index < workerCount; index++) {
+      WorkerInfo info = WorkerInfo.newBuilder().setNodeId("w" + index).setThreadCount(1).build();
+      stage.getAttemptBuilder().getAssignmentBuilder().addMembers(info);
+      records.add(WorkerRecord.newBuilder().setInfo(info).setUp(true).build());
+      reports.add(AttemptReport.newBuilder());
+      heartbeatMillis.put(info.getNodeId(), nowMillis);
+    }
+    job = builder.build();
+    activity = new JobActivity(job, nowMillis);
+    activity.addAttempt(JobStage.getLastStage(job));
+  }
+
+  private void runSeconds(int seconds, IntFunction<Load> getLoad) {
+    for (int tick = 1; tick <= seconds * 10; tick++) {
+      nowMillis += 100;
+      for (int index = 0; tick % 5 == 0 && index < reports.size(); index++) {
+        Load load = getLoad.apply(index);
+        if (load != null) {
+          sendReport(index, load);
+        }
+      }
+      activity
+          .getDetector()
+          .observeWorkers(
+              records,
+              worker -> nowMillis - heartbeatMillis.get(worker.getNodeId()) >= 1000,
+              nowMillis);
+    }
+  }
+
+  private void sendReport(int index, Load load) {
+    AttemptReport.Builder report = reports.get(index).clearSpans();
+    long busyNanos = (long) (5e8 * load.busyShare());
+    report
+        .getStatisticsBuilder()
+        .setComputeNanos(report.getStatistics().getComputeNanos() + busyNanos);
+    report
+        .getTaskTimesBuilder()
+        .setWallNanos(report.getStatistics().getComputeNanos())
+        .setCpuNanos(report.getTaskTimes().getCpuNanos() + (long) (busyNanos / load.slowdown()));
+    report
+        .addSpansBuilder()
+        .setName("map")
+        .setStartMicros((nowMillis - 500) * 1000 + random.nextInt(1000))
+        .setDurationMicros(random.nextInt(400_000, 499_000));
+    heartbeatMillis.put("w" + index, nowMillis);
+    activity.recordReport("w" + index, report.build(), nowMillis);
+  }
+}
