@@ -1,0 +1,211 @@
+"""The client of one cluster."""
+
+import os
+import re
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, Literal
+from urllib.parse import quote
+
+from stagger.connection import CONTACT_FAILURE_CODES, LeaderConnection
+from stagger.errors import JobFailedError, StaggerError
+from stagger.jobs import JobRequest, encode_options, encode_request
+from stagger.locations import Location, resolve_location
+from stagger.outputs import Output, find_output
+from stagger.status import JobStatus
+
+POLL_INTERVAL_MILLIS = 1000
+
+ProgressCallback = Callable[[JobStatus], object]
+OutputFormat = Literal["parquet", "tsv"]
+
+
+class Client:
+    """Runs jobs on the cluster whose client.json is in `cluster_directory`, or in STAGGER_CLUSTER.
+
+    While no leader answers, a request is retried for `leader_timeout_seconds`, and a wait or an
+    export for `outage_timeout_seconds`. Every method blocks, and raises StaggerError on failure.
+    """
+
+    def __init__(
+        self,
+        cluster_directory: Location | None = None,
+        *,
+        leader_timeout_seconds: float = 8,
+        outage_timeout_seconds: float = 300,
+    ) -> None:
+        directory = cluster_directory or os.environ.get("STAGGER_CLUSTER")
+        if not directory:
+            raise StaggerError("INVALID_INPUT", "pass cluster_directory, or set STAGGER_CLUSTER")
+        self._connection = LeaderConnection(Path(directory))
+        self._leader_timeout_seconds = leader_timeout_seconds
+        self._outage_timeout_seconds = outage_timeout_seconds
+
+    def run_job(
+        self,
+        request: JobRequest,
+        output: Location,
+        *,
+        key: str | None = None,
+        deadline_seconds: float = 0,
+        output_format: OutputFormat = "parquet",
+        overwrite: bool = False,
+        on_progress: ProgressCallback | None = None,
+    ) -> Output:
+        """Submit a job, wait for it and export its result.
+
+        A repeated call with the same `key` returns its output if that is complete, and otherwise
+        attaches to its job. If that has failed or was cancelled, it runs a new job with the key
+        `key/2`, and so on.
+        """
+        output = resolve_location(output)
+        if key is not None:
+            if not overwrite and (existing := _find_own_output(request, output, key)):
+                return existing
+            key = self._find_attempt_key(key)
+        job = self.submit_job(
+            request, key=key, deadline_seconds=deadline_seconds, on_progress=on_progress
+        )
+        job = self._wait_until(job, lambda status: status.has_ended, on_progress)
+        return self._export_result(job, output, output_format, overwrite)
+
+    def submit_job(
+        self,
+        request: JobRequest,
+        *,
+        key: str | None = None,
+        deadline_seconds: float = 0,
+        on_progress: ProgressCallback | None = None,
+    ) -> JobStatus:
+        """Return once the job is accepted. The same idempotency `key` gives the same job."""
+        if key is None:
+            key = str(uuid.uuid4())
+        body = encode_request(request)
+        body |= {"idempotencyKey": key, "deadlineSeconds": deadline_seconds}
+        if request.attachments:
+            # The job keeps the blocks, and the lease expires.
+            lease_id = self._send_request("POST", "/v1/uploads")["leaseId"]
+            body["attachments"] = {
+                name: self._send_request("POST", f"/v1/leases/{lease_id}/blocks", content)["handle"]
+                for name, content in request.attachments.items()
+            }
+        try:
+            job = JobStatus.model_validate(self._send_request("POST", "/v1/jobs", body))
+        except StaggerError as error:
+            if error.code == "OUTCOME_UNKNOWN":
+                raise _describe_unknown_outcome(error, key) from None
+            raise
+        return self._wait_until(job, lambda status: status.accepted, on_progress)
+
+    def wait_for_job(
+        self, job_id: str, *, on_progress: ProgressCallback | None = None
+    ) -> JobStatus:
+        """Return the complete job, or raise JobFailedError. Reports progress once a second."""
+        return self._wait_until(self.get_job(job_id), lambda job: job.has_ended, on_progress)
+
+    def export_result(
+        self,
+        job_id: str,
+        output: Location,
+        *,
+        output_format: OutputFormat = "parquet",
+        overwrite: bool = False,
+    ) -> Output:
+        """Let the workers publish the result of a complete job at `output`, which they share."""
+        job = self.get_job(job_id)
+        return self._export_result(job, resolve_location(output), output_format, overwrite)
+
+    def get_job(self, job_id: str) -> JobStatus:
+        return JobStatus.model_validate(self._send_request("GET", _get_job_path(job_id)))
+
+    def list_jobs(self) -> list[JobStatus]:
+        """List the jobs in submission order."""
+        return [JobStatus.model_validate(job) for job in self._send_request("GET", "/v1/jobs")]
+
+    def cancel_job(self, job_id: str) -> JobStatus:
+        path = f"{_get_job_path(job_id)}/cancel"
+        return JobStatus.model_validate(self._send_request("POST", path))
+
+    def delete_job(self, job_id: str) -> None:
+        """Delete a job that has ended, with its stored result, and free its key."""
+        self._send_request("DELETE", _get_job_path(job_id))
+
+    def _find_attempt_key(self, key: str) -> str:
+        failed_keys = {
+            job.idempotency_key for job in self.list_jobs() if job.state in ("FAILED", "CANCELLED")
+        }
+        attempt_key, attempt_number = key, 1
+        while attempt_key in failed_keys:
+            attempt_number += 1
+            attempt_key = f"{key}/{attempt_number}"
+        return attempt_key
+
+    def _export_result(
+        self, job: JobStatus, location: str, output_format: OutputFormat, overwrite: bool
+    ) -> Output:
+        if job.input and f"{job.input}/".startswith(f"{location}/"):
+            raise StaggerError("INVALID_INPUT", f"output {location} contains the input {job.input}")
+        body = {
+            "idempotencyKey": str(uuid.uuid4()),
+            "location": location,
+            "options": encode_options({"format": output_format, "overwrite": overwrite}),
+        }
+        key = job.idempotency_key
+        export = self._request_through_outage(key, "POST", f"{_get_job_path(job.id)}/exports", body)
+        self._wait_until(export, lambda status: status.has_ended, None, key)
+        return Output(location)
+
+    def _wait_until(
+        self,
+        job: JobStatus,
+        condition: Callable[[JobStatus], bool],
+        on_progress: ProgressCallback | None,
+        retry_key: str | None = None,
+    ) -> JobStatus:
+        path = f"{_get_job_path(job.id)}?waitMillis={POLL_INTERVAL_MILLIS}"
+        while not (job.has_ended or condition(job)):
+            job = self._request_through_outage(retry_key or job.idempotency_key, "GET", path)
+            if on_progress:
+                on_progress(job)
+        if job.has_ended and job.state != "COMPLETE":
+            raise JobFailedError(job)
+        return job
+
+    def _request_through_outage(
+        self, key: str, method: str, path: str, body: object = None
+    ) -> JobStatus:
+        """The job of `key` exists, so lost contact is OUTCOME_UNKNOWN and never UNAVAILABLE."""
+        try:
+            document = self._connection.send_request(
+                method, path, body, timeout_seconds=self._outage_timeout_seconds
+            )
+        except StaggerError as error:
+            if error.code in CONTACT_FAILURE_CODES:
+                raise _describe_unknown_outcome(error, key) from None
+            raise
+        return JobStatus.model_validate(document)
+
+    def _send_request(self, method: str, path: str, body: object = None) -> Any:
+        return self._connection.send_request(
+            method, path, body, timeout_seconds=self._leader_timeout_seconds
+        )
+
+
+def _find_own_output(request: JobRequest, location: str, key: str) -> Output | None:
+    """Ignores the warm start, which a backfill of an earlier night changes."""
+    output = find_output(location)
+    if not output or not re.fullmatch(rf"{re.escape(key)}(/\d+)?", output.job.idempotency_key):
+        return None
+    body = encode_request(request)
+    body["input"] = body["input"] and body["input"]["location"]
+    names = ("algorithm", "input", "dataset", "parameters")
+    return output if all(getattr(output.job, name) == body[name] for name in names) else None
+
+
+def _get_job_path(job_id: str) -> str:
+    return f"/v1/jobs/{quote(job_id, safe='')}"
+
+
+def _describe_unknown_outcome(cause: StaggerError, key: str) -> StaggerError:
+    return StaggerError("OUTCOME_UNKNOWN", f"{cause.message}. Retry with the key {key!r}")

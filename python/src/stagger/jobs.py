@@ -1,0 +1,135 @@
+"""Descriptions of jobs to submit."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass, field
+from typing import Any, Literal
+
+import numpy as np
+import numpy.typing as npt
+
+from stagger.errors import StaggerError
+from stagger.locations import Location, resolve_location
+from stagger.outputs import Output
+
+OptionValue = str | int | float | bool | None
+
+
+@dataclass(frozen=True)
+class Input:
+    """A file, directory, glob or s3:// URI that the workers can read.
+
+    `options` takes the other format options by command-line name, such as {"header": True}.
+    """
+
+    location: Location
+    _: KW_ONLY
+    columns: str | Sequence[str] = ()
+    id_column: str | None = None
+    options: Mapping[str, OptionValue] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class JobRequest:
+    """A job with the fields of the HTTP API. `attachments` holds contents instead of handles."""
+
+    algorithm: str | None
+    kind: Literal["graph", "points"]
+    input: Input | Location | None = None
+    _: KW_ONLY
+    dataset: str | None = None
+    parameters: Mapping[str, OptionValue] = field(default_factory=dict)
+    vertex_list: Input | Location | None = None
+    vertex_values: Mapping[str, Input | Location] = field(default_factory=dict)
+    attachments: Mapping[str, bytes] = field(default_factory=dict, repr=False)
+    sync: Literal["partial", "barrier"] = "partial"
+    tuning: Mapping[str, OptionValue] = field(default_factory=dict)
+
+
+def define_pagerank(
+    edges: Input | Location | None = None,
+    *,
+    dataset: str | None = None,
+    tolerance: float = 1e-6,
+    damping: float = 0.85,
+    vertices: Input | Location | None = None,
+    teleport: Input | Location | None = None,
+    warm_start: Location | None = None,
+) -> JobRequest:
+    """Describe PageRank of `edges` or `dataset`. `warm_start` is an earlier output directory."""
+    vertex_values: dict[str, Input | Location] = {}
+    if teleport is not None:
+        vertex_values["teleport"] = teleport
+    if warm_start is not None:
+        vertex_values["warm-start"] = f"{resolve_location(warm_start)}/ranks"
+    return JobRequest(
+        "pagerank",
+        "graph",
+        edges,
+        dataset=dataset,
+        parameters={"tolerance": tolerance, "damping": damping},
+        vertex_list=vertices,
+        vertex_values=vertex_values,
+    )
+
+
+def define_kmeans(
+    points: Input | Location | None = None,
+    *,
+    k: int,
+    dataset: str | None = None,
+    metric: Literal["euclidean", "cosine"] = "euclidean",
+    max_rounds: int = 30,
+    seed: int | None = None,
+    warm_start: Location | npt.NDArray[Any] | None = None,
+) -> JobRequest:
+    """Describe k-means. `warm_start` is an earlier output directory, or `k` rows of centroids."""
+    attachments = {}
+    if warm_start is not None:
+        if not isinstance(warm_start, np.ndarray):
+            warm_start = Output(warm_start).read_array("centroids")
+        if warm_start.ndim != 2 or len(warm_start) != k:
+            raise StaggerError(
+                "INVALID_INPUT", f"warm_start has the shape {warm_start.shape}, but k is {k}"
+            )
+        attachments["init"] = warm_start.astype("<f4").tobytes()
+    return JobRequest(
+        "kmeans",
+        "points",
+        points,
+        dataset=dataset,
+        parameters={"k": k, "metric": metric, "max-rounds": max_rounds, "seed": seed},
+        attachments=attachments,
+    )
+
+
+def encode_request(request: JobRequest) -> dict[str, Any]:
+    """Return the body of the submission, without its key, deadline and attachments."""
+    return {
+        "algorithm": request.algorithm,
+        "kind": request.kind,
+        "input": _encode_input(request.input),
+        "dataset": request.dataset,
+        "parameters": encode_options(request.parameters),
+        "vertexList": _encode_input(request.vertex_list),
+        "vertexValues": {name: _encode_input(rows) for name, rows in request.vertex_values.items()},
+        "sync": request.sync,
+        "tuning": encode_options(request.tuning),
+    }
+
+
+def encode_options(options: Mapping[str, OptionValue]) -> dict[str, str]:
+    return {
+        name: str(value).lower() if isinstance(value, bool) else str(value)
+        for name, value in options.items()
+        if value is not None
+    }
+
+
+def _encode_input(source: Input | Location | None) -> dict[str, Any] | None:
+    if source is None:
+        return None
+    if not isinstance(source, Input):
+        source = Input(source)
+    columns = source.columns if isinstance(source.columns, str) else ",".join(source.columns)
+    options = {"columns": columns or None, "id-column": source.id_column, **source.options}
+    return {"location": resolve_location(source.location), "options": encode_options(options)}

@@ -1,0 +1,124 @@
+"""Reads the output directory of a job."""
+
+import io
+import re
+from typing import Any, Literal
+
+import numpy as np
+import numpy.typing as npt
+import pandas as pd
+import pyarrow as pa
+from pyarrow import csv, fs, parquet
+
+from stagger.errors import StaggerError
+from stagger.locations import Location, open_filesystem, resolve_location
+from stagger.status import JobStatus
+
+JOB_FILE = "job.json"
+
+
+class Output:
+    """A published output directory. `job` is its job.json. Needs no cluster."""
+
+    def __init__(self, location: Location) -> None:
+        self.location = resolve_location(location)
+        self._filesystem, self._path = open_filesystem(self.location)
+        try:
+            self.job = JobStatus.model_validate_json(self._read_file(JOB_FILE))
+        except ValueError as error:
+            message = f"{self.location} has no {JOB_FILE} of a Stagger job"
+            raise StaggerError("NOT_FOUND", message) from error
+
+    def __fspath__(self) -> str:
+        return self.location
+
+    def __repr__(self) -> str:
+        return f"Output({self.location!r})"
+
+    def read_table(self, name: str, *, ids: Literal["auto", "string"] = "auto") -> pd.DataFrame:
+        """Read a table such as `ranks` or `assignments`, with the columns `id` and `value`.
+
+        Parquet stores the type of its ids. TSV ids become int64 or uint64 if all of them are
+        integers in canonical form, unless `ids` is "string".
+        """
+        part_names = self._list_parts(name)
+        table = pa.concat_tables(map(self._read_part, part_names))
+        if ids == "string":
+            table = table.set_column(0, "id", table["id"].cast(pa.string()))
+        if part_names[0].endswith(".tsv"):
+            values = _parse_integers(table["value"])
+            table = pa.table(
+                {
+                    "id": table["id"] if ids == "string" else _parse_integers(table["id"]),
+                    "value": values.cast(pa.float64()) if values.type == pa.string() else values,
+                }
+            )
+        frame: pd.DataFrame = table.to_pandas()
+        return frame
+
+    def read_array(self, name: str) -> npt.NDArray[Any]:
+        """Read an array such as `centroids` or `cluster-sizes`."""
+        array: npt.NDArray[Any] = np.load(io.BytesIO(self._read_file(f"{name}.npy")))
+        return array
+
+    def _list_parts(self, name: str) -> list[str]:
+        selector = fs.FileSelector(f"{self._path}/{name}", allow_not_found=True)
+        part_names = sorted(
+            f"{name}/{entry.base_name}"
+            for entry in self._filesystem.get_file_info(selector)
+            if entry.size and re.fullmatch(r"part-\d+\.(tsv|parquet)", entry.base_name)
+        )
+        if not part_names:
+            raise StaggerError("NOT_FOUND", f"{self.location} has no table {name!r}")
+        return part_names
+
+    def _read_part(self, name: str) -> pa.Table:
+        content = pa.BufferReader(self._read_file(name))
+        if name.endswith(".parquet"):
+            return parquet.ParquetFile(content).read()
+        return csv.read_csv(
+            content,
+            csv.ReadOptions(column_names=["id", "value"]),
+            csv.ParseOptions(delimiter="\t", newlines_in_values=True),
+            csv.ConvertOptions(column_types={"id": pa.string(), "value": pa.string()}),
+        )
+
+    def _read_file(self, name: str) -> bytes:
+        try:
+            with self._filesystem.open_input_file(f"{self._path}/{name}") as file:
+                return bytes(file.read())
+        except (FileNotFoundError, NotADirectoryError):
+            raise StaggerError("NOT_FOUND", f"{self.location} has no {name}") from None
+
+
+def find_output(location: Location) -> Output | None:
+    """Return the output at `location`, unless it is missing or incomplete."""
+    try:
+        output = Output(location)
+    except StaggerError as error:
+        if error.code != "NOT_FOUND":
+            raise
+        return None
+    return output if output.job.state == "COMPLETE" else None
+
+
+def find_latest_output(parent: Location, *, before: str | None = None) -> Output | None:
+    """Return the complete output in `parent` whose name sorts last, and before `before`."""
+    location = resolve_location(parent)
+    filesystem, path = open_filesystem(location)
+    entries = filesystem.get_file_info(fs.FileSelector(path, allow_not_found=True))
+    names = [entry.base_name for entry in entries if before is None or entry.base_name < before]
+    outputs = (find_output(f"{location}/{name}") for name in sorted(names, reverse=True))
+    return next(filter(None, outputs), None)
+
+
+def _parse_integers(strings: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Return `strings` unchanged unless the conversion is reversible: "007" stays a string."""
+    for integer_type in (pa.int64(), pa.uint64()):
+        try:
+            integers = strings.cast(integer_type)
+        except pa.ArrowInvalid:
+            continue
+        if integers.cast(pa.string()).equals(strings):
+            return integers
+    return strings

@@ -1,0 +1,151 @@
+import pickle
+import signal
+import time
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import stagger
+
+PAGE_COUNT = 300
+
+
+def write_night(directory, ids, seed):
+    random = np.random.default_rng(seed)
+    sources = np.repeat(np.arange(PAGE_COUNT), 5)
+    targets = random.integers(PAGE_COUNT, size=len(sources))
+    vectors = random.normal(size=(PAGE_COUNT, 8)) * random.uniform(1, 50, size=(PAGE_COUNT, 1))
+    directory.mkdir()
+    pd.DataFrame({"src": ids[sources], "dst": ids[targets]}).to_parquet(directory / "links.parquet")
+    pages = pd.DataFrame({"id": ids, "embedding": list(vectors.astype(np.float32))})
+    pages.to_parquet(directory / "pages.parquet")
+    matrix = np.eye(PAGE_COUNT)
+    np.add.at(matrix, (targets, sources), -0.85 / 5)
+    return pages.assign(expected=np.linalg.solve(matrix, np.full(PAGE_COUNT, 0.15 / PAGE_COUNT)))
+
+
+def define_endless_job(directory):
+    (directory / "edges.tsv").write_text("1 2\n2 3\n3 1\n4 1\n")
+    return stagger.JobRequest(
+        "pagerank", "graph", directory / "edges.tsv", parameters={"rounds": 10**6}, sync="barrier"
+    )
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+@pytest.mark.parametrize(("id_type", "output_format"), [(np.int64, "parquet"), (np.uint64, "tsv")])
+def test_two_nights_join_back_by_hashed_id(client, tmp_path, id_type, output_format):
+    ids = np.random.default_rng(0).integers(2**64, size=PAGE_COUNT, dtype=np.uint64).view(id_type)
+    for seed, date in enumerate(["02-01", "02-03"]):
+        pages = write_night(tmp_path / date, ids, seed)
+        previous_topics = stagger.find_latest_output(tmp_path / "topics", before=date)
+        assert (previous_topics is None) == (seed == 0)
+        pagerank = stagger.define_pagerank(
+            stagger.Input(tmp_path / date / "links.parquet", columns=["src", "dst"]),
+            warm_start=stagger.find_latest_output(tmp_path / "ranks", before=date),
+        )
+        kmeans = stagger.define_kmeans(
+            stagger.Input(tmp_path / date / "pages.parquet", columns="embedding", id_column="id"),
+            k=5,
+            metric="cosine",
+            warm_start=previous_topics,
+        )
+        progress = []
+        ranks = client.run_job(
+            pagerank,
+            tmp_path / "ranks" / date,
+            output_format=output_format,
+            on_progress=progress.append,
+        )
+        topics = client.run_job(kmeans, tmp_path / "topics" / date, output_format=output_format)
+
+        assert progress[-1].state == "COMPLETE"
+        assert ranks.job.metrics["errorBound"] <= 1e-6
+        joined = pages.merge(ranks.read_table("ranks"), on="id").merge(
+            topics.read_table("assignments"), on="id", suffixes=("_rank", "_topic")
+        )
+        assert len(joined) == PAGE_COUNT
+        assert (joined.value_rank - joined.expected).abs().sum() < 1e-6
+        similarities = np.stack(joined.embedding) @ topics.read_array("centroids").T
+        np.testing.assert_array_equal(joined.value_topic, similarities.argmax(axis=1))
+    np.testing.assert_array_equal(
+        topics.read_array("initial-centroids"), previous_topics.read_array("centroids")
+    )
+
+
+def test_string_ids_come_back_unchanged(client, tmp_path):
+    ids = ["007", "7", "NA", 'a"b', '"c', "#d", "e\tf", "g\nh", " é "]
+    pd.DataFrame({"src": ids, "dst": ids[::-1]}).to_parquet(tmp_path / "links.parquet")
+    request = stagger.define_pagerank(tmp_path / "links.parquet")
+    output = client.run_job(request, tmp_path / "output", output_format="tsv")
+    assert sorted(output.read_table("ranks").id) == sorted(ids)
+
+
+def test_repeated_key_attaches_and_another_job_needs_overwrite(client, tmp_path):
+    points = np.random.default_rng(1).normal(size=(50, 3))
+    np.save(tmp_path / "points.npy", points)
+    request = stagger.define_kmeans(tmp_path / "points.npy", k=2, warm_start=points[:2])
+    output = tmp_path / "output"
+    first = client.run_job(request, output, key="repeated")
+    assert client.run_job(request, output, key="repeated").job == first.job
+    assert client.run_job(request, tmp_path / "copy", key="repeated").job == first.job
+    assert client.export_result(first.job.id, output).job == first.job
+    assert first.read_array("assignments").shape == (50,)
+    (output / "notes.txt").touch()
+    with pytest.raises(stagger.StaggerError, match=r"notes\.txt"):
+        client.export_result(first.job.id, output)
+    with pytest.raises(stagger.StaggerError, match="CONFLICT"):
+        client.run_job(stagger.define_kmeans(tmp_path / "points.npy", k=3), output, key="repeated")
+    with pytest.raises(stagger.StaggerError, match="already exists"):
+        client.run_job(request, output)
+    assert stagger.Output(output).job.id == first.job.id
+    assert client.run_job(request, output, overwrite=True).job.id != first.job.id
+
+
+def test_cancelled_job_runs_again_under_its_key(client, tmp_path):
+    job = client.submit_job(define_endless_job(tmp_path), key="cancelled")
+    assert client.cancel_job(job.id).state == "CANCELLED"
+    with pytest.raises(stagger.JobFailedError) as failure:
+        client.wait_for_job(job.id)
+    assert pickle.loads(pickle.dumps(failure.value)).code == "CANCELLED"
+    request = stagger.define_pagerank(tmp_path / "edges.tsv")
+    output = client.run_job(request, tmp_path / "output", key="cancelled")
+    assert output.job.idempotency_key == "cancelled/2"
+
+
+def test_errors_name_their_cause(client, tmp_path):
+    with pytest.raises(stagger.JobFailedError, match=r"PATH_NOT_VISIBLE.*missing"):
+        client.submit_job(stagger.define_pagerank(tmp_path / "missing"))
+    with pytest.raises(stagger.StaggerError, match=r"NOT_FOUND.*a/b c"):
+        client.get_job("a/b c")
+    with pytest.raises(stagger.StaggerError, match=r"client\.json"):
+        stagger.Client(tmp_path)
+
+
+def test_straggler_and_trace_survive_a_full_restart(cluster, client, tmp_path):
+    job_id = client.submit_job(define_endless_job(tmp_path)).id
+    wait_until(lambda: client.get_job(job_id).rounds > 0)
+    cluster.send_signal("worker-2", signal.SIGSTOP)
+    try:
+        wait_until(
+            lambda: any(worker.paused_seconds > 3 for worker in client.get_job(job_id).stragglers)
+        )
+        expected = client.cancel_job(job_id).stragglers
+    finally:
+        cluster.send_signal("worker-2", signal.SIGCONT)
+    cluster.run_command("cluster", "stop")
+    with pytest.raises(stagger.StaggerError, match="UNAVAILABLE"):
+        stagger.Client(cluster.directory, leader_timeout_seconds=0).list_jobs()
+    cluster.run_command("cluster", "start")
+
+    assert expected[0].worker == "worker-2"
+    assert client.get_job(job_id).stragglers == expected
+    events = cluster.run_command("job", "trace", job_id)["traceEvents"]
+    assert any(event["name"] == "paused" for event in events)
+    assert any(event["ph"] == "X" for event in events)
