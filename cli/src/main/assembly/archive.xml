@@ -14,6 +14,10 @@
       </includes>
     </fileSet>
     <fileSet>
+      <directory>${project.build.directory}/api</directory>
+      <outputDirectory>api</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>${project.basedir}/..</directory>
       <outputDirectory/>
       <includes>
@@ -22,6 +26,11 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
+        <include>python/pyproject.toml</include>
+        <include>python/examples/*.py</include>
+        <include>python/src/stagger/*.*</include>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
       </includes>
