@@ -44,7 +44,7 @@ sealed interface SyntheticJob {
     public JobRequest createRequest() {
       return JobRequest.forAlgorithm("kmeans", InputKind.POINTS)
           .putParameter("k", clusterCount)
-          .putParameter("max-rounds", 15);
+          .putParameter("max-rounds", 8);
     }
   }
 }

@@ -31,7 +31,7 @@ public final class WarmUp {
   private static final List<SyntheticJob> WORKER_JOBS =
       List.of(
           new SyntheticJob.PageRank(GraphShape.HASHED, 2_000_000),
-          new SyntheticJob.KMeans(100_000, 128, 1000),
+          new SyntheticJob.KMeans(100_000, 128, 2000),
           new SyntheticJob.PageRank(GraphShape.WEB, 2_000_000));
 
   /** A coordinator's work does not depend on the size of the input. */
@@ -165,6 +165,7 @@ public final class WarmUp {
     }
     client.exportResult(status.id(), JobOutput.of(directory.resolve(status.id()).toString()));
     client.deleteJob(status.id());
+    collectGarbage();
     completedJobCount++;
     LOG.info("The warm-up job {} took {} s", job, status.seconds().total());
   }

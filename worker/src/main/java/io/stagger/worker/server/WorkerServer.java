@@ -32,6 +32,9 @@ public final class WorkerServer implements AutoCloseable {
   /** Small workers get fewer threads: 1,000 must fit in Linux's default 32,768 process ids. */
   private static final long MEMORY_BYTES_PER_IO_THREAD = 20 << 20;
 
+  private record ProcessHooks(
+      Runnable onAssignment, Runnable collectGarbage, Runnable compactHeap) {}
+
   private final FileDisk disk;
   private final NettyEventLoop eventLoop;
   private final ThreadTaskPool computePool;
@@ -61,20 +64,26 @@ public final class WorkerServer implements AutoCloseable {
    * @param onAssignment runs on the event loop before each stage
    */
   public static WorkerServer start(WorkerConfig config, Runnable onAssignment) throws IOException {
-    return bindAndStart(new WorkerServer(config, "", NettyEventLoop::new), config, onAssignment);
+    return bindAndStart(
+        new WorkerServer(config, "", NettyEventLoop::new),
+        config,
+        new ProcessHooks(onAssignment, System::gc, WorkerServer::compactHeapIfFull));
   }
 
-  /** Starts a worker that shares its process, and so passes a fatal error to the caller. */
+  /**
+   * Starts a worker that shares its process, and so leaves fatal errors and garbage collection to
+   * the caller.
+   */
   public static WorkerServer startEmbedded(
       WorkerConfig config, String threadPrefix, Consumer<Throwable> onFatalError)
       throws IOException {
     var server =
         new WorkerServer(config, threadPrefix, name -> new NettyEventLoop(name, onFatalError));
-    return bindAndStart(server, config, () -> {});
+    return bindAndStart(server, config, new ProcessHooks(() -> {}, () -> {}, () -> {}));
   }
 
   private static WorkerServer bindAndStart(
-      WorkerServer server, WorkerConfig config, Runnable onAssignment) throws IOException {
+      WorkerServer server, WorkerConfig config, ProcessHooks hooks) throws IOException {
     try {
       ClusterCredentials credentials = ClusterCredentials.load(config.credentialsDirectory());
       NettyNetwork network =
@@ -84,7 +93,7 @@ public final class WorkerServer implements AutoCloseable {
               config.bindAddress(),
               config.advertisedHost(),
               config.advertisedPort());
-      server.eventLoop.execute(() -> server.startNode(config, network, onAssignment));
+      server.eventLoop.execute(() -> server.startNode(config, network, hooks));
       return server;
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -117,7 +126,7 @@ public final class WorkerServer implements AutoCloseable {
     }
   }
 
-  private void startNode(WorkerConfig config, NettyNetwork network, Runnable onAssignment) {
+  private void startNode(WorkerConfig config, NettyNetwork network, ProcessHooks hooks) {
     var random = new SplittableRandom(network.getLocalPeer().incarnation());
     var store = new ReplicatedBlockStore(eventLoop, diskPool, network, disk, random.split());
     var environment =
@@ -132,8 +141,8 @@ public final class WorkerServer implements AutoCloseable {
                 config.allowedRoots(),
                 List.of(config.credentialsDirectory(), config.dataDirectory())),
             random,
-            System::gc,
-            WorkerServer::compactHeapIfFull);
+            hooks.collectGarbage(),
+            hooks.compactHeap());
     List<Peer> coordinators =
         config.coordinators().stream()
             .map(address ->
@@ -146,7 +155,7 @@ public final class WorkerServer implements AutoCloseable {
             environment,
             settings,
             context -> {
-              onAssignment.run();
+              hooks.onAssignment().run();
               return StageFactory.createStage(context);
             },
             cause -> {
