@@ -40,6 +40,7 @@ record JobRun(
       figures.put("rounds", (double) status.rounds());
       status.findMetric("crossGroupExchanges").ifPresent(count -> figures.put("exchanges", count));
       figures.put("bytes/row", (double) (bytes.importBytes() + bytes.iterateBytes()) / rowCount);
+      figures.put("workers", (double) workers.size());
       figures.put("cpu", averageCpuSeconds().values().stream().mapToDouble(value -> value).sum());
       figures.put("MiB", workers.stream().mapToDouble(WorkerUsage::peakMib).max().orElse(0));
     }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -52,9 +53,13 @@ record PlanRunner(
     machine.deleteNodes();
     barrier.awaitMachines();
     machine.startNodes(build);
-    barrier.awaitMachines();
+    int workerCount =
+        Collections.frequency(
+            barrier.gatherValues(machine.getWorkerIndex() >= 0, Boolean.class), true);
     if (machine.runsClient()) {
-      machine.createClient().waitForWorkers(machine.getWorkerCount(), START_TIMEOUT);
+      machine.createClient().waitForWorkers(workerCount, START_TIMEOUT);
+      System.out.printf(
+          "%s: %d of %d workers are up%n", build.label(), workerCount, machine.getWorkerCount());
       Thread.sleep(plan.idleDuration);
     }
   }

@@ -7,6 +7,7 @@ import java.io.InputStreamReader;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,7 +20,8 @@ import jdk.net.ExtendedSocketOptions;
  * which answers with an empty line once all have. A machine whose connection fails is left out.
  */
 final class StepBarrier implements AutoCloseable {
-  private static final Duration STEP_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration STEP_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration LATE_MACHINE_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(300);
 
   private record Connection(Socket socket, BufferedReader reader) {
@@ -53,7 +55,13 @@ final class StepBarrier implements AutoCloseable {
         Socket socket = server.accept();
         socket.setSoTimeout((int) STEP_TIMEOUT.toMillis());
         addConnection(socket);
+        if (connections.size() > machineCount / 2) {
+          server.setSoTimeout((int) LATE_MACHINE_TIMEOUT.toMillis());
+        }
       }
+    } catch (SocketTimeoutException e) {
+      System.out.printf(
+          "Only %d of %d machines have joined%n", connections.size() + 1, machineCount);
     }
   }
 
