@@ -39,14 +39,18 @@ class MemoryLimitTest {
 
     int clusterCount = (int) (0.95 * availableShare * REFUSED_CLUSTER_COUNT);
     runCommand(command + clusterCount).requireSuccess();
+  }
 
-    // These points fit alone, but not together with the model.
-    runCommand("generate points --points 60k --dimensions 256 --output @large").requireSuccess();
-    CommandResult combined =
-        runCommand(
-            "kmeans --cluster @cluster --input @large --output @unused --k " + clusterCount / 2);
-    assertThat(combined.json().at("/error/message").asText())
-        .contains("but its 2 workers have 128 MiB");
+  @Test
+  void streamsPointsThatExceedTheMemoryOfAllWorkers() throws IOException {
+    runCommand("cluster start --cluster @cluster --workers 2 --coordinators 1 --worker-memory 128m")
+        .requireSuccess();
+    runCommand("generate points --points 300k --dimensions 256 --output @points").requireSuccess();
+
+    runCommand("kmeans --cluster @cluster --input @points --output @result --max-rounds 2 --k 8")
+        .requireSuccess();
+
+    runCommand("verify kmeans --input @points --result @result").requireSuccess();
   }
 
   private CommandResult runCommand(String commandLine) throws IOException {

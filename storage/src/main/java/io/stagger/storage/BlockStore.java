@@ -2,8 +2,6 @@ package io.stagger.storage;
 
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.WorkerInfo;
-import io.stagger.transport.runtime.Cancellable;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -28,16 +26,6 @@ public interface BlockStore extends BlockClient {
 
   /** Returns whether this store holds a synced copy. */
   boolean hasBlock(BlockId id);
-
-  /** Returns whether this store holds a synced copy, or a pushed one that it is still syncing. */
-  boolean isReadable(BlockId id);
-
-  /**
-   * Sends a block to {@code target} ahead of ordinary writes. The target can read it before its
-   * disk has it, and a later {@link #write} to that target transfers no content. A failure is
-   * ignored, because only that write makes the block durable.
-   */
-  Cancellable pushBlock(BlockId id, MemorySegment content, WorkerInfo target);
 
   /** Copies a block from one of {@code holders} to this store and syncs it. */
   void copyBlock(

@@ -7,6 +7,7 @@ import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
@@ -52,7 +53,7 @@ final class LateWorkerPolicy {
     if (stage.getRecord().getView().getAttemptCount() > MAX_RESTART_COUNT) {
       return null;
     }
-    List<WorkerInfo> members = stage.getAssignment().getMembersList();
+    List<WorkerInfo> members = stage.listLiveWorkers();
     // A silence of half the age is as long as the work before it, which a restart repeats.
     Set<WorkerInfo> late = selectDispensable(stage, members, attemptAge.dividedBy(2));
     if (WorkerTable.countFailureDomains(late) > getToleratedDomainCount(stage.job().getSpec())) {
@@ -107,8 +108,10 @@ final class LateWorkerPolicy {
   /** Estimates how much longer the job takes on {@code fewer}; 0 until its input is listed. */
   private static Duration estimateDelay(
       JobStage stage, List<WorkerInfo> fewer, List<WorkerInfo> more) {
+    ResourceEstimate estimate = stage.job().getReservation();
     double threadMillis =
-        (double) stage.job().getReservation().getMemoryBytes() / THREAD_BYTES_PER_MILLI;
+        (double) Math.max(estimate.getMemoryBytes(), estimate.getPreferredMemoryBytes())
+            / THREAD_BYTES_PER_MILLI;
     return Duration.ofMillis(
         (long) (threadMillis / countThreads(fewer) - threadMillis / countThreads(more)));
   }

@@ -52,7 +52,7 @@ final class AttemptTransitions {
   private List<WorkerInfo> chooseMembers(JobStage stage, Set<Long> excluded) {
     if (!stage.hasDurableInput()) {
       // The partitions of a layout exist only in the memory of the import's members.
-      return new JobStage(stage.job(), 0).getAssignment().getMembersList();
+      return new JobStage(stage.job(), 0).listLiveWorkers();
     }
     return state.getWorkers().listSchedulable().stream()
         .filter(worker -> !excluded.contains(worker.getIncarnation()))
@@ -152,7 +152,11 @@ final class AttemptTransitions {
     }
     change.getLostMembersList().forEach(live::clear);
     List<WorkerInfo> survivors = live.stream().mapToObj(assignment::getMembers).toList();
-    if (stage.getKind() != StageKind.STAGE_KIND_ITERATE
+    boolean toleratesLoss =
+        stage.getKind() == StageKind.STAGE_KIND_ITERATE
+            || stage.getAttempt().getLayout().getToleratesLostWorkers();
+    if (!toleratesLoss
+        || !isReadable(stage.getAttempt().getLayout(), Set.of())
         || WorkerTable.countFailureDomains(survivors) < BlockClient.DURABLE_COPY_COUNT
         || !isReadable(assignment.getSource(), Set.of())) {
       abortAttempt(stage.getAttemptId());

@@ -48,6 +48,11 @@ public final class CommitRule {
       return Verdict.REJECTED;
     } else if (!stage.hasDurableInput()) {
       return Verdict.DEFERRED;
+    } else if (stage.getAttempt().getLayout().getToleratesLostWorkers()
+        && request.getManifest().getPartitionCount()
+            != stage.getAttempt().getLayout().getPartitionCount()) {
+      // The workers that knew of a partition were all lost.
+      return Verdict.REJECTED;
     }
     boolean layout = request.getKind() == CommitKind.COMMIT_KIND_LAYOUT;
     return layout || state.getBlocks().isCommittable(request.getManifest())

@@ -21,9 +21,6 @@ public interface Disk {
   /** Writes the concatenation of {@code parts} at {@code position}, creating the file if needed. */
   void writeFile(String name, long position, List<MemorySegment> parts) throws IOException;
 
-  /** Like {@link #writeFile}, but through the page cache, so it does not wait for the device. */
-  void writeFileBuffered(String name, long position, List<MemorySegment> parts) throws IOException;
-
   /** Fills {@code target} from {@code position}, or throws {@code EOFException}. */
   void readFile(String name, long position, MemorySegment target) throws IOException;
 

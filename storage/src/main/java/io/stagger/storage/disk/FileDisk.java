@@ -63,27 +63,20 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public void writeFile(String name, long position, List<MemorySegment> parts) throws IOException {
-    writeParts(name, writeOptions, position, parts);
-  }
-
-  @Override
-  public void writeFileBuffered(String name, long position, List<MemorySegment> parts)
-      throws IOException {
-    writeParts(name, BUFFERED_OPTIONS, position, parts);
-  }
-
-  private void writeParts(
-      String name, Set<OpenOption> options, long position, List<MemorySegment> parts)
-      throws IOException {
     MemorySegment buffer = writeBuffers.poll();
     if (buffer == null) {
       buffer = Arena.ofAuto().allocate(WRITE_BUFFER_BYTES, ALIGNMENT);
     }
-    try (FileChannel channel = FileChannel.open(directory.resolve(name), options)) {
+    try (FileChannel channel = FileChannel.open(directory.resolve(name), writeOptions)) {
       channel.position(position);
       long bufferedBytes = 0;
       for (MemorySegment part : parts) {
-        for (long offset = 0; offset < part.byteSize(); ) {
+        long offset = 0;
+        if (bufferedBytes == 0 && part.isNative() && part.address() % ALIGNMENT == 0) {
+          offset = part.byteSize() / ALIGNMENT * ALIGNMENT;
+          writeFully(channel, part.asSlice(0, offset));
+        }
+        while (offset < part.byteSize()) {
           long length = Math.min(part.byteSize() - offset, buffer.byteSize() - bufferedBytes);
           MemorySegment.copy(part, offset, buffer, bufferedBytes, length);
           offset += length;

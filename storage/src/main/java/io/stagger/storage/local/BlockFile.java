@@ -25,11 +25,6 @@ public record BlockFile(Disk disk, String name, BlockRef block) {
     }
   }
 
-  /** Like {@link #writeContent}, but it leaves the content in the page cache and never syncs. */
-  public void writeContentBuffered(long offset, List<MemorySegment> parts) throws IOException {
-    disk.writeFileBuffered(name, offset, prepareWrite(offset, parts));
-  }
-
   /** Checks the free space before the first write, and appends the trailer to the last. */
   private List<MemorySegment> prepareWrite(long offset, List<MemorySegment> parts)
       throws IOException {

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +35,8 @@ public final class LocalBlocks {
   private final DeletionQueue deletions;
   private final Map<BlockId, BlockFile> files = new LinkedHashMap<>();
 
-  /** Complete and verified files that only this worker may read, because they are not synced. */
-  private final Map<BlockId, BlockFile> unsyncedFiles = new HashMap<>();
-
   private Consumer<BlockId> onBlockLost = _ -> {};
-  private Consumer<Throwable> onDiskFailure = _ -> {};
+
   private long diskId;
   private long freeBytes;
   private long freeBytesNanos;
@@ -58,7 +54,7 @@ public final class LocalBlocks {
   public void start(
       Runnable onReady, Consumer<BlockId> onBlockLost, Consumer<Throwable> onFailure) {
     this.onBlockLost = onBlockLost;
-    onDiskFailure = onFailure;
+
     long newDiskId = random.nextLong(1, Long.MAX_VALUE);
     ioPool.submit(
         () -> Inventory.scanDisk(disk, newDiskId),
@@ -95,11 +91,6 @@ public final class LocalBlocks {
     return file == null ? null : file.block();
   }
 
-  /** Returns whether {@link #readBlock} finds the block, synced or not. */
-  public boolean isReadable(BlockId id) {
-    return files.containsKey(id) || unsyncedFiles.containsKey(id);
-  }
-
   /** Names a file for {@code block}. The caller writes it, then commits or discards it. */
   public BlockFile createFile(BlockRef block) {
     String nonce = Long.toHexString(random.nextLong());
@@ -120,29 +111,9 @@ public final class LocalBlocks {
         });
   }
 
-  /**
-   * Makes a file of buffered writes readable now, then syncs and commits it.
-   *
-   * <p>A failure to sync it stops the worker: the kernel may then drop its pages, which would
-   * change the content of a mapping that has already been verified.
-   */
-  public void commitBufferedFile(BlockFile file, Runnable onSynced, Consumer<Throwable> onFailure) {
-    unsyncedFiles.put(file.block().getId(), file);
-    ioPool.submit(
-        () -> {
-          disk.syncFile(file.name());
-          return file;
-        },
-        synced -> commitFile(synced, onSynced, onFailure),
-        cause ->
-            onDiskFailure.accept(
-                new IOException(
-                    "Cannot sync the block file " + file.name() + ": " + cause, cause)));
-  }
-
   /** Deletes a file that is not in the index and that no task is writing. */
   public void discardFile(BlockFile file) {
-    unsyncedFiles.remove(file.block().getId(), file);
+
     deletions.addFile(file.name(), /* byteCount= */ 0);
   }
 
@@ -156,7 +127,7 @@ public final class LocalBlocks {
   /** Maps a block and verifies it against its checksum. */
   public void readBlock(
       BlockId id, Consumer<MemorySegment> onContent, Consumer<Throwable> onFailure) {
-    BlockFile file = files.getOrDefault(id, unsyncedFiles.get(id));
+    BlockFile file = files.get(id);
     ioPool.submit(
         () -> {
           if (file == null) {
@@ -200,7 +171,7 @@ public final class LocalBlocks {
   }
 
   private void addToIndex(BlockFile file) {
-    unsyncedFiles.remove(file.block().getId(), file);
+
     if (files.putIfAbsent(file.block().getId(), file) != null) {
       discardFile(file);
     }

@@ -2,7 +2,6 @@ package io.stagger.storage.replication;
 
 import io.stagger.storage.BlockClient;
 import io.stagger.storage.local.BlockFormat;
-import io.stagger.storage.proto.StorageMessage.Kind;
 import io.stagger.transport.Network;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
@@ -14,12 +13,10 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Writes and reads the blocks of other nodes. It needs no disk, so coordinators use it too. */
 public final class RemoteBlockClient implements BlockClient {
-  private static final Logger LOG = LoggerFactory.getLogger(RemoteBlockClient.class);
+
   private static final long MAX_MEDIUM_BLOCK_BYTES = 8 << 20;
 
   private final TaskPool ioPool;
@@ -29,7 +26,7 @@ public final class RemoteBlockClient implements BlockClient {
   private final OperationQueue smallWrites;
   private final OperationQueue mediumWrites;
   private final OperationQueue largeWrites;
-  private final OperationQueue pushes;
+
   private final OperationQueue reads;
 
   /** Takes over the STORAGE service of {@code network}. */
@@ -43,7 +40,6 @@ public final class RemoteBlockClient implements BlockClient {
     smallWrites = new OperationQueue(eventLoop, /* concurrencyLimit= */ 32);
     mediumWrites = new OperationQueue(eventLoop, /* concurrencyLimit= */ 8);
     largeWrites = new OperationQueue(eventLoop, /* concurrencyLimit= */ 4);
-    pushes = new OperationQueue(eventLoop, /* concurrencyLimit= */ 4);
     reads = new OperationQueue(eventLoop, /* concurrencyLimit= */ 16);
   }
 
@@ -71,7 +67,7 @@ public final class RemoteBlockClient implements BlockClient {
       BlockRef block,
       MemorySegment content,
       Transfer.Listener<BlockRef> listener) {
-    return new RemoteWrite(endpoint, Kind.OFFER, worker, block, content, listener);
+    return new RemoteWrite(endpoint, worker, block, content, listener);
   }
 
   Cancellable writeCopies(
@@ -84,33 +80,9 @@ public final class RemoteBlockClient implements BlockClient {
     OperationQueue queue = chooseWriteQueue(content.byteSize());
     var operation =
         new WriteOperation(
-            queue,
-            ioPool,
-            transferFactory,
-            id,
-            content,
-            candidates,
-            DURABLE_COPY_COUNT,
-            onDurable,
-            onFailure);
-    queue.addOperation(operation);
-    return operation;
-  }
+            queue, ioPool, transferFactory, id, content, candidates, onDurable, onFailure);
 
-  Cancellable pushBlock(BlockId id, MemorySegment content, WorkerInfo target) {
-    var operation =
-        new WriteOperation(
-            pushes,
-            ioPool,
-            (worker, block, _, listener) ->
-                new RemoteWrite(endpoint, Kind.PUSH, worker, block, content, listener),
-            id,
-            content,
-            List.of(target),
-            /* copyCount= */ 1,
-            _ -> {},
-            cause -> LOG.debug("A push failed: {}", cause.getMessage()));
-    pushes.addOperation(operation);
+    queue.addOperation(operation);
     return operation;
   }
 

@@ -9,34 +9,32 @@ import java.nio.ByteBuffer;
 
 /** Offers a block to a worker and serves the chunks that it requests. */
 final class RemoteWrite extends RemoteTransfer<BlockRef> {
-  private final Kind offerKind;
+
   private final BlockRef block;
   private final MemorySegment content;
   private boolean hasServedChunk;
   private boolean isAcknowledged;
 
-  /** {@code offerKind} is OFFER or PUSH. */
   RemoteWrite(
       ClientEndpoint endpoint,
-      Kind offerKind,
       WorkerInfo worker,
       BlockRef block,
       MemorySegment content,
       Listener<BlockRef> listener) {
     super(endpoint, worker, block.getLength(), listener);
-    this.offerKind = offerKind;
+
     this.block = block;
     this.content = content;
   }
 
   @Override
   void sendFirstMessage() {
-    channel.sendContent(offerKind, block, content, 0);
+    channel.sendContent(Kind.OFFER, block, content, 0);
   }
 
   @Override
   void retransmit() {
-    channel.sendContent(offerKind, block, content.asSlice(0, 0), 0);
+    channel.sendContent(Kind.OFFER, block, content.asSlice(0, 0), 0);
   }
 
   @Override
@@ -47,8 +45,7 @@ final class RemoteWrite extends RemoteTransfer<BlockRef> {
       // Requests run up to one window ahead of the chunks that the worker has written.
       long windowBytes = (long) Download.MAX_WINDOW_CHUNKS * TransferChannel.CHUNK_BYTES;
       recordProgress(message.getOffset() + TransferChannel.CHUNK_BYTES - windowBytes);
-    } else if (message.getKind() == Kind.STORED
-        || (message.getKind() == Kind.RECEIVED && offerKind == Kind.PUSH)) {
+    } else if (message.getKind() == Kind.STORED) {
       isAcknowledged = true;
       listener.handleSuccess(this, block);
     }

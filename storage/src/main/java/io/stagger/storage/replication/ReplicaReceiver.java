@@ -9,11 +9,8 @@ import io.stagger.transport.runtime.EventLoop;
 import io.stagger.transport.runtime.TaskPool;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 
 /** Stores the blocks that peers offer, and acknowledges each one once it is synced. */
 final class ReplicaReceiver {
@@ -47,29 +44,17 @@ final class ReplicaReceiver {
       return;
     }
     BlockRef block = offer.getBlock();
-    boolean isPush = offer.getKind() == Kind.PUSH;
-    // A push and a write of one block share a transfer. A repeated write must not depend on the
-    // sender of the first.
-    Optional<IncomingBlock> sharedTransfer =
-        transfers.values().stream()
-            .filter(other -> other.isPush != isPush && other.block.equals(block))
-            .findFirst();
     BlockRef storedBlock = blocks.findBlock(block.getId());
     if (storedBlock != null && storedBlock.equals(block)) {
       channel.sendSignal(Kind.STORED);
     } else if (storedBlock != null) {
       channel.sendAbort(CONFLICT_REASON);
-    } else if (sharedTransfer.isPresent() && isPush) {
-      sharedTransfer.get().isUrgent = true;
-      channel.sendAbort("The worker is already receiving the block");
-    } else if (sharedTransfer.isPresent()) {
-      sharedTransfer.get().waitingChannels.add(channel);
     } else if (block.getLength() < 0 || block.getLength() > BlockClient.MAX_BLOCK_BYTES) {
       channel.sendAbort("Invalid block length " + block.getLength());
     } else if (transfers.size() >= MAX_TRANSFER_COUNT) {
       channel.sendAbort("The worker is already receiving " + transfers.size() + " blocks");
     } else {
-      var transfer = new IncomingBlock(channel, block, isPush);
+      var transfer = new IncomingBlock(channel, block);
       transfers.put(channel, transfer);
       ticker.ensureRunning();
       if (!transfer.download.addChunk(0, firstChunk)) {
@@ -89,13 +74,11 @@ final class ReplicaReceiver {
     IncomingBlock transfer = transfers.remove(channel);
     if (transfer != null) {
       transfer.download.abortDownload();
-      transfer.waitingChannels.remove(channel);
-      // The writes that shared an aborted push continue with their own transfers.
-      StorageMessage offer =
-          StorageMessage.newBuilder().setKind(Kind.OFFER).setBlock(transfer.block).build();
-      transfer.waitingChannels.forEach(
-          waiting -> handleOffer(waiting, offer, ByteBuffer.allocate(0)));
     }
+  }
+
+  private int getInFlightChunks() {
+    return Math.max(1, SHARED_IN_FLIGHT_CHUNKS / Math.max(1, transfers.size()));
   }
 
   private int getWindowChunks() {
@@ -117,48 +100,27 @@ final class ReplicaReceiver {
 
   private final class IncomingBlock {
     final TransferChannel channel;
-    final BlockRef block;
-    final boolean isPush;
     final Download<BlockRef> download;
-
-    /** The transfers that get the outcome, including this one. */
-    final Set<TransferChannel> waitingChannels = new LinkedHashSet<>();
-
-    boolean isUrgent;
     int idleTicks;
 
-    IncomingBlock(TransferChannel channel, BlockRef block, boolean isPush) {
+    IncomingBlock(TransferChannel channel, BlockRef block) {
       this.channel = channel;
-      this.block = block;
-      this.isPush = isPush;
-      isUrgent = isPush;
-      waitingChannels.add(channel);
       download =
           new Download<>(
               ioPool,
               channel,
               block,
-              isPush
-                  ? new PageCacheSink(
-                      blocks, blocks.createFile(block), () -> channel.sendSignal(Kind.RECEIVED))
-                  : new FileSink(blocks, block),
+              new FileSink(blocks, block),
               ReplicaReceiver.this::getWindowChunks,
-              this::getInFlightChunks,
+              ReplicaReceiver.this::getInFlightChunks,
               _ -> {
                 transfers.remove(channel, this);
-                waitingChannels.forEach(waiting -> waiting.sendSignal(Kind.STORED));
+                channel.sendSignal(Kind.STORED);
               },
               cause -> {
                 transfers.remove(channel, this);
-                waitingChannels.forEach(waiting -> waiting.sendAbort(cause.toString()));
+                channel.sendAbort(cause.toString());
               });
-    }
-
-    private int getInFlightChunks() {
-      if (isUrgent) {
-        return Download.MAX_WINDOW_CHUNKS;
-      }
-      return Math.max(1, SHARED_IN_FLIGHT_CHUNKS / Math.max(1, transfers.size()));
     }
   }
 }

@@ -77,16 +77,6 @@ public final class ReplicatedBlockStore implements BlockStore {
   }
 
   @Override
-  public boolean isReadable(BlockId id) {
-    return blocks.isReadable(id);
-  }
-
-  @Override
-  public Cancellable pushBlock(BlockId id, MemorySegment content, WorkerInfo target) {
-    return client.pushBlock(id, content, target);
-  }
-
-  @Override
   public void deleteBlock(BlockId id) {
     blocks.deleteBlock(id);
   }
@@ -130,7 +120,7 @@ public final class ReplicatedBlockStore implements BlockStore {
             remoteRead.cancel();
           }
         };
-    if (isReadable(id)) {
+    if (hasBlock(id)) {
       blocks.readBlock(id, read::deliverContent, _ -> read.startRemoteRead());
     } else {
       read.startRemoteRead();
@@ -173,13 +163,13 @@ public final class ReplicatedBlockStore implements BlockStore {
       return;
     }
     switch (message.getKind()) {
-      case OFFER, PUSH -> replicaReceiver.handleOffer(channel, message, payload);
+      case OFFER -> replicaReceiver.handleOffer(channel, message, payload);
       case CHUNK -> replicaReceiver.handleChunk(channel, message.getOffset(), payload);
       case ABORT -> replicaReceiver.abortTransfer(channel);
       case FETCH ->
           chunkServer.handleFetch(channel, message.getBlock().getId(), message.getOffset());
       case PING -> channel.sendSignal(StorageMessage.Kind.PONG);
-      case STORED, RECEIVED, PONG, KIND_UNSPECIFIED, UNRECOGNIZED -> {}
+      case STORED, PONG, KIND_UNSPECIFIED, UNRECOGNIZED -> {}
     }
   }
 }

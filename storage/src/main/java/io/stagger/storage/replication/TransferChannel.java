@@ -29,7 +29,7 @@ record TransferChannel(Network network, Peer peer, long transferId, boolean isCl
         ByteBuffer.allocate(0));
   }
 
-  /** Sends a CHUNK, OFFER or PUSH with the chunk of {@code content} at {@code offset}, if any. */
+  /** Sends a CHUNK or OFFER with the chunk of {@code content} at {@code offset}, if any. */
   void sendContent(Kind kind, BlockRef block, MemorySegment content, long offset) {
     if (offset < 0 || offset > content.byteSize()) {
       return;

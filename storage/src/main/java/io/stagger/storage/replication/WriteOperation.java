@@ -10,7 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Computes a block's checksum and then stores the block in {@code copyCount} failure domains. */
+/** Computes a block's checksum and then stores the block in two failure domains. */
 final class WriteOperation extends HedgedOperation<BlockRef> {
   /** Creates the write of one copy. */
   interface TransferFactory {
@@ -35,10 +35,9 @@ final class WriteOperation extends HedgedOperation<BlockRef> {
       BlockId id,
       MemorySegment content,
       List<WorkerInfo> candidates,
-      int copyCount,
       Consumer<BlockRef> onWritten,
       Consumer<Throwable> onFailure) {
-    super(queue, candidates, copyCount, onFailure);
+    super(queue, candidates, BlockClient.DURABLE_COPY_COUNT, onFailure);
     this.ioPool = ioPool;
     this.transferFactory = transferFactory;
     this.id = id;

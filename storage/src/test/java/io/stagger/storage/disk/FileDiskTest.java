@@ -20,7 +20,7 @@ class FileDiskTest {
     MemorySegment content = MemorySegment.ofArray(new Random(1).ints(3 << 18).toArray());
     try (FileDisk disk = FileDisk.open(directory.resolve("a/b"))) {
       disk.writeFile("file", 0, List.of(content.asSlice(0, 5), content.asSlice(5, 4091)));
-      disk.writeFileBuffered("file", 4096, List.of(content.asSlice(4096, 4096)));
+      disk.writeFile("file", 4096, List.of(content.asSlice(4096, 4096)));
       disk.writeFile("file", 8192, List.of(content.asSlice(8192)));
       disk.syncFile("file");
       disk.syncDirectory();

@@ -121,12 +121,6 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public void writeFileBuffered(String name, long position, List<MemorySegment> parts)
-      throws IOException {
-    writeFile(name, position, parts);
-  }
-
-  @Override
   public void readFile(String name, long position, MemorySegment target) throws IOException {
     byte[] content = getInode(name).content;
     if (position + target.byteSize() > content.length) {

@@ -297,9 +297,7 @@ final class RoundDriver<M>
     state = next;
     hasExactTotal = false;
     hasReportedLoad = false;
-    if (next.getPhase() != Phase.INITIALIZATION) {
-      context.getIterationStart().complete(null);
-    }
+
     router.startRound(next.avoidedWorkers());
     allReduce.startRound(next.round(), allowsSpeculation());
     snapshots.startRound(next.round());

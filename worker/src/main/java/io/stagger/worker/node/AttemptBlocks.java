@@ -118,11 +118,6 @@ final class AttemptBlocks implements StageBlocks {
   }
 
   @Override
-  public void pushBlock(BlockId id, MemorySegment content, int member) {
-    loop.startOperation().setStep(store.pushBlock(id, content, members.get(member)));
-  }
-
-  @Override
   public Cancellable read(BlockRef block, Consumer<MemorySegment> onContent) {
     AttemptLoop.Operation operation = loop.startOperation();
     tryRead(operation, block, listLiveWorkers(Arrays.stream(listHolderMembers(block))), onContent);
@@ -135,7 +130,7 @@ final class AttemptBlocks implements StageBlocks {
       List<WorkerInfo> holders,
       Consumer<MemorySegment> onContent) {
     BlockId id = block.getId();
-    if (holders.isEmpty() && !store.isReadable(id)) {
+    if (holders.isEmpty() && !store.hasBlock(id)) {
       locateAndRead(operation, block, onContent);
       return;
     }
@@ -145,7 +140,7 @@ final class AttemptBlocks implements StageBlocks {
             holders,
             content -> {
               waitReason = "";
-              activity.recordBlockTransfer(store.isReadable(id) ? 0 : content.byteSize());
+              activity.recordBlockTransfer(store.hasBlock(id) ? 0 : content.byteSize());
               operation.complete(onContent, content);
             },
             cause ->
@@ -177,7 +172,7 @@ final class AttemptBlocks implements StageBlocks {
 
   @Override
   public boolean isLocal(BlockId id) {
-    return store.isReadable(id);
+    return store.hasBlock(id);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.stagger.worker.node;
 
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.stage.Placement;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,13 +11,14 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Scatters a member's second copies over other failure domains. Consecutive copies, and the copies
- * of one machine's workers, go to different domains: replication then uses many links at once, and
- * the load of a slow or lost machine is shared by many.
+ * Scatters a member's second copies over other failure domains, near and far in the order of their
+ * names, so that the load of a slow or lost machine or rack is shared by many. Copies go in pairs
+ * to opposite directions, so a member holds the copies of the members that hold its own, and needs
+ * half as many connections.
  */
 final class ReplicaChooser {
-  /** The distance, in domains, between the first copies of two neighbors in one domain. */
-  private static final int NEIGHBOR_STRIDE = 3;
+  /** Multiples of the golden ratio are spread evenly, however many are taken. */
+  private static final double STRIDE_RATIO = 0.618;
 
   private final List<List<Integer>> domains;
   private final Map<Integer, int[]> candidatesByOwner = new HashMap<>();
@@ -52,16 +54,31 @@ final class ReplicaChooser {
     int otherCount = domains.size() - 1;
     int passCount = domains.stream().mapToInt(List::size).max().orElseThrow();
     IntStream.Builder candidates = IntStream.builder();
+    int pairCount = otherCount / 2;
+    int stride = chooseStride(pairCount);
     for (int pass = 0; pass < passCount; pass++) {
       for (int step = 0; step < otherCount; step++) {
-        int distance = 1 + (step + NEIGHBOR_STRIDE * rank) % otherCount;
-        List<Integer> domain = domains.get((ownerDomain + distance) % domains.size());
+        int pair = step / 2;
+        int direction = step % 2 == 0 ? 1 : -1;
+        int distance = 1 + (pair < pairCount ? (pair + 1) * stride % pairCount : pairCount);
+        List<Integer> domain =
+            domains.get(Math.floorMod(ownerDomain + direction * distance, domains.size()));
         if (pass < domain.size()) {
           // The rank varies too, because the same core can be slow on every machine.
-          candidates.add(domain.get((rank + pass + step) % domain.size()));
+          candidates.add(
+              domain.get(Math.floorMod(rank + direction * (pass + pair), domain.size())));
         }
       }
     }
     return candidates.build().toArray();
+  }
+
+  /** Returns a stride whose multiples visit every residue of {@code modulus}. */
+  private static int chooseStride(int modulus) {
+    return IntStream.iterate((int) (STRIDE_RATIO * modulus), stride -> stride + 1)
+        .filter(
+            stride -> BigInteger.valueOf(stride).gcd(BigInteger.valueOf(modulus)).intValue() == 1)
+        .findFirst()
+        .orElseThrow();
   }
 }

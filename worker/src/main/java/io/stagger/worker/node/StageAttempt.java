@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -259,11 +258,6 @@ final class StageAttempt implements StageContext {
   @Override
   public Map<BlockId, Object> getJobCache() {
     return jobState.cache();
-  }
-
-  @Override
-  public CompletableFuture<Void> getIterationStart() {
-    return jobState.iterationStart();
   }
 
   @Override

@@ -7,11 +7,15 @@ import io.stagger.transport.proto.StageProgress;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.StageInput;
 import io.stagger.worker.input.proto.FileRange;
+import io.stagger.worker.pointimport.proto.ImportedPartition;
 import io.stagger.worker.pointimport.proto.PointImportMessage;
+import io.stagger.worker.runtime.Channel;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.TuningSwitches;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -22,15 +26,23 @@ final class PartitionProducer {
   private static final int PARTITIONS_PER_MEMBER = 16;
   private static final long MAX_PARTITION_BYTES = 48 << 20;
 
-  /** Receives the partitions. The thread that read one continues after {@code onCached}. */
-  interface Listener {
-    void onPartition(RunReader.Partition partition, int owner, Runnable onCached);
+  /**
+   * For each thread. Streaming holds several at once, and frees them only by garbage collection.
+   */
+  private static final int MIN_PARTITIONS_IN_MEMORY = 12;
 
-    void onInputExhausted();
+  /** Receives the partitions. The thread that read one continues after {@code onAccepted}. */
+  interface Listener {
+    void onPartition(RunReader.Partition partition, int owner, Runnable onAccepted);
+
+    /** No run is being read. {@code isExhausted} is true once, when none can follow. */
+    void onIdle(boolean isExhausted);
   }
 
   private final StageContext context;
   private final StageInput input;
+  private final InputListing listing;
+  private final long maxPartitionBytes;
   private final Listener listener;
   private final ReadOptions options;
   private final int memberCount;
@@ -43,9 +55,19 @@ final class PartitionProducer {
   private long producedBytes;
 
   PartitionProducer(
-      StageContext context, StageInput input, InputListing listing, Listener listener) {
+      StageContext context,
+      Channel<PointImportMessage> channel,
+      StageInput input,
+      InputListing listing,
+      Listener listener) {
     this.context = context;
     this.input = input;
+    this.listing = listing;
+    long memoryBytes =
+        context.getAssignment().getMembers(context.getMemberIndex()).getMemoryBytes();
+    maxPartitionBytes =
+        Math.min(
+            MAX_PARTITION_BYTES, memoryBytes / context.getThreadCount() / MIN_PARTITIONS_IN_MEMORY);
     this.listener = listener;
     options = listing.getReadOptions(0);
     memberCount = context.getAssignment().getMembersCount();
@@ -66,7 +88,7 @@ final class PartitionProducer {
     List<List<FileRange>> runs = new ArrayList<>();
     listing.listRuns(member, runCount).forEach(run -> addContiguousRuns(run, runs));
     initialRunCount = runs.size();
-    unreadRuns = new UnreadRuns(context, listing, runs);
+    unreadRuns = new UnreadRuns(context, channel, listing, runs);
     List<String> names = listing.listFileNames();
     // The row groups of a few files fall to few members, whatever their byte ranges are.
     owners =
@@ -105,11 +127,10 @@ final class PartitionProducer {
         break;
       }
       activeRunCount++;
-      resolveSplits(run, new ArrayList<>());
+      openReader(run, new ArrayList<>(), this::readNextPartition);
     }
-    if (activeRunCount == 0 && unreadRuns.isExhausted()) {
-      context.reportProgress(StageProgress.newBuilder().setFraction(1).build());
-      listener.onInputExhausted();
+    if (activeRunCount == 0) {
+      listener.onIdle(unreadRuns.isExhausted());
     }
   }
 
@@ -118,25 +139,40 @@ final class PartitionProducer {
     startRuns();
   }
 
-  private void resolveSplits(List<FileRange> run, List<FileSplit> splits) {
+  boolean canRead(ImportedPartition partition) {
+    return partition.getRunList().stream()
+        .allMatch(range -> listing.canRead(context.getMemberIndex(), range));
+  }
+
+  /** Reads a partition of another worker again, and checks that its block is unchanged. */
+  void rereadPartition(ImportedPartition partition, Consumer<MemorySegment> onContent) {
+    openReader(
+        partition.getRunList(),
+        new ArrayList<>(),
+        reader ->
+            context.compute("read points", () -> reader.rereadPartition(partition), onContent));
+  }
+
+  private void openReader(
+      List<FileRange> run, List<FileSplit> splits, Consumer<RunReader> onOpened) {
     if (splits.size() == run.size()) {
-      RunReader reader = new RunReader(run.getFirst(), splits, options);
+      RunReader reader = new RunReader(run, splits, options);
       context.closeAfterAttempt(reader);
-      readNextPartition(reader);
+      onOpened.accept(reader);
       return;
     }
     input.resolveRange(
         run.get(splits.size()),
         split -> {
           splits.add(split.fileSplit());
-          resolveSplits(run, splits);
+          openReader(run, splits, onOpened);
         });
   }
 
   private void readNextPartition(RunReader reader) {
     // Growth keeps the partition count low when a file expands far more than estimated.
     long grownBytes = producedBytes * 2 / PARTITIONS_PER_MEMBER / memberCount;
-    long maxBytes = Math.min(MAX_PARTITION_BYTES, Math.max(initialPartitionBytes, grownBytes));
+    long maxBytes = Math.min(maxPartitionBytes, Math.max(initialPartitionBytes, grownBytes));
     context.compute(
         "read points",
         () -> reader.readPartition(maxBytes),

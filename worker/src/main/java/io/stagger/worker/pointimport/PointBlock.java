@@ -3,6 +3,7 @@ package io.stagger.worker.pointimport;
 import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.VertexIds;
 import io.stagger.api.points.ValueType;
+import io.stagger.storage.disk.Disk;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -43,12 +44,12 @@ public final class PointBlock {
 
   /**
    * Returns a block whose values the caller fills. It is in native memory, which the garbage
-   * collector frees but never copies.
+   * collector frees but never copies, and aligned so that the disk reads it in place.
    */
   static PointBlock allocateBlock(ValueType type, long valueCount, ByteBuffer encodedIds) {
     long valueBytes = valueCount * type.getByteSize();
     MemorySegment content =
-        Arena.ofAuto().allocate(HEADER_BYTES + valueBytes + encodedIds.remaining(), HEADER_BYTES);
+        Arena.ofAuto().allocate(HEADER_BYTES + valueBytes + encodedIds.remaining(), Disk.ALIGNMENT);
     content
         .asByteBuffer()
         .order(ByteOrder.LITTLE_ENDIAN)

@@ -1,267 +1,303 @@
 package io.stagger.worker.pointimport;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.stagger.api.StaggerException;
-import io.stagger.api.points.ExponentRange;
-import io.stagger.api.points.PointDataset;
-import io.stagger.formats.IdSigns;
-import io.stagger.formats.point.PointSchema;
 import io.stagger.transport.proto.BlockId;
-import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.worker.input.InputListing;
-import io.stagger.worker.input.MemberTree;
 import io.stagger.worker.input.StageInput;
+import io.stagger.worker.input.proto.InputMessage;
 import io.stagger.worker.pointimport.proto.ImportedPartition;
 import io.stagger.worker.pointimport.proto.PartitionReport;
 import io.stagger.worker.pointimport.proto.PointImportMessage;
-import io.stagger.worker.stage.Stage;
+import io.stagger.worker.runtime.Channel;
+import io.stagger.worker.runtime.RuntimeStage;
+import io.stagger.worker.runtime.proto.Envelope;
+import io.stagger.worker.stage.Placement;
+import io.stagger.worker.stage.SpanningTree;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.TreeReduction;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Imports points as partitions of consecutive rows.
  *
- * <p>Each member reads its share of the input and gives each partition to its owner, which is
- * usually itself. Reports go up the {@link MemberTree} twice: when the partitions are cached, for
- * the layout commit, and when they are durable, for the final commit. The root numbers the rows, so
- * no format needs a pass that counts them.
+ * <p>Each worker reads its share of the input and gives each partition to its owner, which is
+ * usually itself. Reports go up a tree twice: when the partitions are cached, for the layout
+ * commit, and when they are durable, for the final commit. The root numbers the rows, so no format
+ * needs a pass that counts them. After the layout commit the stage outlives lost workers, and the
+ * second report is repeated for each placement.
  */
-public final class PointImportStage implements Stage {
+public final class PointImportStage extends RuntimeStage {
   private static final long LAYOUT_SEQUENCE = 1;
   private static final long FINAL_SEQUENCE = 2;
 
-  /**
-   * Reading or initialization that takes longer, as reading text does, overlaps with replication.
-   */
-  private static final Duration MAX_REPLICATION_DELAY = Duration.ofSeconds(5);
+  /** A rejection normally comes with a placement change, after which the commit is repeated. */
+  private static final Duration PLACEMENT_CHANGE_TIMEOUT = Duration.ofSeconds(2);
 
-  private final StageContext context;
   private final InputSpec spec;
   private final StageInput input;
-  private final int member;
-  private final MemberTree tree;
+  private final int localWorker;
+  private final SpanningTree tree;
+  private final Channel<PointImportMessage> channel;
   private final int[] partitionCountsByOwner;
-
-  /** The partitions that this member has read. A durable one has its final block reference. */
-  private final Map<BlockId, ImportedPartition> partitions = new LinkedHashMap<>();
-
   private final ReplicationQueue replication;
+  private final PartitionRecovery recovery;
   private final TreeReduction<PartitionReport> cachedReports;
-  private final TreeReduction<PartitionReport> durableReports;
-
-  /** A neighbor sends one message before this member has the listing, at most. */
-  private final Map<Integer, PointImportMessage> earlyNeighborMessages = new LinkedHashMap<>();
-
+  private TreeReduction<PartitionReport> durableReports;
+  private final List<ImportedPartition> readPartitions = new ArrayList<>();
+  private final Map<BlockId, Runnable> pausedReadsByBlock = new HashMap<>();
   private @Nullable PartitionProducer producer;
   private List<String> fileNames = List.of();
-
-  private int durableCount;
+  private int undeliveredDescriptionCount;
+  private boolean isReady;
   private boolean isInputExhausted;
+  private boolean isLayoutCommitted;
+  private boolean hasReportedDurability;
 
   public PointImportStage(StageContext context) {
-    this.context = context;
+    super(context);
     spec = context.getAssignment().getSpec().getInput();
     input =
         new StageInput(
             context,
             List.of(spec),
-            message -> PointImportMessage.newBuilder().setInput(message).build());
-    member = context.getMemberIndex();
-    tree = new MemberTree(context.getGroups());
-    partitionCountsByOwner = new int[context.getAssignment().getMembersCount()];
-    replication = new ReplicationQueue(context);
-    cachedReports =
-        createReduction(CommitKind.COMMIT_KIND_LAYOUT, PointImportMessage.Builder::setCached);
-    durableReports =
-        createReduction(CommitKind.COMMIT_KIND_FINAL, PointImportMessage.Builder::setDurable);
+            message ->
+                Envelope.newBuilder()
+                    .setChannel(Envelope.Channel.INPUT)
+                    .setBody(message.toByteString())
+                    .build());
+    localWorker = topology.getLocalWorker();
+    tree = new LiveWorkerTree(topology);
+    channel = messenger.getChannel(Envelope.Channel.CONTROL);
+    partitionCountsByOwner = new int[topology.getWorkerCount()];
+    replication =
+        new ReplicationQueue(
+            topology, context.getBlocks(), context.getJobCache(), this::reportIfDurable);
+    recovery = new PartitionRecovery(topology, context.getBlocks(), context, replication);
+    cachedReports = createReduction(PointImportMessage.Builder::setCached, this::commitLayout);
+    durableReports = createReduction(PointImportMessage.Builder::setDurable, this::commitDataset);
   }
 
   private TreeReduction<PartitionReport> createReduction(
-      CommitKind kind,
-      BiFunction<PointImportMessage.Builder, PartitionReport, PointImportMessage.Builder> setter) {
+      BiFunction<PointImportMessage.Builder, PartitionReport, PointImportMessage.Builder> setter,
+      Consumer<PartitionReport> onResult) {
     return new TreeReduction<>(
         tree,
-        member,
+        localWorker,
         (first, second) -> first.toBuilder().mergeFrom(second).build(),
         (report, parent) ->
-            context.send(parent, setter.apply(PointImportMessage.newBuilder(), report).build()),
-        report -> commitReport(kind, report));
+            channel.send(parent, setter.apply(PointImportMessage.newBuilder(), report).build()),
+        onResult);
   }
 
   @Override
   public void start() {
     input.start(
         listing -> PointLayout.estimateResources(listing.estimatePointBytes(), 0),
-        listing -> {
-          fileNames = listing.listFileNames();
-          boolean iterates = !context.getAssignment().getSpec().getAlgorithm().isEmpty();
-          replication.scheduleStart(iterates ? MAX_REPLICATION_DELAY : Duration.ZERO);
-          var created = new PartitionProducer(context, input, listing, new ProducerListener());
-          producer = created;
-          created.startRuns();
-          earlyNeighborMessages.forEach(created::onNeighborMessage);
-        });
+        this::startReading);
+    messenger.setReceiver(Envelope.Channel.INPUT, InputMessage.parser(), input::onMessage);
   }
 
-  @Override
-  public void onMessage(int sender, byte[] header, ByteBuffer payload)
-      throws InvalidProtocolBufferException {
-    PointImportMessage message = PointImportMessage.parseFrom(header);
+  private void startReading(InputListing listing) {
+    fileNames = listing.listFileNames();
+    replication.expectBytes(
+        listing.estimatePointBytes() / topology.countThreads() * executor.getThreadCount());
+    if (context.getAssignment().getSpec().getAlgorithm().isEmpty()) {
+      replication.startStreaming();
+    }
+    producer = new PartitionProducer(context, channel, input, listing, new ProducerListener());
+    producer.startRuns();
+    messenger.setReceiver(
+        Envelope.Channel.CONTROL, PointImportMessage.parser(), this::handleMessage);
+  }
+
+  private void handleMessage(int sender, PointImportMessage message, ByteBuffer payload) {
     switch (message.getKindCase()) {
-      case INPUT -> input.onMessage(sender, message.getInput(), payload);
-      case STORE_PARTITION ->
-          storePartition(sender, message.getStorePartition(), MemorySegment.ofBuffer(payload));
-      case PARTITION_STORED -> onPartitionStored(message.getPartitionStored());
-      case CACHED -> cachedReports.addValue(LAYOUT_SEQUENCE, message.getCached());
-      case DURABLE -> durableReports.addValue(FINAL_SEQUENCE, message.getDurable());
-      case LAYOUT_COMMITTED -> onLayoutCommitted();
-      case DRAINED, UNREAD_RUN -> {
-        if (producer == null) {
-          earlyNeighborMessages.put(sender, message);
-        } else {
-          producer.onNeighborMessage(sender, message);
+      case STORE_PARTITION -> {
+        BlockId id = message.getStorePartition().getBlock().getId();
+        replication.addPartition(
+            message.getStorePartition(),
+            MemorySegment.ofBuffer(payload),
+            () ->
+                channel.send(
+                    sender, PointImportMessage.newBuilder().setPartitionAccepted(id).build()));
+      }
+      case PARTITION_ACCEPTED ->
+          Objects.requireNonNull(pausedReadsByBlock.remove(message.getPartitionAccepted())).run();
+      case EXPECT_REPLICA -> {
+        int owner = context.getBlocks().listHolderMembers(message.getExpectReplica().getBlock())[0];
+        recovery.addPartition(owner, message.getExpectReplica());
+        if (isReady) {
+          announceReadiness(owner);
         }
       }
-      case KIND_NOT_SET -> throw new InvalidProtocolBufferException("the message has no kind");
+      case READY -> replication.markWorkerReady(sender);
+      case CACHED -> cachedReports.addValue(LAYOUT_SEQUENCE, message.getCached());
+      case DURABLE -> {
+        if (message.getDurable().getEpoch() == getEpoch()) {
+          durableReports.addValue(FINAL_SEQUENCE, message.getDurable());
+        }
+      }
+      case LAYOUT_COMMITTED -> broadcastLayoutCommit();
+      case DRAINED, UNREAD_RUN ->
+          Objects.requireNonNull(producer).onNeighborMessage(sender, message);
+      case KIND_NOT_SET -> throw new IllegalStateException("the message has no kind");
     }
+  }
+
+  /** The leader changes the placement only after the layout commit, whose broadcast may be lost. */
+  @Override
+  protected void onWorkersLost(Placement previous, Placement current) {
+    durableReports = createReduction(PointImportMessage.Builder::setDurable, this::commitDataset);
+    hasReportedDurability = false;
+    replication.replaceLostCopies();
+    recovery.recoverPartitionsOfLostOwners(Objects.requireNonNull(producer));
+    onLayoutCommitted();
   }
 
   private final class ProducerListener implements PartitionProducer.Listener {
     @Override
-    public void onPartition(RunReader.Partition partition, int owner, Runnable onCached) {
+    public void onPartition(RunReader.Partition read, int owner, Runnable onAccepted) {
       // Readers that serve one owner start at different ordinals, which scatters its replicas.
       int ordinal =
-          Math.floorMod(member - owner, partitionCountsByOwner.length)
+          Math.floorMod(localWorker - owner, partitionCountsByOwner.length)
               + partitionCountsByOwner[owner]++;
-      int replica = context.getBlocks().chooseReplicaMember(owner, ordinal);
-      BlockRef intended =
-          BlockRef.newBuilder()
-              .setId(context.getBlocks().createBlockId(LAYOUT_SEQUENCE))
-              .setLength(partition.block().byteSize())
-              .addHolders(context.getAssignment().getMembers(owner).getIncarnation())
-              .addHolders(context.getAssignment().getMembers(replica).getIncarnation())
-              .build();
-      partitions.put(
-          intended.getId(), partition.description().toBuilder().setBlock(intended).build());
-      if (owner == member) {
-        storePartition(member, intended, partition.block());
-        onCached.run();
+      int holder = context.getBlocks().chooseReplicaMember(owner, ordinal);
+      ImportedPartition.Builder builder = read.description().toBuilder();
+      builder
+          .getBlockBuilder()
+          .setId(context.getBlocks().createBlockId(LAYOUT_SEQUENCE))
+          .addHolders(topology.getWorker(owner).getIncarnation())
+          .addHolders(topology.getWorker(holder).getIncarnation());
+      ImportedPartition partition = builder.build();
+      readPartitions.add(partition);
+      undeliveredDescriptionCount++;
+      channel.send(
+          holder,
+          PointImportMessage.newBuilder().setExpectReplica(partition).build(),
+          ByteBuffer.allocate(0),
+          () -> {
+            undeliveredDescriptionCount--;
+            reportIfCached();
+          });
+      if (owner == localWorker) {
+        replication.addPartition(partition, read.block(), onAccepted);
       } else {
-        PointImportMessage message =
-            PointImportMessage.newBuilder().setStorePartition(intended).build();
-        context.send(owner, message, partition.block().asByteBuffer(), onCached);
+        pausedReadsByBlock.put(partition.getBlock().getId(), onAccepted);
+        channel.send(
+            owner,
+            PointImportMessage.newBuilder().setStorePartition(partition).build(),
+            read.block().asByteBuffer());
       }
     }
 
     @Override
-    public void onInputExhausted() {
-      isInputExhausted = true;
-      cachedReports.addValue(LAYOUT_SEQUENCE, createOwnReport());
-      reportIfDurable();
+    public void onIdle(boolean isExhausted) {
+      if (!isReady) {
+        isReady = true;
+        recovery.listOwners().forEach(PointImportStage.this::announceReadiness);
+        replication.markWorkerReady(localWorker);
+      }
+      isInputExhausted = isExhausted;
+      reportIfCached();
     }
   }
 
-  private void storePartition(int reader, BlockRef intended, MemorySegment block) {
-    context.getJobCache().put(intended.getId(), block);
-    replication.addBlock(
-        intended,
-        block,
-        durable ->
-            context.send(
-                reader, PointImportMessage.newBuilder().setPartitionStored(durable).build()));
+  private void announceReadiness(int owner) {
+    channel.send(owner, PointImportMessage.newBuilder().setReady(true).build());
   }
 
+  private void broadcastLayoutCommit() {
+    for (int child : tree.listChildren(localWorker)) {
+      channel.send(child, PointImportMessage.newBuilder().setLayoutCommitted(true).build());
+    }
+    onLayoutCommitted();
+  }
+
+  /** No further partition can arrive, other than by recovery. */
   private void onLayoutCommitted() {
-    for (int child : tree.listChildren(member)) {
-      context.send(child, PointImportMessage.newBuilder().setLayoutCommitted(true).build());
-    }
-    replication.scheduleStart(MAX_REPLICATION_DELAY);
-  }
-
-  private void onPartitionStored(BlockRef durable) {
-    partitions.computeIfPresent(
-        durable.getId(), (_, partition) -> partition.toBuilder().setBlock(durable).build());
-    durableCount++;
+    isLayoutCommitted = true;
+    replication.markAllWorkersReady();
     reportIfDurable();
   }
 
-  private void reportIfDurable() {
-    if (isInputExhausted && durableCount == partitions.size()) {
-      durableReports.addValue(FINAL_SEQUENCE, createOwnReport());
+  private void reportIfCached() {
+    if (isInputExhausted && undeliveredDescriptionCount == 0) {
+      cachedReports.addValue(LAYOUT_SEQUENCE, createReport(readPartitions));
     }
   }
 
-  private PartitionReport createOwnReport() {
-    return PartitionReport.newBuilder().addAllPartitions(partitions.values()).build();
+  private void reportIfDurable() {
+    if (isLayoutCommitted
+        && !hasReportedDurability
+        && recovery.isComplete()
+        && replication.isDurable()) {
+      hasReportedDurability = true;
+      durableReports.addValue(FINAL_SEQUENCE, createReport(replication.listDurablePartitions()));
+    }
   }
 
-  private void commitReport(CommitKind kind, PartitionReport report) {
-    boolean isFinal = kind == CommitKind.COMMIT_KIND_FINAL;
-    // Iteration occupies the compute threads by the time of the final commit.
-    context.runBlocking(
-        () -> createManifest(report, isFinal ? FINAL_SEQUENCE : LAYOUT_SEQUENCE),
+  private PartitionReport createReport(Collection<ImportedPartition> partitions) {
+    return PartitionReport.newBuilder().addAllPartitions(partitions).setEpoch(getEpoch()).build();
+  }
+
+  private int getEpoch() {
+    return topology.getPlacement().getEpoch();
+  }
+
+  private void commitLayout(PartitionReport report) {
+    createManifest(
+        report,
+        LAYOUT_SEQUENCE,
         manifest ->
             context.commit(
-                kind,
+                CommitKind.COMMIT_KIND_LAYOUT,
+                manifest.toBuilder().setToleratesLostWorkers(true).build(),
+                _ -> broadcastLayoutCommit()));
+  }
+
+  private void commitDataset(PartitionReport report) {
+    Runnable restartIfStillAtEpoch =
+        () -> {
+          if (report.getEpoch() == getEpoch()) {
+            context.restartStage("a block of the point dataset has lost its holders");
+          }
+        };
+    createManifest(
+        report,
+        FINAL_SEQUENCE,
+        manifest ->
+            context.commit(
+                CommitKind.COMMIT_KIND_FINAL,
                 manifest,
                 isCommitted -> {
-                  if (!isFinal) {
-                    onLayoutCommitted();
-                  } else if (!isCommitted) {
-                    context.restartStage("a block of the point dataset has lost a holder");
+                  if (!isCommitted) {
+                    context
+                        .getEventLoop()
+                        .schedule(PLACEMENT_CHANGE_TIMEOUT, restartIfStillAtEpoch);
                   }
                 }));
   }
 
-  private static PointSchema getSchema(ImportedPartition partition) {
-    return new PointSchema(
-        partition.getDimensionCount(), partition.getNameSetHash(), partition.getNameOrderHash());
-  }
-
-  private Manifest createManifest(PartitionReport report, long sequence) {
-    List<ImportedPartition> ordered = new ArrayList<>(report.getPartitionsList());
-    if (ordered.isEmpty()) {
-      throw StaggerException.invalidInput(
-          "the input %s is empty: it has no points".formatted(spec.getLocation()));
+  private void createManifest(PartitionReport report, long sequence, Consumer<Manifest> onCreated) {
+    if (isLayoutCommitted && report.getPartitionsCount() == 0) {
+      context.restartStage("every partition has lost its holders");
+      return;
     }
-    ordered.sort(
-        Comparator.comparing(ImportedPartition::getRunStart, InputListing.RANGE_ORDER)
-            .thenComparingInt(ImportedPartition::getOrdinal));
-    ImportedPartition first = ordered.getFirst();
-    ExponentRange range = ExponentRange.EMPTY;
-    long pointCount = 0;
-    IdSigns idSigns = IdSigns.NONE;
-    for (ImportedPartition partition : ordered) {
-      getSchema(partition)
-          .checkCompatible(
-              fileNames.get(partition.getFileIndex()),
-              getSchema(first),
-              fileNames.get(first.getFileIndex()));
-      range =
-          range.union(new ExponentRange(partition.getMinExponent(), partition.getMaxExponent()));
-      pointCount += partition.getRowCount();
-      idSigns = idSigns.merge(IdSigns.valueOf(partition.getIdSigns()));
-    }
-    return PointLayout.createManifest(
-            new PointDataset(pointCount, first.getDimensionCount(), range),
-            idSigns,
-            ordered.stream().map(ImportedPartition::getRowCount).toList(),
-            ordered.stream().map(ImportedPartition::getBlock).toList())
-        .toBuilder()
-        .setSequence(sequence)
-        .build();
+    LayoutAssembler assembler = new LayoutAssembler(spec.getLocation(), fileNames);
+    // Iteration occupies the compute threads by the time of the final commit.
+    executor.runBlocking(() -> assembler.createManifest(report, sequence), onCreated);
   }
 }

@@ -91,21 +91,27 @@ public final class PointLayout {
                 .putMetrics("dimensionCount", dataset.dimensionCount()))
         .setEstimate(
             estimateResources(
-                dataset.pointCount() * dataset.dimensionCount() * Float.BYTES,
-                dataset.pointCount()))
+                blocks.stream().mapToLong(BlockRef::getLength).sum(), dataset.pointCount()))
         .build();
   }
 
   /**
-   * An algorithm may use half as much memory again for its state, and each block has two copies.
-   * {@code pointCount} is 0 until it is known.
+   * Points can stream from their blocks, so only the state of each must fit in memory. At full
+   * speed an algorithm may use half as much memory again as the points. {@code pointCount} is 0
+   * until it is known.
    */
   static ResourceEstimate estimateResources(long pointBytes, long pointCount) {
     return ResourceEstimate.newBuilder()
-        .setMemoryBytes(
+        .setMemoryBytes(pointCount * MIN_STATE_BYTES_PER_POINT)
+        .setPreferredMemoryBytes(
             pointBytes + Math.max(pointBytes / 2, pointCount * MIN_STATE_BYTES_PER_POINT))
         .setDiskBytes(pointBytes * 2)
         .build();
+  }
+
+  /** Returns the most bytes of points that leave room for an algorithm's state. */
+  static long computeMaxPointBytes(long memoryBytes) {
+    return memoryBytes / 3 * 2;
   }
 
   public PointDataset getDataset() {

@@ -10,6 +10,9 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.point.PointReader;
 import io.stagger.formats.point.PointSchema;
+import io.stagger.storage.local.BlockFormat;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.pointimport.proto.ImportedPartition;
 import java.lang.foreign.MemorySegment;
@@ -21,12 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a run, which is a sequence of splits with consecutive rows, as partitions. */
 final class RunReader implements AutoCloseable {
-  /** A partition whose description has no block reference yet. */
+  /** A partition whose description has no block id and no holders yet. */
   record Partition(ImportedPartition description, MemorySegment block) {}
 
   private record Rows(int rowCount, MemorySegment block) {}
 
-  private final FileRange firstRange;
+  private final List<FileRange> run;
   private final List<FileSplit> splits;
   private final ReadOptions options;
   private final float[] batch = new float[2 * PointDataset.MAX_DIMENSION_COUNT];
@@ -34,7 +37,7 @@ final class RunReader implements AutoCloseable {
   private int nextSplit;
   private int firstSplitWithRows;
   private PointSchema schema = PointSchema.EMPTY;
-  private int partitionCount;
+  private long nextRunRow;
 
   /** The rows of {@link #batch} that are in no partition yet. */
   private int batchRowCount;
@@ -48,9 +51,9 @@ final class RunReader implements AutoCloseable {
   private ExponentRange exponentRange = ExponentRange.EMPTY;
   private IdSigns idSigns = IdSigns.NONE;
 
-  /** {@code splits} are of consecutive files, and start at {@code firstRange}. */
-  RunReader(FileRange firstRange, List<FileSplit> splits, ReadOptions options) {
-    this.firstRange = firstRange;
+  /** {@code splits} are the ranges of {@code run}, which are of consecutive files. */
+  RunReader(List<FileRange> run, List<FileSplit> splits, ReadOptions options) {
+    this.run = run;
     this.splits = splits;
     this.options = options;
   }
@@ -79,9 +82,10 @@ final class RunReader implements AutoCloseable {
     remainingRowCount -= rows.rowCount();
     ImportedPartition description =
         ImportedPartition.newBuilder()
-            .setRunStart(firstRange)
-            .setOrdinal(partitionCount++)
-            .setFileIndex(firstRange.getFileIndex() + firstSplitWithRows)
+            .addAllRun(run)
+            .setFirstRunRow(nextRunRow)
+            .setBlock(BlockFormat.describeBlock(BlockId.getDefaultInstance(), rows.block()))
+            .setFileIndex(run.getFirst().getFileIndex() + firstSplitWithRows)
             .setRowCount(rows.rowCount())
             .setDimensionCount(dimensionCount)
             .setNameSetHash(schema.nameSetHash())
@@ -90,7 +94,32 @@ final class RunReader implements AutoCloseable {
             .setMaxExponent(exponentRange.maxExponent())
             .setIdSigns(idSigns.name())
             .build();
+    nextRunRow += rows.rowCount();
     return Optional.of(new Partition(description, rows.block()));
+  }
+
+  /** Reads the block of {@code partition} again, with a new reader of its run. */
+  synchronized MemorySegment rereadPartition(ImportedPartition partition) {
+    while (nextRunRow < partition.getFirstRunRow()
+        && readBatch((int) Math.min(batch.length, partition.getFirstRunRow() - nextRunRow))) {
+      nextRunRow += batchRowCount;
+    }
+    MemorySegment block = MemorySegment.NULL;
+    if (readBatch(1)) {
+      int rowCount = partition.getRowCount();
+      block =
+          (batchIds == null
+                  ? readCountedRows(rowCount)
+                  : readBufferedRows(rowCount, Long.MAX_VALUE))
+              .block();
+    }
+    closeReader();
+    BlockRef expected = partition.getBlock().toBuilder().clearHolders().build();
+    if (!BlockFormat.describeBlock(expected.getId(), block).equals(expected)) {
+      throw StaggerException.invalidInput(
+          splits.get(nextSplit - 1).file().name() + " changed during the import");
+    }
+    return block;
   }
 
   /**

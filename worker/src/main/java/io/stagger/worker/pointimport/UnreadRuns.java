@@ -6,6 +6,7 @@ import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.pointimport.proto.PointImportMessage;
 import io.stagger.worker.pointimport.proto.UnreadSlice;
+import io.stagger.worker.runtime.Channel;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.TuningSwitches;
 import java.util.ArrayDeque;
@@ -44,6 +45,7 @@ final class UnreadRuns {
   private static final int MEMORY_DIVISOR = 3;
 
   private final StageContext context;
+  private final Channel<PointImportMessage> channel;
   private final InputListing listing;
   private final Deque<List<FileRange>> runs;
   private final int initialCount;
@@ -52,8 +54,13 @@ final class UnreadRuns {
   private boolean hasAnnouncedDrain;
   private boolean hasHandedOver;
 
-  UnreadRuns(StageContext context, InputListing listing, List<List<FileRange>> initialRuns) {
+  UnreadRuns(
+      StageContext context,
+      Channel<PointImportMessage> channel,
+      InputListing listing,
+      List<List<FileRange>> initialRuns) {
     this.context = context;
+    this.channel = channel;
     this.listing = listing;
     runs = new ArrayDeque<>(initialRuns);
     initialCount = runs.size();
@@ -65,7 +72,7 @@ final class UnreadRuns {
     if (runs.isEmpty() && !hasAnnouncedDrain) {
       hasAnnouncedDrain = true;
       neighbors.forEach(neighbor ->
-          context.send(neighbor, PointImportMessage.newBuilder().setDrained(true).build()));
+          channel.send(neighbor, PointImportMessage.newBuilder().setDrained(true).build()));
     }
     return runs.pollFirst();
   }
@@ -105,7 +112,7 @@ final class UnreadRuns {
           .ifPresent(member -> {
             gainedBytes[member] += byteCount;
             runs.remove(run);
-            context.send(
+            channel.send(
                 member,
                 PointImportMessage.newBuilder()
                     .setUnreadRun(UnreadSlice.newBuilder().addAllRanges(run))
@@ -129,7 +136,7 @@ final class UnreadRuns {
     return !spec.getAlgorithm().isEmpty()
         && spec.getDatasetName().isEmpty()
         && TuningSwitches.allowsReassignment(spec)
-        && listing.getEstimate().getMemoryBytes() <= memoryBytes / MEMORY_DIVISOR
+        && listing.getEstimate().getPreferredMemoryBytes() <= memoryBytes / MEMORY_DIVISOR
         && !listing.hasUnevenSplits()
         && listing.computeMaxThreadBytes() / listing.getMinSplitBytes() >= MIN_SPLITS_PER_THREAD;
   }

@@ -15,8 +15,9 @@ public interface Stage {
       throws InvalidProtocolBufferException;
 
   /**
-   * Members were lost, and their partitions have new owners. Only ITERATE stages get this call: the
-   * coordinator restarts any other stage that loses a member.
+   * Members were lost, and their partitions have new owners. Only ITERATE stages, and imports whose
+   * layout tolerates it, get this call: the coordinator restarts any other stage that loses a
+   * member.
    */
   default void onPlacementChanged(Placement previous, Placement current) {}
 

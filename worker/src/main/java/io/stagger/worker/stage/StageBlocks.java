@@ -27,16 +27,10 @@ public interface StageBlocks {
   Cancellable write(
       BlockId id, MemorySegment content, int[] preferredMembers, Consumer<BlockRef> onDurable);
 
-  /**
-   * Lets {@code member} read a block as soon as possible. This does not replace the {@link #write}
-   * of the block, but that write sends no content to {@code member} again.
-   */
-  void pushBlock(BlockId id, MemorySegment content, int member);
-
   /** Reads a verified block from the local disk, as a mapping, or else from a current holder. */
   Cancellable read(BlockRef block, Consumer<MemorySegment> onContent);
 
-  /** Returns whether this worker holds a verified copy now, which need not be synced. */
+  /** Returns whether this worker holds a synced copy now. */
   boolean isLocal(BlockId id);
 
   /** Returns the members among the holders that {@code block} names, in the same order. */

@@ -7,7 +7,6 @@ import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.runtime.EventLoop;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
@@ -45,12 +44,6 @@ public interface StageContext extends StageLinks, StageThreads, StageControl {
    * partition here, so iteration starts without reading it back.
    */
   Map<BlockId, Object> getJobCache();
-
-  /**
-   * Returns the future that an exact-round stage completes when its initialization rounds have
-   * ended on this worker. The job's import delays replication until then.
-   */
-  CompletableFuture<Void> getIterationStart();
 
   /** Closes {@code resource} on an I/O thread, once the leader has ended the attempt. */
   void closeAfterAttempt(AutoCloseable resource);

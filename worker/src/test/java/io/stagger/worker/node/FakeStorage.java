@@ -20,11 +20,9 @@ import java.util.random.RandomGenerator;
 final class FakeStorage {
   private record Block(MemorySegment content, List<WorkerInfo> holders) {}
 
-  private record Copy(BlockId id, WorkerInfo worker) {}
-
   private final RandomGenerator random;
   private final Map<BlockId, Block> blocks = new LinkedHashMap<>();
-  private final Map<Copy, MemorySegment> pushedCopies = new HashMap<>();
+
   private final Map<WorkerInfo, SimulatedProcess> processes = new HashMap<>();
 
   FakeStorage(RandomGenerator random) {
@@ -95,10 +93,7 @@ final class FakeStorage {
         Consumer<MemorySegment> onContent,
         Consumer<Throwable> onFailure) {
       return runLater(() -> {
-        MemorySegment pushed = pushedCopies.get(new Copy(id, worker));
-        if (pushed != null) {
-          onContent.accept(pushed);
-        } else if (listHolders(id).stream().anyMatch(holder -> isResponsive(holder))) {
+        if (listHolders(id).stream().anyMatch(holder -> isResponsive(holder))) {
           onContent.accept(getContent(id));
         } else {
           onFailure.accept(new IllegalStateException("no holder answers"));
@@ -113,16 +108,6 @@ final class FakeStorage {
     @Override
     public boolean hasBlock(BlockId id) {
       return listHolders(id).contains(worker);
-    }
-
-    @Override
-    public boolean isReadable(BlockId id) {
-      return hasBlock(id) || pushedCopies.containsKey(new Copy(id, worker));
-    }
-
-    @Override
-    public Cancellable pushBlock(BlockId id, MemorySegment content, WorkerInfo target) {
-      return runLater(() -> pushedCopies.put(new Copy(id, target), content));
     }
 
     @Override

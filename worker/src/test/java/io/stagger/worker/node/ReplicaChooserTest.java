@@ -37,7 +37,10 @@ class ReplicaChooserTest {
           .hasSize(Math.min(PARTITIONS_PER_WORKER, domainCount - 1));
       assertThat(Arrays.stream(holders).map(holder -> holder % domainSize).distinct())
           .hasSize(domainSize);
-      Arrays.stream(holders).forEach(holder -> copyCounts[holder]++);
+      for (int ordinal = 0; ordinal < holders.length; ordinal++) {
+        assertThat(chooser.chooseMember(holders[ordinal], ordinal ^ 1, placement)).isEqualTo(owner);
+        copyCounts[holders[ordinal]]++;
+      }
     }
 
     assertThat(copyCounts).containsOnly(PARTITIONS_PER_WORKER);

@@ -16,7 +16,6 @@ import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.SyncMode;
 import io.stagger.transport.proto.UploadedFile;
 import io.stagger.worker.node.StageHarness;
-import io.stagger.worker.stage.StageContext;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,7 +24,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -71,19 +69,61 @@ class PointImportStageTest {
         .isPositive();
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, false", "1000, true"})
-  void replicatesBeforeTheLayoutCommitOnlyIfReadingIsSlow(int readMillis, boolean expectsReplicas)
-      throws IOException {
+  @Test
+  void replicatesOnlyBetweenWorkersThatHaveReadTheirInput() throws IOException {
+    harness = new StageHarness(1, 6, 1, 1);
     writeNpy("points.npy", 0, ROW_COUNT);
-    harness.setTaskDuration(name -> Duration.ofMillis(name.equals("read points") ? readMillis : 0));
-    StageAssignment.Builder assignment = createAssignment(createInput());
-    startImport(assignment.setSpec(assignment.getSpec().toBuilder().setAlgorithm("kmeans")));
+    harness.setTaskDuration(name -> Duration.ofMillis(name.equals("read points") ? 100 : 0));
+    harness.getProcess(3).setSlowdown(3);
+    startImportOfJob();
 
+    harness.getSimulator().runFor(Duration.ofMillis(1200));
+    assertThat(harness.getStatistics(0).getBlockBytes()).isZero();
+    harness.getSimulator().runFor(Duration.ofSeconds(4));
+    long earlyBytes = harness.getStatistics(0).getBlockBytes();
+    assertThat(earlyBytes).isPositive();
+    assertThat(harness.getStatistics(3).getBlockBytes()).isZero();
+
+    assertBalancedAndComplete(harness.awaitFinalCommit(), 6, 0.02);
+    assertThat(harness.getStatistics(0).getBlockBytes()).isGreaterThan(earlyBytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, false", "3, 0, false", "0, 0, true", "4, 1, true", "1, 3, false"})
+  void recoversTheLayoutsBlocksAfterAWorkerIsLost(
+      int lostWorker, int delayMillis, boolean isCompressed) throws IOException {
+    if (isCompressed) {
+      writeCompressedNpy();
+    } else {
+      writeNpy("points.npy", 0, ROW_COUNT);
+    }
+    startImportOfJob();
+    harness.runUntil(() -> harness.listCommits().size() == 2);
+    Manifest layout = harness.listCommits().getLast().manifest();
+
+    harness.getSimulator().runFor(Duration.ofMillis(delayMillis));
+    harness.killMember(lostWorker);
+
+    Manifest dataset = harness.awaitFinalCommit();
+    assertBalancedAndComplete(dataset, 5, 0.2);
+    assertThat(dataset.getEntriesList().stream().map(entry -> entry.getBlock().getId()))
+        .containsExactlyElementsOf(
+            layout.getEntriesList().stream().map(entry -> entry.getBlock().getId()).toList());
+  }
+
+  @Test
+  void failsIfARereadPartitionHasChanged() throws IOException {
+    writeNpy("points.npy", 0, ROW_COUNT);
+    harness.getProcess(1).setSlowdown(5);
+    startImportOfJob();
     harness.runUntil(() -> harness.listCommits().size() == 2);
 
-    assertThat(harness.getStatistics(0).getBlockBytes() > 0).isEqualTo(expectsReplicas);
-    assertBalancedAndComplete(harness.awaitFinalCommit(), 6, 0.02);
+    // These rows of worker 1 are outside the samples of the file's fingerprint.
+    Arrays.fill(points, 1000 * DIMENSION_COUNT, 2000 * DIMENSION_COUNT, 0.1f);
+    writeNpy("points.npy", 0, ROW_COUNT);
+    harness.killMember(1);
+
+    assertThat(harness.awaitFailure().getMessage()).contains("changed during the import");
   }
 
   @ParameterizedTest
@@ -126,32 +166,8 @@ class PointImportStageTest {
   }
 
   @Test
-  void replicationWaitsForTheFirstIterationRound() throws IOException {
-    writeNpy("points.npy", 0, ROW_COUNT);
-    StageAssignment.Builder assignment = createAssignment(createInput());
-    assignment.getSpecBuilder().setAlgorithm("kmeans");
-    List<StageContext> contexts = new ArrayList<>();
-    harness.startAttempt(
-        assignment,
-        context -> {
-          contexts.add(context);
-          return new PointImportStage(context);
-        });
-    harness.getSimulator().runFor(Duration.ofSeconds(2));
-    assertThat(harness.listCommits()).hasSize(2);
-
-    contexts.forEach(context -> context.getIterationStart().complete(null));
-    harness.getSimulator().runFor(Duration.ofSeconds(1));
-    assertThat(harness.listCommits()).hasSize(3);
-  }
-
-  @Test
   void spreadsOneCompressedFileOverAllMembers() throws IOException {
-    Path plain = writeNpy("_plain.npy", 0, ROW_COUNT);
-    try (OutputStream output =
-        new GZIPOutputStream(Files.newOutputStream(directory.resolve("points.npy.gz")))) {
-      Files.copy(plain, output);
-    }
+    writeCompressedNpy();
 
     startImport(createAssignment(createInput()));
 
@@ -221,8 +237,10 @@ class PointImportStageTest {
 
   @Test
   void estimatesTheStateOfLowDimensionalPointsByTheirCount() {
-    assertThat(PointLayout.estimateResources(8_000, 1_000).getMemoryBytes()).isEqualTo(44_000);
-    assertThat(PointLayout.estimateResources(512_000, 1_000).getMemoryBytes()).isEqualTo(768_000);
+    assertThat(PointLayout.estimateResources(8_000, 1_000).getPreferredMemoryBytes())
+        .isEqualTo(44_000);
+    assertThat(PointLayout.estimateResources(512_000, 1_000).getPreferredMemoryBytes())
+        .isEqualTo(768_000);
   }
 
   @Test
@@ -293,6 +311,20 @@ class PointImportStageTest {
     new NpyArray(new long[] {toRow - fromRow, DIMENSION_COUNT}, ResultValues.of(values))
         .write(path);
     return path;
+  }
+
+  private void writeCompressedNpy() throws IOException {
+    Path plain = writeNpy("_plain.npy", 0, ROW_COUNT);
+    try (OutputStream output =
+        new GZIPOutputStream(Files.newOutputStream(directory.resolve("points.npy.gz")))) {
+      Files.copy(plain, output);
+    }
+  }
+
+  private void startImportOfJob() {
+    StageAssignment.Builder assignment = createAssignment(createInput());
+    assignment.getSpecBuilder().setAlgorithm("kmeans");
+    startImport(assignment);
   }
 
   private InputSpec.Builder createInput() {

@@ -1,0 +1,57 @@
+package io.stagger.worker.pointimport;
+
+import io.stagger.api.StaggerException;
+import io.stagger.api.points.ExponentRange;
+import io.stagger.api.points.PointDataset;
+import io.stagger.formats.IdSigns;
+import io.stagger.formats.point.PointSchema;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.worker.input.InputListing;
+import io.stagger.worker.pointimport.proto.ImportedPartition;
+import io.stagger.worker.pointimport.proto.PartitionReport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Orders the partitions of all workers by row, and checks that they form one dataset. */
+record LayoutAssembler(String location, List<String> fileNames) {
+  private static PointSchema getSchema(ImportedPartition partition) {
+    return new PointSchema(
+        partition.getDimensionCount(), partition.getNameSetHash(), partition.getNameOrderHash());
+  }
+
+  Manifest createManifest(PartitionReport report, long sequence) {
+    List<ImportedPartition> ordered = new ArrayList<>(report.getPartitionsList());
+    if (ordered.isEmpty()) {
+      throw StaggerException.invalidInput(
+          "the input %s is empty: it has no points".formatted(location));
+    }
+    ordered.sort(
+        Comparator.comparing(
+                (ImportedPartition partition) -> partition.getRun(0), InputListing.RANGE_ORDER)
+            .thenComparingLong(ImportedPartition::getFirstRunRow));
+    ImportedPartition first = ordered.getFirst();
+    ExponentRange range = ExponentRange.EMPTY;
+    long pointCount = 0;
+    IdSigns idSigns = IdSigns.NONE;
+    for (ImportedPartition partition : ordered) {
+      getSchema(partition)
+          .checkCompatible(
+              fileNames.get(partition.getFileIndex()),
+              getSchema(first),
+              fileNames.get(first.getFileIndex()));
+      range =
+          range.union(new ExponentRange(partition.getMinExponent(), partition.getMaxExponent()));
+      pointCount += partition.getRowCount();
+      idSigns = idSigns.merge(IdSigns.valueOf(partition.getIdSigns()));
+    }
+    return PointLayout.createManifest(
+            new PointDataset(pointCount, first.getDimensionCount(), range),
+            idSigns,
+            ordered.stream().map(ImportedPartition::getRowCount).toList(),
+            ordered.stream().map(ImportedPartition::getBlock).toList())
+        .toBuilder()
+        .setSequence(sequence)
+        .build();
+  }
+}

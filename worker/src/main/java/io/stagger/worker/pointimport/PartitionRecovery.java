@@ -1,0 +1,74 @@
+package io.stagger.worker.pointimport;
+
+import io.stagger.worker.pointimport.proto.ImportedPartition;
+import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.stage.StageBlocks;
+import io.stagger.worker.stage.StageControl;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * The partitions of which this worker is the intended second holder. If an owner is lost before the
+ * import ends, this worker becomes the owner: from its replica, or else by reading the rows again.
+ * The block keeps its id, so the iteration that runs on the layout continues.
+ */
+final class PartitionRecovery {
+  private final Topology topology;
+  private final StageBlocks blocks;
+  private final StageControl control;
+  private final ReplicationQueue replication;
+  private final Map<Integer, List<ImportedPartition>> partitionsByOwner = new TreeMap<>();
+  private int loadingCount;
+
+  PartitionRecovery(
+      Topology topology, StageBlocks blocks, StageControl control, ReplicationQueue replication) {
+    this.topology = topology;
+    this.blocks = blocks;
+    this.control = control;
+    this.replication = replication;
+  }
+
+  void addPartition(int owner, ImportedPartition partition) {
+    partitionsByOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(partition);
+  }
+
+  Set<Integer> listOwners() {
+    return partitionsByOwner.keySet();
+  }
+
+  /** Returns whether every partition of a lost owner has been passed on to replication. */
+  boolean isComplete() {
+    return loadingCount == 0;
+  }
+
+  void recoverPartitionsOfLostOwners(PartitionProducer producer) {
+    for (int owner : List.copyOf(listOwners())) {
+      if (!topology.isLive(owner)) {
+        Objects.requireNonNull(partitionsByOwner.remove(owner))
+            .forEach(partition -> recoverPartition(partition, producer));
+      }
+    }
+  }
+
+  private void recoverPartition(ImportedPartition partition, PartitionProducer producer) {
+    Consumer<MemorySegment> onContent =
+        content -> {
+          loadingCount--;
+          replication.addPartition(partition, content, () -> {});
+        };
+    loadingCount++;
+    if (blocks.isLocal(partition.getBlock().getId())) {
+      blocks.read(partition.getBlock(), onContent);
+    } else if (producer.canRead(partition)) {
+      producer.rereadPartition(partition, onContent);
+    } else {
+      control.restartStage("a lost worker had the only copy of a partition");
+    }
+  }
+}
