@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class ReliableLink {
   private static final long WINDOW_BYTES = 4 << 20;
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-  private static final int FIRST_PROBE_TICK = 3;
+  private static final int FIRST_PROBE_TICK = 6;
+
+  /** An acknowledgement that nobody waits for usually rides on the next round's message. */
+  private static final int MAX_ACK_DELAY_TICKS = 4;
+
   private static final int PROBE_INTERVAL_TICKS = 7;
   private static final int ENVELOPE_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
 
@@ -50,6 +54,7 @@ public final class ReliableLink {
   private int retransmissionCount;
   private int ticksWithoutProgress;
   private boolean ackOwed;
+  private int ackDelayTicks;
   private boolean tickScheduled;
   private boolean closed;
 
@@ -184,7 +189,7 @@ public final class ReliableLink {
     tickScheduled = false;
     if (!inFlight.isEmpty() && ++ticksWithoutProgress % PROBE_INTERVAL_TICKS == FIRST_PROBE_TICK) {
       transmitFrame(PROBE, getSentCount(), retransmissionCount, EMPTY);
-    } else if (ackOwed) {
+    } else if (ackOwed && ++ackDelayTicks >= MAX_ACK_DELAY_TICKS) {
       transmitFrame(ACK, 0, 0, EMPTY);
     }
     scheduleTick();
@@ -196,6 +201,7 @@ public final class ReliableLink {
 
   private void transmitFrame(byte type, long sequence, int generation, Message message) {
     ackOwed = false;
+    ackDelayTicks = 0;
     ByteBuffer header =
         ByteBuffer.allocate(prefix.length + ENVELOPE_BYTES + message.header().length);
     header.put(prefix).put(type).putLong(sequence).putLong(receivedCount).putInt(generation);

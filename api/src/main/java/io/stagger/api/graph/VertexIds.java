@@ -24,6 +24,11 @@ public sealed interface VertexIds {
   /** Returns the ids from index {@code from} inclusive to {@code to} exclusive. */
   VertexIds copyRange(int from, int to);
 
+  /** Returns the same bits as unsigned or as signed ids. String ids are unchanged. */
+  default VertexIds withSignedness(boolean isUnsigned) {
+    return this instanceof Numeric numeric ? new Numeric(numeric.values(), isUnsigned) : this;
+  }
+
   /** Returns the ids of {@code parts}, which are at least one and all of one kind, in order. */
   static VertexIds concatenate(List<VertexIds> parts) {
     int count = parts.stream().mapToInt(VertexIds::getCount).sum();

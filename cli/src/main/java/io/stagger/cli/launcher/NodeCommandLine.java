@@ -83,6 +83,8 @@ final class NodeCommandLine {
             threadCount == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC"));
     if (threadCount == 1) {
       command.add(toOptionFileArgument("one-thread-worker.options"));
+      command.add(
+          "-XX:CompilerDirectivesFile=" + getOptionFile("one-thread-worker-directives.json"));
     }
     if (dataBytes < SMALL_WORKER_BYTES) {
       command.addAll(List.of("-Xms16m", "-Xmn8m", "-XX:TrimNativeHeapInterval=10000"));
@@ -111,7 +113,11 @@ final class NodeCommandLine {
   }
 
   private static String toOptionFileArgument(String name) {
-    return "@" + Path.of(System.getProperty("stagger.home"), "bin", "lib", name);
+    return "@" + getOptionFile(name);
+  }
+
+  private static Path getOptionFile(String name) {
+    return Path.of(System.getProperty("stagger.home"), "bin", "lib", name);
   }
 
   private static String chooseCpus(Node node, Settings settings) {

@@ -2,8 +2,10 @@ package io.stagger.reference.kmeans;
 
 import static io.stagger.api.StaggerException.invalidInput;
 
+import io.stagger.api.graph.VertexIds;
 import io.stagger.api.points.PointDataset;
 import io.stagger.api.result.ElementType;
+import io.stagger.formats.IdSigns;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
@@ -64,7 +66,9 @@ public final class KMeansVerifier {
           reader.getSchema().checkCompatible(file.name(), schema, "an earlier file");
           points.addAll(Arrays.asList(splitRows(batch, rowCount, length)));
           if (options.idColumn() != null) {
-            IntStream.range(0, rowCount).mapToObj(reader.getIds()::formatId).forEach(ids::add);
+            VertexIds batchIds =
+                reader.getIds().withSignedness(reader.getIdSigns() == IdSigns.UNSIGNED);
+            IntStream.range(0, rowCount).mapToObj(batchIds::formatId).forEach(ids::add);
           }
         }
       }

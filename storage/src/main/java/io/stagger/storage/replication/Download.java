@@ -23,7 +23,7 @@ import java.util.zip.CRC32C;
  * sent.
  */
 final class Download<R> {
-  static final int MAX_WINDOW_CHUNKS = 8;
+  static final int MAX_WINDOW_CHUNKS = 2;
 
   private final TaskPool ioPool;
   private final TransferChannel channel;

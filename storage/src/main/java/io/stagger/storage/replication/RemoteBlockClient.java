@@ -39,7 +39,7 @@ public final class RemoteBlockClient implements BlockClient {
     this.endpoint = endpoint;
     smallWrites = new OperationQueue(eventLoop, /* concurrencyLimit= */ 32);
     mediumWrites = new OperationQueue(eventLoop, /* concurrencyLimit= */ 8);
-    largeWrites = new OperationQueue(eventLoop, /* concurrencyLimit= */ 4);
+    largeWrites = new OperationQueue(eventLoop, /* concurrencyLimit= */ 8);
     reads = new OperationQueue(eventLoop, /* concurrencyLimit= */ 16);
   }
 

@@ -17,13 +17,13 @@ final class ReplicaReceiver {
   static final String CONFLICT_REASON = "The worker holds other content under the same block id";
 
   /** All transfers share 16 MiB of chunks, but each gets at least one. */
-  private static final int SHARED_WINDOW_CHUNKS = 64;
+  private static final int SHARED_WINDOW_CHUNKS = 16;
 
   /**
    * Likewise for the chunks in the network. More would only queue there, ahead of the messages of
    * iteration; see journal/block-writes.md.
    */
-  private static final int SHARED_IN_FLIGHT_CHUNKS = 4;
+  private static final int SHARED_IN_FLIGHT_CHUNKS = 12;
 
   private static final int MAX_TRANSFER_COUNT = 256;
   private static final int IDLE_TIMEOUT_TICKS = 30 * Ticker.TICKS_PER_SECOND;

@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 
 /** Sends the messages of one side of one transfer. */
 record TransferChannel(Network network, Peer peer, long transferId, boolean isClient) {
-  static final int CHUNK_BYTES = 256 << 10;
+  static final int CHUNK_BYTES = 1 << 20;
 
   void sendSignal(Kind kind) {
     sendMessage(createMessage(kind), ByteBuffer.allocate(0));

@@ -140,6 +140,7 @@ final class SessionFactory {
   private static void addHandshake(
       SocketChannel channel, SslContext context, HandshakeHandler handshake) {
     SslHandler tls = context.newHandler(channel.alloc());
+    tls.setWrapDataSize(Connection.BUFFER_BYTES); // One output buffer for many records.
     tls.setHandshakeTimeoutMillis(0); // HandshakeHandler times the whole exchange.
     channel.pipeline().addLast(tls, handshake);
   }

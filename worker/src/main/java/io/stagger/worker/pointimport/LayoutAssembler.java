@@ -4,6 +4,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
 import io.stagger.formats.IdSigns;
+import io.stagger.formats.ReadOptions;
 import io.stagger.formats.point.PointSchema;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.worker.input.InputListing;
@@ -14,13 +15,14 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Orders the partitions of all workers by row, and checks that they form one dataset. */
-record LayoutAssembler(String location, List<String> fileNames) {
+record LayoutAssembler(String location, List<String> fileNames, ReadOptions options) {
   private static PointSchema getSchema(ImportedPartition partition) {
-    return new PointSchema(
-        partition.getDimensionCount(), partition.getNameSetHash(), partition.getNameOrderHash());
+    return new PointSchema(partition.getDimensionCount(), 0, 0);
   }
 
   Manifest createManifest(PartitionReport report, long sequence) {
+    long badRowCount = report.getBadRowCountsList().stream().mapToLong(Long::longValue).sum();
+    options.checkBadRowCount(badRowCount);
     List<ImportedPartition> ordered = new ArrayList<>(report.getPartitionsList());
     if (ordered.isEmpty()) {
       throw StaggerException.invalidInput(
@@ -45,13 +47,16 @@ record LayoutAssembler(String location, List<String> fileNames) {
       pointCount += partition.getRowCount();
       idSigns = idSigns.merge(IdSigns.valueOf(partition.getIdSigns()));
     }
-    return PointLayout.createManifest(
+    Manifest.Builder manifest =
+        PointLayout.createManifest(
             new PointDataset(pointCount, first.getDimensionCount(), range),
             idSigns,
             ordered.stream().map(ImportedPartition::getRowCount).toList(),
             ordered.stream().map(ImportedPartition::getBlock).toList())
-        .toBuilder()
-        .setSequence(sequence)
-        .build();
+            .toBuilder();
+    if (options.maxBadRowCount() > 0) {
+      manifest.getSummaryBuilder().putMetrics("badRowCount", (double) badRowCount);
+    }
+    return manifest.setSequence(sequence).build();
   }
 }

@@ -29,7 +29,7 @@ final class PartitionProducer {
   /**
    * For each thread. Streaming holds several at once, and frees them only by garbage collection.
    */
-  private static final int MIN_PARTITIONS_IN_MEMORY = 12;
+  private static final int MIN_PARTITIONS_IN_MEMORY = 16;
 
   /** Receives the partitions. The thread that read one continues after {@code onAccepted}. */
   interface Listener {
@@ -53,6 +53,7 @@ final class PartitionProducer {
   private int activeRunCount;
   private int finishedRunCount;
   private long producedBytes;
+  private long badRowCount;
 
   PartitionProducer(
       StageContext context,
@@ -177,7 +178,8 @@ final class PartitionProducer {
         "read points",
         () -> reader.readPartition(maxBytes),
         result ->
-            result.ifPresentOrElse(partition -> emitPartition(partition, reader), this::finishRun));
+            result.ifPresentOrElse(
+                partition -> emitPartition(partition, reader), () -> finishRun(reader)));
   }
 
   private void emitPartition(RunReader.Partition partition, RunReader reader) {
@@ -187,7 +189,12 @@ final class PartitionProducer {
     listener.onPartition(partition, owner, () -> readNextPartition(reader));
   }
 
-  private void finishRun() {
+  long getBadRowCount() {
+    return badRowCount;
+  }
+
+  private void finishRun(RunReader reader) {
+    badRowCount += reader.getBadRowCount();
     double fraction = Math.min(1, (double) ++finishedRunCount / initialRunCount);
     context.reportProgress(StageProgress.newBuilder().setFraction(fraction).build());
     activeRunCount--;

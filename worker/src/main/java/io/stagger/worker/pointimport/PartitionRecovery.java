@@ -1,11 +1,14 @@
 package io.stagger.worker.pointimport;
 
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
 import io.stagger.worker.pointimport.proto.ImportedPartition;
 import io.stagger.worker.runtime.Topology;
 import io.stagger.worker.stage.StageBlocks;
 import io.stagger.worker.stage.StageControl;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +18,7 @@ import java.util.function.Consumer;
 
 /**
  * The partitions of which this worker is the intended second holder. If an owner is lost before the
- * import ends, this worker becomes the owner: from its replica, or else by reading the rows again.
+ * import ends, this worker becomes the owner: from a replica, or else by reading the rows again.
  * The block keeps its id, so the iteration that runs on the layout continues.
  */
 final class PartitionRecovery {
@@ -24,6 +27,7 @@ final class PartitionRecovery {
   private final StageControl control;
   private final ReplicationQueue replication;
   private final Map<Integer, List<ImportedPartition>> partitionsByOwner = new TreeMap<>();
+  private final Map<BlockId, BlockRef> redirectedBlocks = new HashMap<>();
   private int loadingCount;
 
   PartitionRecovery(
@@ -36,6 +40,10 @@ final class PartitionRecovery {
 
   void addPartition(int owner, ImportedPartition partition) {
     partitionsByOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(partition);
+  }
+
+  void addRedirectedBlock(BlockRef block) {
+    redirectedBlocks.put(block.getId(), block);
   }
 
   Set<Integer> listOwners() {
@@ -63,8 +71,9 @@ final class PartitionRecovery {
           replication.addPartition(partition, content, () -> {});
         };
     loadingCount++;
-    if (blocks.isLocal(partition.getBlock().getId())) {
-      blocks.read(partition.getBlock(), onContent);
+    BlockId id = partition.getBlock().getId();
+    if (blocks.isLocal(id) || redirectedBlocks.containsKey(id)) {
+      blocks.read(redirectedBlocks.getOrDefault(id, partition.getBlock()), onContent);
     } else if (producer.canRead(partition)) {
       producer.rereadPartition(partition, onContent);
     } else {

@@ -1,6 +1,7 @@
 package io.stagger.worker.pointimport;
 
 import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.Manifest;
@@ -59,7 +60,7 @@ public final class PointImportStage extends RuntimeStage {
   private final List<ImportedPartition> readPartitions = new ArrayList<>();
   private final Map<BlockId, Runnable> pausedReadsByBlock = new HashMap<>();
   private @Nullable PartitionProducer producer;
-  private List<String> fileNames = List.of();
+  private @Nullable LayoutAssembler assembler;
   private int undeliveredDescriptionCount;
   private boolean isReady;
   private boolean isInputExhausted;
@@ -83,8 +84,7 @@ public final class PointImportStage extends RuntimeStage {
     channel = messenger.getChannel(Envelope.Channel.CONTROL);
     partitionCountsByOwner = new int[topology.getWorkerCount()];
     replication =
-        new ReplicationQueue(
-            topology, context.getBlocks(), context.getJobCache(), this::reportIfDurable);
+        new ReplicationQueue(topology, context.getBlocks(), context.getJobCache(), this::onDurable);
     recovery = new PartitionRecovery(topology, context.getBlocks(), context, replication);
     cachedReports = createReduction(PointImportMessage.Builder::setCached, this::commitLayout);
     durableReports = createReduction(PointImportMessage.Builder::setDurable, this::commitDataset);
@@ -111,7 +111,8 @@ public final class PointImportStage extends RuntimeStage {
   }
 
   private void startReading(InputListing listing) {
-    fileNames = listing.listFileNames();
+    assembler =
+        new LayoutAssembler(spec.getLocation(), listing.listFileNames(), listing.getReadOptions(0));
     replication.expectBytes(
         listing.estimatePointBytes() / topology.countThreads() * executor.getThreadCount());
     if (context.getAssignment().getSpec().getAlgorithm().isEmpty()) {
@@ -140,10 +141,11 @@ public final class PointImportStage extends RuntimeStage {
         int owner = context.getBlocks().listHolderMembers(message.getExpectReplica().getBlock())[0];
         recovery.addPartition(owner, message.getExpectReplica());
         if (isReady) {
-          announceReadiness(owner);
+          reportProgress(owner);
         }
       }
-      case READY -> replication.markWorkerReady(sender);
+      case DURABLE_COUNT -> replication.onHolderProgress(sender, message.getDurableCount());
+      case REDIRECTED_REPLICA -> recovery.addRedirectedBlock(message.getRedirectedReplica());
       case CACHED -> cachedReports.addValue(LAYOUT_SEQUENCE, message.getCached());
       case DURABLE -> {
         if (message.getDurable().getEpoch() == getEpoch()) {
@@ -207,16 +209,30 @@ public final class PointImportStage extends RuntimeStage {
     public void onIdle(boolean isExhausted) {
       if (!isReady) {
         isReady = true;
-        recovery.listOwners().forEach(PointImportStage.this::announceReadiness);
-        replication.markWorkerReady(localWorker);
+        recovery.listOwners().forEach(PointImportStage.this::reportProgress);
+        replication.onInputRead();
       }
       isInputExhausted = isExhausted;
       reportIfCached();
     }
   }
 
-  private void announceReadiness(int owner) {
-    channel.send(owner, PointImportMessage.newBuilder().setReady(true).build());
+  private void reportProgress(int owner) {
+    channel.send(
+        owner, PointImportMessage.newBuilder().setDurableCount(replication.getProgress()).build());
+  }
+
+  private void onDurable(ImportedPartition partition, BlockRef written) {
+    int intendedHolder = context.getBlocks().listHolderMembers(partition.getBlock())[1];
+    if (!written.getHoldersList().equals(partition.getBlock().getHoldersList())) {
+      channel.send(
+          intendedHolder, PointImportMessage.newBuilder().setRedirectedReplica(written).build());
+    }
+    // Every second partition is precise enough.
+    if (isReady && replication.getProgress() % 2 == 1) {
+      recovery.listOwners().forEach(this::reportProgress);
+    }
+    reportIfDurable();
   }
 
   private void broadcastLayoutCommit() {
@@ -229,7 +245,7 @@ public final class PointImportStage extends RuntimeStage {
   /** No further partition can arrive, other than by recovery. */
   private void onLayoutCommitted() {
     isLayoutCommitted = true;
-    replication.markAllWorkersReady();
+    replication.onLayoutCommitted();
     reportIfDurable();
   }
 
@@ -250,7 +266,11 @@ public final class PointImportStage extends RuntimeStage {
   }
 
   private PartitionReport createReport(Collection<ImportedPartition> partitions) {
-    return PartitionReport.newBuilder().addAllPartitions(partitions).setEpoch(getEpoch()).build();
+    return PartitionReport.newBuilder()
+        .addAllPartitions(partitions)
+        .setEpoch(getEpoch())
+        .addBadRowCounts(Objects.requireNonNull(producer).getBadRowCount())
+        .build();
   }
 
   private int getEpoch() {
@@ -258,13 +278,15 @@ public final class PointImportStage extends RuntimeStage {
   }
 
   private void commitLayout(PartitionReport report) {
+    // Only a restart could count a lost worker's skipped rows again.
+    boolean toleratesLoss = report.getBadRowCountsList().stream().allMatch(count -> count == 0);
     createManifest(
         report,
         LAYOUT_SEQUENCE,
         manifest ->
             context.commit(
                 CommitKind.COMMIT_KIND_LAYOUT,
-                manifest.toBuilder().setToleratesLostWorkers(true).build(),
+                manifest.toBuilder().setToleratesLostWorkers(toleratesLoss).build(),
                 _ -> broadcastLayoutCommit()));
   }
 
@@ -296,8 +318,9 @@ public final class PointImportStage extends RuntimeStage {
       context.restartStage("every partition has lost its holders");
       return;
     }
-    LayoutAssembler assembler = new LayoutAssembler(spec.getLocation(), fileNames);
+
     // Iteration occupies the compute threads by the time of the final commit.
-    executor.runBlocking(() -> assembler.createManifest(report, sequence), onCreated);
+    executor.runBlocking(
+        () -> Objects.requireNonNull(assembler).createManifest(report, sequence), onCreated);
   }
 }

@@ -148,9 +148,6 @@ public final class PointLayout {
 
   /** A block's writer cannot know whether another block has an id of 2^63 or more. */
   private VertexIds decodeIds(PointBlock block) {
-    VertexIds ids = block.decodeIds();
-    return ids instanceof VertexIds.Numeric numeric
-        ? new VertexIds.Numeric(numeric.values(), hasUnsignedIds)
-        : ids;
+    return block.decodeIds().withSignedness(hasUnsignedIds);
   }
 }

@@ -8,23 +8,26 @@ import io.stagger.worker.runtime.Topology;
 import io.stagger.worker.stage.StageBlocks;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the partitions that this worker owns to two failure domains, and keeps them in the job
  * cache while they fit in memory.
  *
- * <p>All workers wait for the slowest reader, so a transfer starts when both of its ends have read
- * their input. Replication then fills that wait without lengthening it. See
- * journal/point-replication.md.
+ * <p>All workers wait for the slowest, so it gets no replica: not while it reads its input, and not
+ * while it lags in sending its own. A partition whose holder still lags when nothing else is left
+ * to send goes to another. See journal/point-replication.md.
  */
 final class ReplicationQueue {
+  /** With fewer transfers, one slow holder leaves this worker idle. */
+  private static final int MAX_RUNNING_COUNT = 6;
+
   /** {@code onStarted} lets the source of {@code content} produce more. */
   private record Write(ImportedPartition partition, MemorySegment content, Runnable onStarted) {}
 
@@ -32,11 +35,13 @@ final class ReplicationQueue {
   private final StageBlocks blocks;
   private final Map<BlockId, Object> jobCache;
   private final long maxCachedBytes;
-  private final int maxRunningCount;
-  private final Runnable onProgress;
+
+  private final BiConsumer<ImportedPartition, BlockRef> onDurable;
   private final List<Write> pendingWrites = new ArrayList<>();
   private final Map<BlockId, ImportedPartition> durablePartitions = new LinkedHashMap<>();
-  private final BitSet readyWorkers = new BitSet();
+  private final HolderProgress holders = new HolderProgress();
+  private boolean hasReadInput;
+  private boolean isLayoutCommitted;
   private int runningCount;
   private int partitionCount;
   private long addedBytes;
@@ -44,16 +49,18 @@ final class ReplicationQueue {
   /** Whether iteration maps the stored blocks, which lets the kernel evict their pages. */
   private boolean isStreaming;
 
-  /** {@code onProgress} runs whenever a partition has become durable. */
+  /** {@code onDurable} gets each partition that has become durable, and its block as written. */
   ReplicationQueue(
-      Topology topology, StageBlocks blocks, Map<BlockId, Object> jobCache, Runnable onProgress) {
+      Topology topology,
+      StageBlocks blocks,
+      Map<BlockId, Object> jobCache,
+      BiConsumer<ImportedPartition, BlockRef> onDurable) {
     this.topology = topology;
     this.blocks = blocks;
     this.jobCache = jobCache;
-    this.onProgress = onProgress;
+    this.onDurable = onDurable;
     WorkerInfo worker = topology.getWorker(topology.getLocalWorker());
     maxCachedBytes = PointLayout.computeMaxPointBytes(worker.getMemoryBytes());
-    maxRunningCount = 2 + worker.getThreadCount();
   }
 
   /** Starts to stream if {@code byteCount} bytes of points would not fit in memory. */
@@ -68,7 +75,7 @@ final class ReplicationQueue {
     if (!isStreaming) {
       isStreaming = true;
       durablePartitions.keySet().forEach(jobCache::remove);
-      markAllWorkersReady();
+      startWrites();
     }
   }
 
@@ -88,15 +95,24 @@ final class ReplicationQueue {
     startWrites();
   }
 
-  /** Allows transfers from or to {@code worker}, which has read its input. */
-  void markWorkerReady(int worker) {
-    readyWorkers.set(worker);
+  void onInputRead() {
+    hasReadInput = true;
     startWrites();
   }
 
-  void markAllWorkersReady() {
-    readyWorkers.set(0, topology.getWorkerCount());
+  void onLayoutCommitted() {
+    isLayoutCommitted = true;
     startWrites();
+  }
+
+  void onHolderProgress(int holder, int durableCount) {
+    holders.recordCount(holder, durableCount);
+    startWrites();
+  }
+
+  /** Returns this worker's count for the {@link HolderProgress} of others. */
+  int getProgress() {
+    return isDurable() ? HolderProgress.FINISHED : durablePartitions.size();
   }
 
   /** Writes the partitions again of which a lost worker held a copy. */
@@ -124,30 +140,44 @@ final class ReplicationQueue {
   }
 
   private void startWrites() {
-    while (runningCount < maxRunningCount) {
-      Write write = removeReadyWrite();
-      if (write == null) {
+    if (pendingWrites.isEmpty() || !(hasReadInput || isStreaming)) {
+      return;
+    }
+    List<Integer> timelyHolders = holders.listTimelyHolders();
+    while (runningCount < MAX_RUNNING_COUNT && !pendingWrites.isEmpty()) {
+      OptionalInt timelyIndex =
+          IntStream.range(0, pendingWrites.size())
+              .filter(index ->
+                  isStreaming || timelyHolders.contains(getHolder(pendingWrites.get(index))))
+              .findFirst();
+      if (timelyIndex.isPresent()) {
+        Write write = pendingWrites.remove(timelyIndex.getAsInt());
+        startWrite(write, getHolder(write));
+      } else if (isLayoutCommitted && runningCount < MAX_RUNNING_COUNT / 2) {
+        Write write = pendingWrites.removeFirst();
+        int ordinal = topology.getLocalWorker() + pendingWrites.size();
+        boolean isLagging = holders.hasReported(getHolder(write));
+        startWrite(
+            write,
+            isLagging ? timelyHolders.get(ordinal % timelyHolders.size()) : getHolder(write));
+      } else {
         return;
       }
-      BlockRef intended = write.partition().getBlock();
-      runningCount++;
-      blocks.write(
-          intended.getId(),
-          write.content(),
-          blocks.listHolderMembers(intended),
-          written -> onWritten(write, written));
-      write.onStarted().run();
     }
   }
 
-  private @Nullable Write removeReadyWrite() {
-    for (int index = 0; index < pendingWrites.size(); index++) {
-      if (streamHolders(pendingWrites.get(index).partition().getBlock())
-          .allMatch(readyWorkers::get)) {
-        return pendingWrites.remove(index);
-      }
-    }
-    return null;
+  private void startWrite(Write write, int holder) {
+    runningCount++;
+    blocks.write(
+        write.partition().getBlock().getId(),
+        write.content(),
+        new int[] {topology.getLocalWorker(), holder},
+        written -> onWritten(write, written));
+    write.onStarted().run();
+  }
+
+  private int getHolder(Write write) {
+    return blocks.listHolderMembers(write.partition().getBlock())[1];
   }
 
   private void onWritten(Write write, BlockRef written) {
@@ -160,9 +190,9 @@ final class ReplicationQueue {
       if (isStreaming) {
         jobCache.remove(written.getId());
       }
+      onDurable.accept(write.partition(), written);
     }
     startWrites();
-    onProgress.run();
   }
 
   private boolean hasLostHolder(BlockRef block) {

@@ -38,6 +38,7 @@ final class RunReader implements AutoCloseable {
   private int firstSplitWithRows;
   private PointSchema schema = PointSchema.EMPTY;
   private long nextRunRow;
+  private long badRowCount;
 
   /** The rows of {@link #batch} that are in no partition yet. */
   private int batchRowCount;
@@ -88,8 +89,6 @@ final class RunReader implements AutoCloseable {
             .setFileIndex(run.getFirst().getFileIndex() + firstSplitWithRows)
             .setRowCount(rows.rowCount())
             .setDimensionCount(dimensionCount)
-            .setNameSetHash(schema.nameSetHash())
-            .setNameOrderHash(schema.nameOrderHash())
             .setMinExponent(exponentRange.minExponent())
             .setMaxExponent(exponentRange.maxExponent())
             .setIdSigns(idSigns.name())
@@ -131,8 +130,14 @@ final class RunReader implements AutoCloseable {
     closeReader();
   }
 
+  /** Returns the skipped rows of the splits that have been read to their end. */
+  synchronized long getBadRowCount() {
+    return badRowCount;
+  }
+
   private void closeReader() {
     if (reader != null) {
+      badRowCount += reader.getBadRowCount();
       reader.close();
       reader = null;
     }

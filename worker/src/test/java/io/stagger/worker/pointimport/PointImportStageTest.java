@@ -112,6 +112,21 @@ class PointImportStageTest {
   }
 
   @Test
+  void aHolderLagsOnlyFarBehindTheMedian() {
+    HolderProgress progress = new HolderProgress();
+    assertThat(progress.listTimelyHolders()).isEmpty();
+    progress.recordCount(0, 0);
+    progress.recordCount(1, 15);
+    assertThat(progress.listTimelyHolders()).containsExactly(0, 1);
+
+    progress.recordCount(1, HolderProgress.FINISHED);
+    progress.recordCount(2, HolderProgress.FINISHED);
+    progress.recordCount(3, HolderProgress.FINISHED);
+    progress.recordCount(4, 11);
+    assertThat(progress.listTimelyHolders()).containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
   void failsIfARereadPartitionHasChanged() throws IOException {
     writeNpy("points.npy", 0, ROW_COUNT);
     harness.getProcess(1).setSlowdown(5);
@@ -224,15 +239,6 @@ class PointImportStageTest {
         .write(directory.resolve("b.npy"));
 
     assertImportFails(FailureKind.FAILURE_KIND_INVALID_INPUT, "b.npy has points of 3 dimensions");
-  }
-
-  @Test
-  void rejectsShardsWithTheSameColumnsInDifferentOrders() throws IOException {
-    Files.writeString(directory.resolve("a.csv"), "x,y\n" + "1.5,100\n".repeat(500));
-    Files.writeString(directory.resolve("b.csv"), "y,x\n" + "100,1.5\n".repeat(500));
-
-    assertImportFails(
-        FailureKind.FAILURE_KIND_INVALID_INPUT, "the same columns in different orders");
   }
 
   @Test
