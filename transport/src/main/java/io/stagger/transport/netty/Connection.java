@@ -3,10 +3,7 @@ package io.stagger.transport.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
@@ -25,10 +22,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Bounds the time for which one large message occupies the event loop. */
   private static final int MAX_BUFFERS_PER_FLUSH = 8;
 
-  /** Linux's SO_RCVLOWAT: the bytes that must arrive before the socket counts as readable. */
-  private static final ChannelOption<Integer> MIN_READ_BYTES =
-      new IntegerUnixChannelOption("SO_RCVLOWAT", /* level= */ 1, /* optname= */ 18);
-
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   private final NettyEventLoop eventLoop;
@@ -39,7 +32,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final FrameReader reader = new FrameReader();
   private @Nullable OutgoingFrame partialFrame;
   private boolean flushScheduled;
-  private int minReadBytes = 1;
 
   Connection(
       NettyEventLoop eventLoop, Channel channel, Peer peer, Link link, Network.Receiver receiver) {
@@ -93,19 +85,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
     while (reader.readFrame(input) instanceof FrameReader.Frame(var header, var payload)) {
       eventLoop.runGuarded(() -> receiver.onMessage(peer, header.array(), payload));
-    }
-  }
-
-  /**
-   * Within a large frame, wakes the event loop for each full buffer instead of each packet. The
-   * margin covers an incomplete TLS record, which has left the socket but is not decrypted yet.
-   */
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    int byteCount = reader.getMissingBytes() > BUFFER_BYTES + BUFFER_BYTES / 4 ? BUFFER_BYTES : 1;
-    if (byteCount != minReadBytes && channel instanceof EpollSocketChannel && channel.isActive()) {
-      minReadBytes = byteCount;
-      channel.config().setOption(MIN_READ_BYTES, byteCount);
     }
   }
 

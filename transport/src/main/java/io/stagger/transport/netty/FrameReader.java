@@ -40,11 +40,6 @@ final class FrameReader {
     return frame;
   }
 
-  /** Returns the payload bytes that the frame which is being read still lacks. */
-  int getMissingBytes() {
-    return partialFrame == null ? 0 : partialFrame.payload().remaining();
-  }
-
   private static Frame allocateFrame(int headerLength, int payloadLength) {
     if (headerLength < 0
         || payloadLength < 0
