@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.coordinator.core.ClusterService;
+import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
@@ -54,9 +55,16 @@ class CoordinatorScenarioTest extends CoordinatorScenario {
 
   @Test
   void jobsWhoseModelsDoNotFitTogetherRunInTurn(@TempDir Path directory) throws IOException {
-    startCluster(2, 1 << 20);
-    cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(100));
+    startCluster(2, 1L << 32);
     var kMeans = new KMeansWorkload(directory, simulator.createRandom());
+    long datasetBytes = importDataset(kMeans.createSpec());
+    cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(100));
+    String probeId = submitJob(kMeans.createSpec());
+    JobTable records = cluster.findLeader().getState().getJobs();
+    simulator.runUntil(() -> records.getJob(probeId).getEndMillis() > 0, Duration.ofMinutes(5));
+    restartWorkers(2, 2 * datasetBytes + records.getJob(probeId).getModelBytes() * 5 / 2);
+    simulator.runFor(Duration.ofSeconds(3));
+    cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(100));
 
     List<String> jobIds = Stream.generate(() -> submitJob(kMeans.createSpec())).limit(4).toList();
     List<JobView> jobs = jobIds.stream().map(this::awaitEnd).toList();
