@@ -26,6 +26,10 @@ Three additions close what that rule leaves open. A `_MANIFEST` proves completen
 
 `LostShardScenarioTest` gives each simulated host its own directory. Eight of its nine cases fail at 92156a4, the parent of the fix f8a6204. The ninth guards against a false refusal.
 
+## A wrong answer that the new check found
+
+The checker's last phase restores shards, so some files end up on two machines. With seed 902, both k-means jobs then had about 2,770 wrong rows in 20,000. The first guess was the new manifest. The bug was already in 637f048: a worker that read parts of two consecutive files put them into one partition, although other workers read the bytes between them, so labels came out in another row order. `InputListing.listRuns` now ends a run wherever it skips bytes.
+
 ## Not covered
 
 Without a manifest: a shard that no job has listed and that was deleted, was never written, or was lost before all other shards were finished. The same holds for a machine that returns with an old copy of its disk and still has some files of the input.

@@ -121,8 +121,10 @@ final class Admission {
 
   /** Returns why the running {@code job} must release its memory to earlier jobs, or null. */
   @Nullable String findYieldReason(JobRecord job) {
-// The size of its model is about to arrive, and would otherwise cost another restart.
-if (job.getAwaitsModel() && JobStage.getLastStage(job).isRunning()) { return null; }
+    // The size of its model is about to arrive, and would otherwise cost another restart.
+    if (job.getAwaitsModel() && JobStage.getLastStage(job).isRunning()) {
+      return null;
+    }
     return findWaitReason(
         job,
         getReservation(job),

@@ -81,7 +81,7 @@ abstract class CoordinatorScenario {
 
   void restartWorkers(int returningCount, long memoryBytes) {
     cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::losePower);
-simulator.runFor(Duration.ofSeconds(11));
+    simulator.runFor(Duration.ofSeconds(11));
     for (var worker : cluster.listWorkers().subList(0, returningCount)) {
       worker.setMemoryBytes(memoryBytes);
       worker.startIfStopped();

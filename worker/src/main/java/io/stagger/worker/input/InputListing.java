@@ -92,10 +92,30 @@ public final class InputListing {
     }
   }
 
-  /** Divides the ranges of {@code member} into up to {@code runCount} runs of about equal size. */
+  /**
+   * Divides the ranges of {@code member} into up to {@code runCount} runs of about equal size, and
+   * those again wherever they skip bytes of the input.
+   */
   public List<List<FileRange>> listRuns(int member, long runCount) {
     int[] weights = IntStream.generate(() -> 1).limit(runCount).toArray();
-    return divideRanges(rangesByMember.get(member), weights);
+    List<List<FileRange>> runs = new ArrayList<>();
+    for (List<FileRange> run : divideRanges(rangesByMember.get(member), weights)) {
+      int start = 0;
+      for (int end = 1; end <= run.size(); end++) {
+        if (end == run.size() || !areAdjacent(run.get(end - 1), run.get(end))) {
+          runs.add(run.subList(start, end));
+          start = end;
+        }
+      }
+    }
+    return runs;
+  }
+
+  private boolean areAdjacent(FileRange first, FileRange second) {
+    return first.getInputIndex() == second.getInputIndex()
+        && first.getFileIndex() + 1 == second.getFileIndex()
+        && first.getEnd() == getFile(first).getSize()
+        && second.getStart() == 0;
   }
 
   /** Uses only as many of {@code weights} as keep a run above the minimum size. */

@@ -37,6 +37,22 @@ class ListingRulesTest {
   }
 
   @Test
+  void aRunSkipsNoBytesOfAShardThatSeveralHostsShare() {
+    ListingRules rules = createRules();
+    Listing merged =
+        rules.mergeListings(
+            List.of(
+                createListing(rules, 0, "a", 1),
+                createListing(rules, 0, "b", 2),
+                createListing(rules, 2, "b", 2)));
+    InputListing listing =
+        new InputListing(merged, rules, _ -> ResourceEstimate.getDefaultInstance());
+
+    assertThat(listing.listRuns(0, 1)).extracting(List::size).containsExactly(1, 1);
+    assertThat(listing.listRuns(1, 1)).extracting(List::size).containsExactly(1, 1);
+  }
+
+  @Test
   void rejectsDifferentShardsOfOneNameAndSize() {
     ListingRules rules = createRules();
     List<Listing> listings =
