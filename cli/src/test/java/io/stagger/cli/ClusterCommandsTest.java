@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.stagger.client.ClientConfig;
 import io.stagger.client.StaggerClient;
 import io.stagger.files.FileOperations;
+import io.stagger.formats.npy.NpyArray;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -51,6 +52,43 @@ class ClusterCommandsTest {
         .requireError(2, "'max-stalenes'");
     runOnCluster("kmeans --input @points --k 2 --weighted --output @x")
         .requireError(2, "--weighted");
+  }
+
+  @Test
+  void reportsTheSchemasAndTheSkippedRows() throws IOException {
+    Files.createDirectory(directory.resolve("shards"));
+    Files.writeString(directory.resolve("shards/a.csv"), "page,link\n-1,2\n2,3\n3,\n");
+    Files.writeString(directory.resolve("shards/b.csv"), "link,page\n3,4\n4,5\n,3\n");
+    Files.writeString(directory.resolve("seeds.txt"), "3\n");
+    String options =
+        " --input @shards --teleport @seeds.txt --file-option teleport.columns=1 --output @seeded --max-bad-rows ";
+
+    runOnCluster("pagerank --tuning split-bytes=1" + options + 1).requireError(2, "bad rows");
+    JsonNode job = runOnCluster("pagerank" + options + 2).requireSuccess();
+
+    assertThat(job.get("badRowCount").asInt()).isEqualTo(2);
+    assertThat(job.get("inputFileCount").asInt()).isEqualTo(2);
+    assertThat(job.at("/schemas/input").asText())
+        .isEqualTo("source = column 'page', target = column 'link', integer ids");
+    assertThat(job.at("/schemas/teleport").asText()).isEqualTo("id = column 1, integer ids");
+    runCommand("verify pagerank" + options + 2).requireSuccess();
+    JsonNode warm =
+        runOnCluster(
+                "submit --algorithm pagerank --input @shards --max-bad-rows 2 --vertex-values warm-start=@seeded --output @rerun")
+            .requireSuccess();
+    assertThat(warm.get("warm-start.matchedCount").asInt()).isEqualTo(5);
+  }
+
+  @Test
+  void matchesInitialCentroidsByColumnName() throws IOException {
+    Files.writeString(directory.resolve("named.csv"), "x,y\n0.5,90.5\n90.5,0.5\n");
+    Files.writeString(directory.resolve("init.csv"), "y,x\n80.5,1.5\n1.5,80.5\n");
+    runOnCluster("kmeans --k 2 --input @named.csv --init @init.csv --output @named")
+        .requireSuccess();
+    assertThat(NpyArray.read(directory.resolve("named/assignments.npy")).values().toIntArray())
+        .containsExactly(0, 1);
+    runCommand("verify kmeans --input @named.csv --init @init.csv --result @named")
+        .requireSuccess();
   }
 
   @Test

@@ -2,24 +2,16 @@ package io.stagger.formats.location;
 
 import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.InputFile;
-import io.stagger.formats.file.SourceInputStream;
-import io.stagger.formats.parquet.ParquetFormat;
-import java.io.BufferedInputStream;
+import io.stagger.formats.parquet.ParquetFooter;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Util;
 
 /** Recognizes a table's data file by its Parquet footer, wherever the table's log is. */
 final class TableFooter {
-  /** The footer's length and the magic number. */
-  private static final int TAIL_BYTES = 8;
 
   /** The partition, the task and the UUID of the write. */
   private static final Pattern ICEBERG_FILE_NAME =
@@ -53,17 +45,9 @@ final class TableFooter {
   /** Returns the root and then the fields; nothing if the file does not end like Parquet. */
   private static List<SchemaElement> readSchema(InputFile file) throws IOException {
     try (ByteSource source = file.opener().open()) {
-      ByteBuffer tail = ByteBuffer.allocate(TAIL_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-      source.read(Math.max(0, file.size() - TAIL_BYTES), tail);
-      long footerStart = file.size() - TAIL_BYTES - Integer.toUnsignedLong(tail.getInt(0));
-      if (tail.getInt(Integer.BYTES) != ParquetFormat.MAGIC || footerStart < 0) {
-        return List.of();
-      }
-      var footer = new SourceInputStream(source);
-      footer.setPosition(footerStart);
-      FileMetaData metadata =
-          Util.readFileMetaData(new BufferedInputStream(footer), /* skipRowGroups= */ true);
-      return Objects.requireNonNullElse(metadata.getSchema(), List.of());
+      return ParquetFooter.readMetadata(source, file.size(), /* skipsRowGroups= */ true)
+          .map(FileMetaData::getSchema)
+          .orElse(List.of());
     }
   }
 }

@@ -5,138 +5,86 @@ import io.stagger.formats.file.SourceInputStream;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.zip.CRC32;
-import org.apache.parquet.bytes.BytesInput;
-import org.apache.parquet.column.Encoding;
-import org.apache.parquet.column.page.DataPage;
-import org.apache.parquet.column.page.DataPageV1;
-import org.apache.parquet.column.page.DataPageV2;
-import org.apache.parquet.column.page.DictionaryPage;
-import org.apache.parquet.column.page.PageReader;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
-import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
-import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the pages of one column chunk on demand. The reader of parquet-java first loads a whole row
- * group, which can exceed a worker's heap and makes a sample of the first rows expensive.
+ * Reads the pages of one column chunk on demand, into buffers that it reuses. The reader of
+ * parquet-java first loads a whole row group. journal/parquet-reader.md compares the two.
  */
-final class ChunkPages implements PageReader {
+final class ChunkPages {
   /** Bounds the number of requests to an object store, since the columns are read in turns. */
   private static final int MAX_BUFFER_BYTES = 4 << 20;
 
-  private final ColumnChunkMetaData chunk;
-  private final InputStream input;
-  private PageHeader header;
-  private long remainingValueCount;
+  private final ColumnMetaData chunk;
+  private final DataInputStream input;
+  private byte[] stored = {};
+  private byte[] decompressed = {};
 
-  ChunkPages(OpenSplit file, ColumnChunkMetaData chunk) throws IOException {
+  ChunkPages(OpenSplit file, ColumnMetaData chunk) {
     this.chunk = chunk;
     SourceInputStream source = new SourceInputStream(file);
-    source.setPosition(chunk.getStartingPos());
-    input = new BufferedInputStream(source, Math.clamp(chunk.getTotalSize(), 1, MAX_BUFFER_BYTES));
-    header = Util.readPageHeader(input);
-    remainingValueCount = chunk.getValueCount();
+    // Some writers state the offset 0 for a chunk without a dictionary.
+    long dictionaryOffset = chunk.getDictionary_page_offset();
+    source.setPosition(
+        Math.min(
+            chunk.getData_page_offset(), dictionaryOffset > 0 ? dictionaryOffset : Long.MAX_VALUE));
+    input =
+        new DataInputStream(
+            new BufferedInputStream(
+                source, Math.clamp(chunk.getTotal_compressed_size(), 1, MAX_BUFFER_BYTES)));
   }
 
-  @Override
-  public long getTotalValueCount() {
-    return chunk.getValueCount();
+  PageHeader readHeader() throws IOException {
+    return Util.readPageHeader(input);
   }
 
-  @Override
-  public @Nullable DictionaryPage readDictionaryPage() {
-    var dictionary = header.getDictionary_page_header();
-    if (dictionary == null) {
-      return null;
-    }
-    try {
-      BytesInput content = decompressContent(readContent(), 0, chunk.getCodec());
-      header = Util.readPageHeader(input);
-      return new DictionaryPage(
-          content, dictionary.getNum_values(), convertEncoding(dictionary.getEncoding()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  @Override
-  public @Nullable DataPage readPage() {
-    if (remainingValueCount <= 0) {
-      return null;
-    }
-    try {
-      DataPage page = header.isSetData_page_header_v2() ? readVersion2Page() : readVersion1Page();
-      remainingValueCount -= page.getValueCount();
-      header = remainingValueCount > 0 ? Util.readPageHeader(input) : header;
-      return page;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private DataPage readVersion1Page() throws IOException {
-    var page = Objects.requireNonNull(header.getData_page_header(), "expected a data page");
-    return new DataPageV1(
-        decompressContent(readContent(), 0, chunk.getCodec()),
-        page.getNum_values(),
-        header.getUncompressed_page_size(),
-        null,
-        convertEncoding(page.getRepetition_level_encoding()),
-        convertEncoding(page.getDefinition_level_encoding()),
-        convertEncoding(page.getEncoding()));
-  }
-
-  private DataPage readVersion2Page() throws IOException {
-    var page = header.getData_page_header_v2();
-    byte[] content = readContent();
-    int repetitionBytes = page.getRepetition_levels_byte_length();
-    int definitionBytes = page.getDefinition_levels_byte_length();
-    return DataPageV2.uncompressed(
-        page.getNum_rows(),
-        page.getNum_nulls(),
-        page.getNum_values(),
-        BytesInput.from(content, 0, repetitionBytes),
-        BytesInput.from(content, repetitionBytes, definitionBytes),
-        convertEncoding(page.getEncoding()),
-        decompressContent(
-            content,
-            repetitionBytes + definitionBytes,
-            page.isIs_compressed() ? chunk.getCodec() : CompressionCodecName.UNCOMPRESSED),
-        null);
-  }
-
-  private byte[] readContent() throws IOException {
-    byte[] content =
-        new byte
-            [(int) Objects.checkIndex(header.getCompressed_page_size(), chunk.getTotalSize() + 1)];
-    new DataInputStream(input).readFully(content);
+  /**
+   * Returns the page after {@code header}, which is valid until the next call. Its array has eight
+   * further bytes.
+   */
+  ByteBuffer readContent(PageHeader header) throws IOException {
+    int storedSize =
+        (int)
+            Objects.checkIndex(
+                header.getCompressed_page_size(), chunk.getTotal_compressed_size() + 1);
+    stored = reserveBytes(stored, storedSize);
+    input.readFully(stored, 0, storedSize);
     if (header.isSetCrc()) {
       CRC32 checksum = new CRC32();
-      checksum.update(content);
+      checksum.update(stored, 0, storedSize);
       if ((int) checksum.getValue() != header.getCrc()) {
         throw new IOException(
-            "a page of column %s has a wrong checksum".formatted(chunk.getPath()));
+            "a page of column %s has a wrong checksum".formatted(chunk.getPath_in_schema()));
       }
     }
-    return content;
+    var version2 = header.getData_page_header_v2();
+    if (chunk.getCodec() == CompressionCodec.UNCOMPRESSED
+        || (version2 != null && !version2.isIs_compressed())) {
+      return ByteBuffer.wrap(stored, 0, storedSize).order(ByteOrder.LITTLE_ENDIAN);
+    }
+    int size = header.getUncompressed_page_size();
+    int levelBytes =
+        version2 == null
+            ? 0
+            : version2.getRepetition_levels_byte_length()
+                + version2.getDefinition_levels_byte_length();
+    decompressed = reserveBytes(decompressed, size);
+    System.arraycopy(stored, 0, decompressed, 0, levelBytes);
+    PageCodecs.decompressPage(
+        chunk.getCodec(),
+        ByteBuffer.wrap(stored, levelBytes, storedSize - levelBytes),
+        ByteBuffer.wrap(decompressed, levelBytes, size - levelBytes));
+    return ByteBuffer.wrap(decompressed, 0, size).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private BytesInput decompressContent(byte[] content, int start, CompressionCodecName codec)
-      throws IOException {
-    return codec == CompressionCodecName.UNCOMPRESSED
-        ? BytesInput.from(content, start, content.length - start)
-        : BytesInput.from(
-            PageCodecs.decompressPage(
-                codec, content, start, header.getUncompressed_page_size() - start));
-  }
-
-  private static Encoding convertEncoding(Enum<?> encoding) {
-    return Encoding.valueOf(encoding.name());
+  private static byte[] reserveBytes(byte[] buffer, int size) {
+    return buffer.length - Long.BYTES >= size ? buffer : new byte[size + size / 16 + Long.BYTES];
   }
 }

@@ -1,6 +1,7 @@
 package io.stagger.formats.parquet;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -8,19 +9,22 @@ import java.util.Objects;
  * Decodes Parquet's mix of repeated and bit-packed runs in bulk, which parquet-java does only by
  * value.
  */
+@SuppressWarnings("ByteBufferBackingArray") // ChunkPages wraps each page in a buffer.
 final class HybridDecoder {
   private final ByteBuffer input;
+  private final ByteBuffer paddedInput;
   private final int bitWidth;
   private int remainingCount;
   private boolean isPacked;
 
-  /** The value of a repeated run, or the unread bits of a packed one. */
-  private long bits;
+  private int repeatedValue;
+  private long bitPosition;
 
-  private int bitCount;
-
-  HybridDecoder(ByteBuffer input, int bitWidth) {
-    this.input = input;
+  /** Consumes {@code byteCount} bytes of {@code page}, whose array has eight bytes after them. */
+  HybridDecoder(ByteBuffer page, int byteCount, int bitWidth) {
+    input = ByteBuffer.wrap(page.array(), page.position(), byteCount);
+    paddedInput = ByteBuffer.wrap(page.array()).order(ByteOrder.LITTLE_ENDIAN);
+    page.position(input.limit());
     this.bitWidth = Objects.checkIndex(bitWidth, Integer.SIZE + 1);
     remainingCount = bitWidth == 0 ? Integer.MAX_VALUE : 0;
   }
@@ -35,25 +39,22 @@ final class HybridDecoder {
       if (isPacked) {
         unpackValues(target, start, end);
       } else {
-        Arrays.fill(target, start, end, (int) bits);
+        Arrays.fill(target, start, end, repeatedValue);
       }
     }
   }
 
   private void unpackValues(int[] target, int start, int end) {
-    long mask = (1L << bitWidth) - 1;
-    for (int index = start; index < end; index++) {
-      fillBits();
-      target[index] = (int) (bits & mask);
-      bits >>>= bitWidth;
-      bitCount -= bitWidth;
+    long position = bitPosition;
+    for (int index = start; index < end; index++, position += bitWidth) {
+      target[index] = readBits(position);
     }
+    bitPosition = Objects.checkIndex(position, (long) input.limit() * Byte.SIZE + 1);
   }
 
-  private void fillBits() {
-    for (; bitCount < bitWidth; bitCount += Byte.SIZE) {
-      bits |= (input.get() & 0xFFL) << bitCount;
-    }
+  private int readBits(long position) {
+    return (int)
+        ((paddedInput.getLong((int) (position >>> 3)) >>> (position & 7)) & ~(-1L << bitWidth));
   }
 
   private void startRun() {
@@ -64,10 +65,13 @@ final class HybridDecoder {
     }
     isPacked = (header & 1) != 0;
     remainingCount = Math.multiplyExact(header >>> 1, isPacked ? Byte.SIZE : 1);
-    bits = 0;
-    bitCount = 0;
-    if (!isPacked) {
-      fillBits();
-    }
+    bitPosition = (long) input.position() * Byte.SIZE;
+    repeatedValue = readBits(bitPosition);
+    // A writer may omit the padding of the last packed run.
+    long byteCount =
+        isPacked
+            ? Math.min((long) (header >>> 1) * bitWidth, input.remaining())
+            : Math.ceilDiv(bitWidth, Byte.SIZE);
+    input.position(input.position() + (int) byteCount);
   }
 }

@@ -6,27 +6,37 @@ import io.airlift.compress.snappy.SnappyDecompressor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.zip.GZIPInputStream;
-import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.format.CompressionCodec;
 
 /** Decompresses pages. The codecs of parquet-java need Hadoop for gzip. */
+@SuppressWarnings("ByteBufferBackingArray") // ChunkPages wraps each page in a buffer.
 final class PageCodecs {
   private PageCodecs() {}
 
-  /** Returns the {@code size} bytes that {@code page} holds from {@code start} on. */
-  static byte[] decompressPage(CompressionCodecName codec, byte[] page, int start, int size)
+  /** Fills the remaining bytes of {@code target} from those of {@code page}. Both wrap an array. */
+  static void decompressPage(CompressionCodec codec, ByteBuffer page, ByteBuffer target)
       throws IOException {
-    byte[] bytes = new byte[size];
-    int length = page.length - start;
+    int start = page.position();
+    int length = page.remaining();
+    int offset = target.position();
+    int size = target.remaining();
     long actualSize =
         size == 0
             ? 0
             : switch (codec) {
               case SNAPPY ->
-                  new SnappyDecompressor().decompress(page, start, length, bytes, 0, size);
-              case LZ4_RAW -> new Lz4Decompressor().decompress(page, start, length, bytes, 0, size);
-              case ZSTD -> Zstd.decompressByteArray(bytes, 0, size, page, start, length);
-              case GZIP -> inflatePage(new ByteArrayInputStream(page, start, length), bytes);
+                  new SnappyDecompressor()
+                      .decompress(page.array(), start, length, target.array(), offset, size);
+              case LZ4_RAW ->
+                  new Lz4Decompressor()
+                      .decompress(page.array(), start, length, target.array(), offset, size);
+              case ZSTD ->
+                  Zstd.decompressByteArray(
+                      target.array(), offset, size, page.array(), start, length);
+              case GZIP ->
+                  inflatePage(new ByteArrayInputStream(page.array(), start, length), target);
               default ->
                   throw new IOException(
                       "the codec is %s, but must be SNAPPY, ZSTD, GZIP or LZ4_RAW"
@@ -35,13 +45,13 @@ final class PageCodecs {
     if (actualSize != size) {
       throw new IOException("a page has %d bytes, not %d".formatted(actualSize, size));
     }
-    return bytes;
   }
 
-  private static long inflatePage(InputStream page, byte[] target) throws IOException {
+  private static long inflatePage(InputStream page, ByteBuffer target) throws IOException {
     try (InputStream stream = new GZIPInputStream(page, 64 * 1024)) {
       // Reading past the content makes the stream verify its checksum.
-      return stream.readNBytes(target, 0, target.length) + stream.skip(1);
+      return stream.readNBytes(target.array(), target.position(), target.remaining())
+          + stream.skip(1);
     }
   }
 }

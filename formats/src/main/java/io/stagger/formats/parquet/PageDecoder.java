@@ -1,174 +1,166 @@
 package io.stagger.formats.parquet;
 
+import io.stagger.formats.file.OpenSplit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
-import org.apache.parquet.bytes.ByteBufferInputStream;
-import org.apache.parquet.bytes.BytesUtils;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.Dictionary;
-import org.apache.parquet.column.Encoding;
-import org.apache.parquet.column.ValuesType;
-import org.apache.parquet.column.page.DataPage;
-import org.apache.parquet.column.page.DataPageV1;
-import org.apache.parquet.column.page.DataPageV2;
-import org.apache.parquet.column.page.DictionaryPage;
-import org.apache.parquet.column.page.PageReader;
-import org.apache.parquet.column.values.ValuesReader;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.jspecify.annotations.Nullable;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Type;
 
 /**
- * Decodes the pages of one column chunk into batches. It copies plain numbers and dictionary
- * entries in bulk, and leaves every other encoding to parquet-java.
+ * Decodes the pages of one column chunk into batches. It copies plain values and dictionary entries
+ * in bulk, and leaves every other encoding to {@link LibraryDecoder}.
  */
+@SuppressWarnings("ByteBufferBackingArray") // ChunkPages wraps each page in a buffer.
 final class PageDecoder {
-  private final ColumnDescriptor descriptor;
-  private final PageReader pages;
-  private final PrimitiveTypeName type;
-
-  /** The size of a number; 0 for another type. */
-  private final int numberBytes;
-
-  private long[] numberDictionary = {};
-  private @Nullable Dictionary binaryDictionary;
-  private HybridDecoder repetitionLevels = new HybridDecoder(ByteBuffer.allocate(0), 0);
+  private final ParquetLeaf leaf;
+  private final ChunkPages pages;
+  private final int[] indexes = new int[ValueBatch.CAPACITY];
+  private long[] dictionary = {};
+  private byte[] dictionaryBytes = {};
+  private HybridDecoder repetitionLevels = new HybridDecoder(ByteBuffer.allocate(0), 0, 0);
   private HybridDecoder definitionLevels = repetitionLevels;
-  private ObjIntConsumer<ValueBatch> values = (_, _) -> {};
-  private int remainingCount;
+  private ObjIntConsumer<ValueBatch> values = this::lookUpValues;
+  private long remainingChunkCount;
+  private int remainingPageCount;
 
-  PageDecoder(ColumnDescriptor descriptor, PageReader pages) throws IOException {
-    this.descriptor = descriptor;
-    this.pages = pages;
-    type = descriptor.getPrimitiveType().getPrimitiveTypeName();
-    numberBytes =
-        switch (type) {
-          case INT32, FLOAT -> Integer.BYTES;
-          case INT64, DOUBLE -> Long.BYTES;
-          default -> 0;
-        };
-    DictionaryPage page = pages.readDictionaryPage();
-    if (page != null && numberBytes == 0) {
-      binaryDictionary = page.getEncoding().initDictionary(descriptor, page);
-    } else if (page != null) {
-      ByteBuffer content = sliceRest(page.getBytes().toInputStream());
-      numberDictionary = new long[content.remaining() / numberBytes];
-      copyNumbers(content, numberDictionary, numberDictionary.length);
-    }
+  PageDecoder(OpenSplit file, ParquetLeaf leaf, ColumnMetaData chunk) {
+    this.leaf = leaf;
+    pages = new ChunkPages(file, chunk);
+    remainingChunkCount = chunk.getNum_values();
   }
 
-  /** Replaces the entries of {@code batch}. Its values are dense: a null takes no index. */
+  /** Replaces the entries of {@code batch}. */
   void readBatch(ValueBatch batch) {
     try {
-      for (DataPage page; remainingCount == 0 && (page = pages.readPage()) != null; ) {
-        startPage(page);
+      while (remainingPageCount == 0 && remainingChunkCount > 0) {
+        readPage();
+        remainingChunkCount -= Objects.checkIndex(remainingPageCount, Integer.MAX_VALUE);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    int count = Math.min(remainingCount, ValueBatch.CAPACITY);
-    remainingCount -= count;
+    int count = Math.min(remainingPageCount, ValueBatch.CAPACITY);
+    remainingPageCount -= count;
     repetitionLevels.readValues(batch.repetitionLevels, count);
     definitionLevels.readValues(batch.definitionLevels, count);
-    int maxLevel = descriptor.getMaxDefinitionLevel();
+    batch.count = count;
+    batch.nullCount = countBelow(batch.definitionLevels, count, leaf.maxDefinitionLevel());
+    values.accept(batch, count - batch.nullCount);
+  }
+
+  private static int countBelow(int[] levels, int count, int maxLevel) {
     int nullCount = 0;
     for (int index = 0; index < count; index++) {
-      nullCount += (batch.definitionLevels[index] - maxLevel) >>> 31;
+      nullCount += (levels[index] - maxLevel) >>> 31;
     }
-    values.accept(batch, count - nullCount);
-    batch.count = count;
+    return nullCount;
   }
 
-  private void startPage(DataPage page) throws IOException {
-    int repetitionWidth = BytesUtils.getWidthFromMaxInt(descriptor.getMaxRepetitionLevel());
-    int definitionWidth = BytesUtils.getWidthFromMaxInt(descriptor.getMaxDefinitionLevel());
-    remainingCount = Objects.checkIndex(page.getValueCount(), Integer.MAX_VALUE);
-    if (page instanceof DataPageV2 second) {
+  private void readPage() throws IOException {
+    PageHeader header = pages.readHeader();
+    ByteBuffer content = pages.readContent(header);
+    if (header.isSetDictionary_page_header()) {
+      dictionary =
+          new long
+              [Objects.checkIndex(
+                  header.getDictionary_page_header().getNum_values(), content.limit() + 1)];
+      dictionaryBytes = Arrays.copyOf(content.array(), leaf.isBinary() ? content.limit() : 0);
+      readPlainValues(content, dictionary, dictionary.length);
+    } else if (header.isSetData_page_header_v2()) {
+      var page = header.getData_page_header_v2();
+      remainingPageCount = page.getNum_values();
       repetitionLevels =
-          new HybridDecoder(
-              sliceRest(second.getRepetitionLevels().toInputStream()), repetitionWidth);
+          openLevels(content, page.getRepetition_levels_byte_length(), leaf.maxRepetitionLevel());
       definitionLevels =
-          new HybridDecoder(
-              sliceRest(second.getDefinitionLevels().toInputStream()), definitionWidth);
-      values = openValues(second.getDataEncoding(), second.getData().toInputStream());
-    } else {
-      DataPageV1 first = (DataPageV1) page;
-      ByteBufferInputStream input = first.getBytes().toInputStream();
-      repetitionLevels = openLevels(first.getRlEncoding(), input, repetitionWidth);
-      definitionLevels = openLevels(first.getDlEncoding(), input, definitionWidth);
-      values = openValues(first.getValueEncoding(), input);
+          openLevels(content, page.getDefinition_levels_byte_length(), leaf.maxDefinitionLevel());
+      values = openValues(page.getEncoding(), content);
+    } else if (header.isSetData_page_header()) {
+      var page = header.getData_page_header();
+      remainingPageCount = page.getNum_values();
+      repetitionLevels =
+          openPrefixedLevels(
+              content, page.getRepetition_level_encoding(), leaf.maxRepetitionLevel());
+      definitionLevels =
+          openPrefixedLevels(
+              content, page.getDefinition_level_encoding(), leaf.maxDefinitionLevel());
+      values = openValues(page.getEncoding(), content);
     }
   }
 
-  private static HybridDecoder openLevels(
-      Encoding encoding, ByteBufferInputStream input, int bitWidth) throws IOException {
-    if (bitWidth > 0 && encoding != Encoding.RLE) {
+  private static HybridDecoder openPrefixedLevels(
+      ByteBuffer content, Encoding encoding, int maxLevel) throws IOException {
+    if (maxLevel > 0 && encoding != Encoding.RLE) {
       throw new IOException(
           "the encoding of the levels is %s, but must be RLE".formatted(encoding));
     }
-    return new HybridDecoder(
-        input.slice(bitWidth == 0 ? 0 : BytesUtils.readIntLittleEndian(input)), bitWidth);
+    return openLevels(content, maxLevel == 0 ? 0 : content.getInt(), maxLevel);
   }
 
-  private ObjIntConsumer<ValueBatch> openValues(Encoding encoding, ByteBufferInputStream input)
+  private static HybridDecoder openLevels(ByteBuffer content, int byteCount, int maxLevel) {
+    return new HybridDecoder(
+        content, byteCount, Integer.SIZE - Integer.numberOfLeadingZeros(maxLevel));
+  }
+
+  private ObjIntConsumer<ValueBatch> openValues(Encoding encoding, ByteBuffer content)
       throws IOException {
-    if (encoding.usesDictionary()) {
-      int bitWidth = input.available() == 0 ? 1 : input.read();
-      HybridDecoder decoder = new HybridDecoder(sliceRest(input), bitWidth);
-      int[] indexes = new int[ValueBatch.CAPACITY];
+    if (encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY) {
+      int bitWidth = content.hasRemaining() ? content.get() : 1;
+      HybridDecoder decoder = new HybridDecoder(content, content.remaining(), bitWidth);
       return (batch, count) -> {
         decoder.readValues(indexes, count);
-        lookUpValues(indexes, count, batch);
+        lookUpValues(batch, count);
       };
     }
-    if (encoding == Encoding.PLAIN && numberBytes > 0) {
-      ByteBuffer content = sliceRest(input);
-      return (batch, count) -> copyNumbers(content, batch.numbers, count);
+    if (encoding != Encoding.PLAIN || leaf.getType() == Type.BOOLEAN) {
+      return new LibraryDecoder(leaf, encoding.name(), content, remainingPageCount)::readValues;
     }
-    ValuesReader reader = encoding.getValuesReader(descriptor, ValuesType.VALUES);
-    reader.initFromPage(remainingCount, input);
-    return (batch, count) -> readValues(reader, count, batch);
+    return (batch, count) -> {
+      readPlainValues(content, batch.numbers, count);
+      batch.bytes = content.array();
+    };
   }
 
-  private void lookUpValues(int[] indexes, int count, ValueBatch batch) {
+  private void lookUpValues(ValueBatch batch, int count) {
     for (int index = 0; index < count; index++) {
-      if (binaryDictionary == null) {
-        batch.numbers[index] = numberDictionary[indexes[index]];
-      } else {
-        batch.binaries[index] = binaryDictionary.decodeToBinary(indexes[index]);
-      }
+      batch.numbers[index] = dictionary[indexes[index]];
     }
+    batch.bytes = dictionaryBytes;
   }
 
-  private void copyNumbers(ByteBuffer content, long[] target, int count) {
+  private void readPlainValues(ByteBuffer content, long[] target, int count) {
     int position = content.position();
-    if (numberBytes == Long.BYTES) {
-      content.asLongBuffer().get(target, 0, count);
-    } else {
-      for (int index = 0; index < count; index++) {
-        target[index] = content.getInt(position + index * Integer.BYTES);
+    switch (leaf.getType()) {
+      case INT64, DOUBLE -> {
+        content.asLongBuffer().get(target, 0, count);
+        position += count * Long.BYTES;
+      }
+      case INT32, FLOAT -> {
+        int[] numbers = count <= indexes.length ? indexes : new int[count];
+        content.asIntBuffer().get(numbers, 0, count);
+        for (int index = 0; index < count; index++) {
+          target[index] = numbers[index];
+        }
+        position += count * Integer.BYTES;
+      }
+      default -> {
+        int prefixBytes = leaf.getType() == Type.BYTE_ARRAY ? Integer.BYTES : 0;
+        for (int index = 0; index < count; index++) {
+          int length =
+              prefixBytes == 0 ? leaf.element().getType_length() : content.getInt(position);
+          target[index] =
+              ValueBatch.packRange(
+                  Objects.checkFromIndexSize(position + prefixBytes, length, content.limit()),
+                  length);
+          position += prefixBytes + length;
+        }
       }
     }
-    content.position(position + count * numberBytes);
-  }
-
-  private void readValues(ValuesReader reader, int count, ValueBatch batch) {
-    for (int index = 0; index < count; index++) {
-      switch (type) {
-        case BOOLEAN -> batch.numbers[index] = reader.readBoolean() ? 1 : 0;
-        case INT32 -> batch.numbers[index] = reader.readInteger();
-        case INT64 -> batch.numbers[index] = reader.readLong();
-        case FLOAT -> batch.numbers[index] = Float.floatToRawIntBits(reader.readFloat());
-        case DOUBLE -> batch.numbers[index] = Double.doubleToRawLongBits(reader.readDouble());
-        default -> batch.binaries[index] = reader.readBytes();
-      }
-    }
-  }
-
-  private static ByteBuffer sliceRest(ByteBufferInputStream input) throws IOException {
-    return input.slice(input.available()).order(ByteOrder.LITTLE_ENDIAN);
+    content.position(position);
   }
 }

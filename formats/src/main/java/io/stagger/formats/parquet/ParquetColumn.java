@@ -10,22 +10,20 @@ import io.stagger.formats.IdType;
 import io.stagger.formats.file.FileSplit;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.schema.LogicalTypeAnnotation;
-import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
-import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
-import org.apache.parquet.schema.PrimitiveType;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.jspecify.annotations.Nullable;
+import org.apache.parquet.format.Type;
 
 /** A cursor over the values of one primitive column, or over the elements of a list column. */
 final class ParquetColumn {
   private final String name;
-  private final ColumnDescriptor descriptor;
-  private final PrimitiveTypeName physicalType;
-  private final @Nullable LogicalTypeAnnotation logicalType;
+  private final ParquetLeaf leaf;
+  private final Type physicalType;
+  private final boolean isDecimal;
+  private final boolean isUuid;
   private final Column.Kind kind;
   private final boolean isUnsigned;
   private final int maxDefinitionLevel;
@@ -34,39 +32,19 @@ final class ParquetColumn {
   private int entryIndex;
   private int valueIndex;
 
-  ParquetColumn(String name, ColumnDescriptor descriptor) {
+  ParquetColumn(String name, ParquetLeaf leaf) {
     this.name = name;
-    this.descriptor = descriptor;
-    physicalType = descriptor.getPrimitiveType().getPrimitiveTypeName();
-    logicalType = descriptor.getPrimitiveType().getLogicalTypeAnnotation();
-    kind = classifyType(descriptor.getPrimitiveType());
-    isUnsigned = logicalType instanceof IntLogicalTypeAnnotation type && !type.isSigned();
-    maxDefinitionLevel = descriptor.getMaxDefinitionLevel();
+    this.leaf = leaf;
+    physicalType = leaf.getType();
+    isDecimal = leaf.getTypeName().equals("DECIMAL");
+    isUuid = leaf.getTypeName().equals("UUID");
+    kind = leaf.getKind();
+    isUnsigned = leaf.isUnsigned();
+    maxDefinitionLevel = leaf.maxDefinitionLevel();
   }
 
-  static Column.Kind classifyType(PrimitiveType type) {
-    return switch (type.getLogicalTypeAnnotation()) {
-      case IntLogicalTypeAnnotation _ -> Column.Kind.INTEGER;
-      case DecimalLogicalTypeAnnotation decimal ->
-          decimal.getScale() == 0 ? Column.Kind.INTEGER : Column.Kind.REAL;
-      case LogicalTypeAnnotation.Float16LogicalTypeAnnotation _ -> Column.Kind.REAL;
-      case LogicalTypeAnnotation.StringLogicalTypeAnnotation _,
-          LogicalTypeAnnotation.EnumLogicalTypeAnnotation _,
-          LogicalTypeAnnotation.UUIDLogicalTypeAnnotation _ ->
-          Column.Kind.TEXT;
-      case null ->
-          switch (type.getPrimitiveTypeName()) {
-            case BOOLEAN, INT32, INT64 -> Column.Kind.INTEGER;
-            case FLOAT, DOUBLE -> Column.Kind.REAL;
-            case BINARY -> Column.Kind.TEXT;
-            default -> Column.Kind.OTHER;
-          };
-      default -> Column.Kind.OTHER;
-    };
-  }
-
-  ColumnDescriptor getDescriptor() {
-    return descriptor;
+  ParquetLeaf getLeaf() {
+    return leaf;
   }
 
   void startRowGroup(Consumer<ValueBatch> reader) {
@@ -105,15 +83,71 @@ final class ParquetColumn {
    */
   int readFloats(float[] target, int offset, int maxCount) {
     int count = 0;
+    int length;
     do {
-      target[offset + Math.min(count++, maxCount - 1)] = (float) getDouble();
-    } while (consumeValue());
+      length = Math.min(maxCount - count, countDecodedRowValues());
+      if (length > 0) {
+        copyFloats(target, offset + count, length);
+        valueIndex += length;
+      } else {
+        length = 1;
+        target[offset + Math.min(count, maxCount - 1)] = (float) getDouble();
+        valueIndex += isNull() ? 0 : 1;
+      }
+      count += length;
+    } while (skipEntries(length));
     return count;
+  }
+
+  /**
+   * Returns how many floating-point values of the current row are decoded, or 0 if one may be null.
+   */
+  private int countDecodedRowValues() {
+    if (batch.nullCount > 0
+        || batch.count == 0
+        || (physicalType != Type.FLOAT && physicalType != Type.DOUBLE)) {
+      return 0;
+    }
+    int end = entryIndex + 1;
+    while (end < batch.count && batch.repetitionLevels[end] > 0) {
+      end++;
+    }
+    return end - entryIndex;
+  }
+
+  private void copyFloats(float[] target, int offset, int count) {
+    boolean isDouble = physicalType == Type.DOUBLE;
+    for (int index = 0; index < count; index++) {
+      long bits = batch.numbers[valueIndex + index];
+      target[offset + index] =
+          isDouble ? (float) Double.longBitsToDouble(bits) : Float.intBitsToFloat((int) bits);
+    }
+  }
+
+  /** Returns how many values {@link #copyIds} can take; 0 unless they are all plain integers. */
+  int countDecodedIds() {
+    return kind == Column.Kind.INTEGER && !isDecimal && batch.nullCount == 0
+        ? batch.count - entryIndex
+        : 0;
+  }
+
+  /** Consumes {@code count} integer ids, and returns their signs. */
+  IdSigns copyIds(long[] target, int offset, int count) {
+    long mask = isUnsigned && physicalType == Type.INT32 ? 0xFFFFFFFFL : -1;
+    long union = 0;
+    for (int index = 0; index < count; index++) {
+      long id = batch.numbers[valueIndex + index] & mask;
+      target[offset + index] = id;
+      union |= id;
+    }
+    valueIndex += count;
+    skipEntries(count);
+    return IdSigns.of(union, isUnsigned);
   }
 
   private long getLong() {
     long bits = batch.numbers[valueIndex];
-    return isUnsigned && physicalType == PrimitiveTypeName.INT32 ? bits & 0xFFFFFFFFL : bits;
+    return isUnsigned && physicalType == Type.INT32 ? bits & 0xFFFFFFFFL : bits;
   }
 
   /** Returns the current value, or NaN for a null. */
@@ -121,23 +155,25 @@ final class ParquetColumn {
     if (isNull()) {
       return Double.NaN;
     }
-    if (logicalType instanceof DecimalLogicalTypeAnnotation decimal) {
-      return getDecimal(decimal).doubleValue();
+    if (isDecimal) {
+      return getDecimal().doubleValue();
     }
     return switch (physicalType) {
       case FLOAT -> Float.intBitsToFloat((int) batch.numbers[valueIndex]);
       case DOUBLE -> Double.longBitsToDouble(batch.numbers[valueIndex]);
       case FIXED_LEN_BYTE_ARRAY ->
-          Float.float16ToFloat(batch.binaries[valueIndex].get2BytesLittleEndian());
+          Float.float16ToFloat(
+              batch.wrapValue(valueIndex).order(ByteOrder.LITTLE_ENDIAN).getShort());
       default -> (double) getLong() + (isUnsigned && getLong() < 0 ? 0x1p64 : 0);
     };
   }
 
-  private BigDecimal getDecimal(DecimalLogicalTypeAnnotation type) {
-    return physicalType.javaType.isPrimitive()
-        ? BigDecimal.valueOf(getLong(), type.getScale())
-        : new BigDecimal(
-            new BigInteger(batch.binaries[valueIndex].getBytesUnsafe()), type.getScale());
+  private BigDecimal getDecimal() {
+    return leaf.isBinary()
+        ? new BigDecimal(
+            new BigInteger(batch.bytes, batch.getStart(valueIndex), batch.getLength(valueIndex)),
+            leaf.getScale())
+        : BigDecimal.valueOf(getLong(), leaf.getScale());
   }
 
   /** Passes the current value to {@code sink} as an id. */
@@ -146,13 +182,12 @@ final class ParquetColumn {
       throw createValueError("null", "present");
     }
     if (idType == IdType.STRING) {
-      byte[] id = formatId();
-      if (id.length == 0 || id.length > FileSplit.MAX_ROW_BYTES) {
-        throw createValueError(id.length + " bytes long", "1 byte to 1 MiB long");
+      ByteBuffer id = formatId();
+      if (!id.hasRemaining() || id.remaining() > FileSplit.MAX_ROW_BYTES) {
+        throw createValueError(id.remaining() + " bytes long", "1 byte to 1 MiB long");
       }
-      sink.appendTextId(id, 0, id.length);
-    } else if (kind == Column.Kind.INTEGER
-        && !(logicalType instanceof DecimalLogicalTypeAnnotation)) {
+      sink.appendTextId(id.array(), id.arrayOffset() + id.position(), id.remaining());
+    } else if (kind == Column.Kind.INTEGER && !isDecimal) {
       long id = getLong();
       sink.setId(idIndex, id, IdSigns.of(id, isUnsigned));
     } else {
@@ -164,24 +199,18 @@ final class ParquetColumn {
     }
   }
 
-  private byte[] formatId() {
-    if (logicalType instanceof LogicalTypeAnnotation.UUIDLogicalTypeAnnotation) {
-      return descriptor
-          .getPrimitiveType()
-          .stringifier()
-          .stringify(batch.binaries[valueIndex])
-          .getBytes(UTF_8);
+  private ByteBuffer formatId() {
+    if (kind != Column.Kind.TEXT) {
+      return UTF_8.encode(getInteger().toString());
     }
-    return kind == Column.Kind.TEXT
-        ? batch.binaries[valueIndex].getBytesUnsafe()
-        : getInteger().toString().getBytes(UTF_8);
+    ByteBuffer bytes = batch.wrapValue(valueIndex);
+    return isUuid ? UTF_8.encode(new UUID(bytes.getLong(), bytes.getLong()).toString()) : bytes;
   }
 
   /** A floating-point number counts only if it is too small to be a rounded id. */
   private BigInteger getInteger() {
-    if (logicalType instanceof DecimalLogicalTypeAnnotation decimal
-        && getDecimal(decimal).stripTrailingZeros().scale() <= 0) {
-      return getDecimal(decimal).toBigInteger();
+    if (isDecimal && getDecimal().stripTrailingZeros().scale() <= 0) {
+      return getDecimal().toBigInteger();
     }
     if (kind == Column.Kind.INTEGER) {
       return isUnsigned

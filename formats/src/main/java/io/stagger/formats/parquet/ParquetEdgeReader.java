@@ -51,6 +51,9 @@ final class ParquetEdgeReader implements EdgeReader {
   private boolean readRows(EdgeBatch batch) {
     batch.clear();
     while (!batch.isFull() && table.startRow()) {
+      if (copyIntegerPairs(batch)) {
+        continue;
+      }
       try {
         appendRow(batch);
       } catch (BadRowException e) {
@@ -62,6 +65,24 @@ final class ParquetEdgeReader implements EdgeReader {
       }
     }
     return batch.count > 0;
+  }
+
+  /** Copies the decoded rows from the current one on, and returns whether there was any. */
+  private boolean copyIntegerPairs(EdgeBatch batch) {
+    int count =
+        shape == RowShape.EDGE && idType == IdType.INTEGER
+            ? Math.min(columns[0].countDecodedIds(), columns[1].countDecodedIds())
+            : 0;
+    if (count > 0) {
+      count = table.extendRow(Math.min(count, EdgeBatch.CAPACITY - batch.count));
+      batch.idSigns =
+          batch
+              .idSigns
+              .merge(columns[0].copyIds(batch.sources, batch.count, count))
+              .merge(columns[1].copyIds(batch.targets, batch.count, count));
+      batch.count += count;
+    }
+    return count > 0;
   }
 
   private void appendRow(EdgeBatch batch) {

@@ -12,7 +12,7 @@ import io.stagger.formats.point.RowDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes points from Parquet: the concatenation of numeric columns and lists of numbers. */
@@ -69,8 +69,7 @@ final class ParquetRowDecoder implements RowDecoder {
     for (int index = 0; index < columns.size(); index++) {
       ParquetField field = table.listFields().get(index);
       if ((field.kind().isNumeric() || field.kind() == Column.Kind.VECTOR)
-          && field.leaves().getLast().getPrimitiveType().getPrimitiveTypeName()
-              != PrimitiveTypeName.FLOAT) {
+          && field.leaves().getLast().getType() != Type.FLOAT) {
         columns.set(
             index,
             CoordinateColumn.describeSample(field, CoordinateColumn.sampleRows(table, index)));

@@ -12,20 +12,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Supplier;
-import org.apache.parquet.ParquetReadOptions;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.conf.PlainParquetConfiguration;
-import org.apache.parquet.hadoop.ParquetFileReader;
-import org.apache.parquet.hadoop.metadata.BlockMetaData;
-import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
-import org.apache.parquet.hadoop.metadata.ColumnPath;
-import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
 
 /** The row groups of a Parquet file that belong to a split. */
 final class ParquetTable {
@@ -33,13 +25,10 @@ final class ParquetTable {
   private final OpenSplit split;
 
   private record Footer(
-      List<BlockMetaData> groups,
-      long rowCount,
-      PandasIndex pandasIndex,
-      List<ParquetField> fields) {}
+      List<RowGroup> groups, long rowCount, PandasIndex pandasIndex, List<ParquetField> fields) {}
 
   private final Footer footer;
-  private final Queue<BlockMetaData> unreadGroups = new ArrayDeque<>();
+  private final Queue<RowGroup> unreadGroups = new ArrayDeque<>();
   private final List<ParquetColumn> columns = new ArrayList<>();
   private long rowCount;
   private long rowIndex = -1;
@@ -65,18 +54,17 @@ final class ParquetTable {
     if (split.isCompressed()) {
       throw split.createError("a Parquet file must not be compressed as a whole");
     }
-    ParquetReadOptions options =
-        ParquetReadOptions.builder(new PlainParquetConfiguration()).build();
-    try (ParquetFileReader file = ParquetFileReader.open(new SplitInputFile(split), options)) {
-      MessageType schema = file.getFileMetaData().getSchema();
-      PandasIndex index =
-          PandasIndex.parse(
-              file.getFileMetaData().getKeyValueMetaData(), schema, file.getRecordCount());
+    try {
+      FileMetaData metadata =
+          ParquetFooter.readMetadata(split, split.getStoredSize(), /* skipsRowGroups= */ false)
+              .orElseThrow(() -> new IOException("it has no footer"));
+      long rowCount = metadata.getRow_groups().stream().mapToLong(RowGroup::getNum_rows).sum();
+      PandasIndex index = PandasIndex.parse(metadata, rowCount);
       return new Footer(
-          file.getRowGroups(),
-          file.getRecordCount(),
+          metadata.getRow_groups(),
+          rowCount,
           index,
-          ParquetField.listFields(schema, index));
+          ParquetField.listFields(metadata.getSchema(), index));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -90,15 +78,15 @@ final class ParquetTable {
   private void selectRowGroups() {
     double rowBytes = (double) split.getStoredSize() / footer.rowCount;
     long firstRow = 0;
-    for (BlockMetaData group : footer.groups) {
-      long middleRow = firstRow + group.getRowCount() / 2;
+    for (RowGroup group : footer.groups) {
+      long middleRow = firstRow + group.getNum_rows() / 2;
       long position = Math.min((long) (middleRow * rowBytes), split.getStoredSize() - 1);
-      firstRow += group.getRowCount();
+      firstRow += group.getNum_rows();
       if (position < split.getStart()) {
         rowIndex = firstRow - 1;
-      } else if (position < split.getEnd() && group.getRowCount() > 0) {
+      } else if (position < split.getEnd() && group.getNum_rows() > 0) {
         unreadGroups.add(group);
-        rowCount += group.getRowCount();
+        rowCount += group.getNum_rows();
       }
     }
   }
@@ -173,32 +161,32 @@ final class ParquetTable {
   }
 
   private boolean startRowGroup() {
-    BlockMetaData group = unreadGroups.poll();
+    RowGroup group = unreadGroups.poll();
     if (group == null) {
       return false;
     }
-    Map<ColumnPath, ColumnChunkMetaData> chunks = new HashMap<>();
-    group.getColumns().forEach(chunk -> chunks.put(chunk.getPath(), chunk));
-    try {
-      for (ParquetColumn column : columns) {
-        ColumnDescriptor leaf = column.getDescriptor();
-        PandasIndex.Range range = footer.pandasIndex.ranges().get(leaf);
-        column.startRowGroup(
-            range != null
-                ? range.createReader(rowIndex + 1)
-                : new PageDecoder(
-                        leaf,
-                        new ChunkPages(
-                            split,
-                            Objects.requireNonNull(chunks.get(ColumnPath.get(leaf.getPath())))))
-                    ::readBatch);
-      }
-      remainingGroupRowCount = group.getRowCount();
-
-      return true;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    for (ParquetColumn column : columns) {
+      ParquetLeaf leaf = column.getLeaf();
+      column.startRowGroup(
+          leaf.chunkIndex() < 0
+              ? Objects.requireNonNull(footer.pandasIndex.range()).createReader(rowIndex + 1)
+              : new PageDecoder(
+                      split, leaf, group.getColumns().get(leaf.chunkIndex()).getMeta_data())
+                  ::readBatch);
     }
+    remainingGroupRowCount = group.getNum_rows();
+    return true;
+  }
+
+  /**
+   * Makes up to {@code maxCount} rows of the row group current, including the current one. Returns
+   * their number.
+   */
+  int extendRow(int maxCount) {
+    int furtherCount = (int) Math.min(maxCount - 1, remainingGroupRowCount);
+    remainingGroupRowCount -= furtherCount;
+    rowIndex += furtherCount;
+    return furtherCount + 1;
   }
 
   /**

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.Quoting;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +20,9 @@ import java.util.stream.IntStream;
  * a split must be able to start at any line.
  */
 final class Fields {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ONES = 0x0101010101010101L;
   private static final int MAX_QUOTED_LENGTH = 60;
 
   private final Delimiter delimiter;
@@ -113,10 +119,23 @@ final class Fields {
     byte[] line = bytes;
     int alternative = separator == ' ' ? '\t' : separator;
     int position = start;
-    for (int character = line[position];
-        character != separator && character != alternative && !LineBuffer.isTerminator(character);
-        character = line[position]) {
-      position++;
+    // Eight bytes at a time, to the first separator or control character, as tabs and terminators
+    // are.
+    for (long separators = separator * ONES; ; position++) {
+      long word = (long) WORDS.get(line, position);
+      long matches =
+          (((word ^ separators) - ONES) | (word - ('\r' + 1) * ONES)) & ~word & (ONES << 7);
+      if (matches == 0) {
+        position += Long.BYTES - 1;
+        continue;
+      }
+      position += Long.numberOfTrailingZeros(matches) >>> 3;
+      int character = line[position];
+      if (character == separator
+          || character == alternative
+          || LineBuffer.isTerminator(character)) {
+        break;
+      }
     }
     int end = position;
     while (end > start && isBlank(line[end - 1])) {

@@ -26,6 +26,7 @@ final class IntegerPairParser {
       LineBuffer lines, byte separator, boolean isTargetFirst, EdgeBatch batch) {
     long[] firstIds = isTargetFirst ? batch.targets : batch.sources;
     long[] secondIds = isTargetFirst ? batch.sources : batch.targets;
+    IdSigns signs = batch.idSigns;
     byte[] bytes = lines.getBytes();
     int limit = lines.getLimit();
     int position = lines.getPosition();
@@ -43,7 +44,7 @@ final class IntegerPairParser {
       if (prefixLength <= 16 && (((first ^ head) & headMask) | ((second ^ tail) & tailMask)) == 0) {
         firstIds[row] = firstIds[row - 1];
       } else {
-        prefixLength = parseId(bytes, position, firstIds, row, batch) - position + 1;
+        prefixLength = parseId(bytes, position, firstIds, row, signs) - position + 1;
         if (prefixLength == 1 || bytes[position + prefixLength - 1] != separator) {
           break;
         }
@@ -53,7 +54,7 @@ final class IntegerPairParser {
         tailMask = prefixLength <= 8 ? 0 : -1L >>> (128 - 8 * prefixLength);
       }
       int middle = position + prefixLength - 1;
-      int end = parseId(bytes, middle + 1, secondIds, row, batch);
+      int end = parseId(bytes, middle + 1, secondIds, row, signs);
       int lineFeed = bytes[end] == '\r' ? end + 1 : end;
       if (end == middle + 1 || bytes[lineFeed] != '\n' || lineFeed >= limit) {
         break;
@@ -67,51 +68,40 @@ final class IntegerPairParser {
 
   /**
    * Returns the index after the id, or {@code start} if {@link Fields#parseInteger} may reject it.
+   * The general parser takes the first id that {@code signs} do not cover, and records its sign.
    */
-  private static int parseId(byte[] bytes, int start, long[] ids, int row, EdgeBatch batch) {
-    long first = (long) WORDS.get(bytes, start) ^ ZEROS;
-    int length = countDigits(first);
-    if ((first & 0xFF) == 0 && length > 1) {
-      return start;
-    }
-    if (length > 0 && length < 8) {
-      ids[row] = convertDigits(first, length);
-      return start + length;
-    }
-    return parseLongId(bytes, start, ids, row, batch);
-  }
-
-  /**
-   * Parses an id with a sign or with 8 or more digits. No branch depends on a hash's random sign.
-   */
-  private static int parseLongId(byte[] bytes, int start, long[] ids, int row, EdgeBatch batch) {
-    int signLength = (((bytes[start] & 0xFF) ^ '-') - 1) >>> 31;
+  private static int parseId(byte[] bytes, int start, long[] ids, int row, IdSigns signs) {
+    // No branch depends on the random sign of a hash.
+    int signLength = signs == IdSigns.NEGATIVE ? (((bytes[start] & 0xFF) ^ '-') - 1) >>> 31 : 0;
     int position = start + signLength;
     long word = (long) WORDS.get(bytes, position) ^ ZEROS;
     int length = countDigits(word);
-    if (length == 0 || (word & 0xFF) == 0) {
+    if ((word & 0xFF) == 0 ? length + signLength > 1 : length == 0) {
       return start;
     }
-    long id = convertDigits(word, length);
-    if (length == 8) {
+    long id;
+    if (length < 8) {
+      id = convertDigits(word, length);
+    } else {
+      id = convertDigits(word, 8);
       word = (long) WORDS.get(bytes, position += 8) ^ ZEROS;
       length = countDigits(word);
-      id = id * POWERS_OF_TEN[length] + convertDigits(word, length);
       if (length == 8) {
+        id = id * POWERS_OF_TEN[8] + convertDigits(word, 8);
         word = (long) WORDS.get(bytes, position += 8) ^ ZEROS;
         length = countDigits(word);
         // A 20th digit fits only after a smaller prefix than that of 2^64.
         if (length > 3 + ((id - MAX_UNSIGNED_PREFIX) >>> 63)) {
           return start;
         }
-        id = id * POWERS_OF_TEN[length] + convertDigits(word, length);
+      }
+      id = id * POWERS_OF_TEN[length] + convertDigits(word, length);
+      if (signs != IdSigns.UNSIGNED && id < 0) {
+        return start;
       }
     }
-    // The general parser takes the first id of each sign, and records it.
-    long allowedSigns =
-        (batch.idSigns == IdSigns.NEGATIVE ? 1 : 0) | (batch.idSigns == IdSigns.UNSIGNED ? 2 : 0);
     ids[row] = (id ^ -signLength) + signLength;
-    return ((signLength | (id >>> 63) << 1) & ~allowedSigns) == 0 ? position + length : start;
+    return position + length;
   }
 
   /** Counts the leading bytes below 10. A carry only reaches bytes after the first other one. */

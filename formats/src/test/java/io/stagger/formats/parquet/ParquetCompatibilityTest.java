@@ -14,6 +14,7 @@ import io.stagger.api.graph.VertexIds;
 import io.stagger.api.result.ResultCodec;
 import io.stagger.api.result.ResultPart;
 import io.stagger.api.result.ResultValues;
+import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
@@ -32,14 +33,15 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.LongStream;
 import java.util.zip.ZipException;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Util;
-import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,13 +56,14 @@ class ParquetCompatibilityTest {
   void readsEachRowGroupOfDuckDbOnce(String codec, String version) throws SQLException {
     InputFile file =
         writeQuery(
-            "SELECT range * 1000000007 AS src, (4294967295 - range % 7)::UINTEGER AS dst, 1.25 AS weight FROM range(9000)",
-            ", ROW_GROUP_SIZE 2048, COMPRESSION %s, PARQUET_VERSION %s".formatted(codec, version));
+            "SELECT range * 1000000007 AS src, (4294967295 - range % 600)::UINTEGER AS dst, 1.25 AS weight FROM range(9000)",
+            ", ROW_GROUP_SIZE 2048, DICTIONARY_SIZE_LIMIT 1000, COMPRESSION %s, PARQUET_VERSION %s"
+                .formatted(codec, version));
 
     assertThat(readEdges(file, RowShape.WEIGHTED_EDGE, Map.of(), (int) file.size() / 7))
         .isEqualTo(
             LongStream.range(0, 9000)
-                .mapToObj(row -> row * 1000000007 + "|" + (4294967295L - row % 7) + "|1.25")
+                .mapToObj(row -> row * 1000000007 + "|" + (4294967295L - row % 600) + "|1.25")
                 .toList());
   }
 
@@ -95,7 +98,9 @@ class ParquetCompatibilityTest {
     byte[] page = compressGzip(new byte[8]);
     page[page.length - 8] ^= 1;
 
-    assertThatThrownBy(() -> PageCodecs.decompressPage(CompressionCodecName.GZIP, page, 0, 8))
+    assertThatThrownBy(() ->
+            PageCodecs.decompressPage(
+                CompressionCodec.GZIP, ByteBuffer.wrap(page), ByteBuffer.allocate(8)))
         .isInstanceOf(ZipException.class);
   }
 
@@ -198,6 +203,68 @@ class ParquetCompatibilityTest {
         .containsExactly("1|2");
     InputFile sparse = createFile("points", readResource("spark-sparse-vectors.parquet"));
     assertThat(readPoints(sparse, Map.of(), 100)).containsExactly("[0.0, 2.0, 0.0]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      value = {
+        "-5 AS a, 6::DOUBLE AS b => -5|6",
+        "18446744073709551615::UBIGINT AS a, 6 AS b => 18446744073709551615|6",
+        "-5::DECIMAL(38, 0) AS a, 6::DECIMAL(9, 2) AS b => -5|6",
+        "'00000000-0000-0001-8000-0000000000ab'::UUID AS a, 6 AS b => 00000000-0000-0001-8000-0000000000ab|6"
+      })
+  void readsIdsOfEveryExactType(String columns, String expected) throws SQLException {
+    assertThat(readEdges(writeQuery("SELECT " + columns, ""), RowShape.EDGE, Map.of(), 100))
+        .containsExactly(expected);
+  }
+
+  @Test
+  void rejectsAnIdThatItsFloatingPointTypeMayHaveRounded() throws SQLException {
+    InputFile file = writeQuery("SELECT 1 AS a, 16777217::FLOAT AS b", "");
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 100))
+        .hasMessageContaining("cannot have rounded");
+  }
+
+  @Test
+  void matchesShardsByNameAndIgnoresTheTypesOfAnEmptyOne() throws IOException, SQLException {
+    List<InputFile> files = new ArrayList<>();
+    for (String query :
+        List.of("'' AS b, NULL AS a WHERE false", "1 AS a, 2 AS b", "4 AS b, 3 AS a")) {
+      files.add(
+          createFile(
+              "part-" + files.size(),
+              Files.readAllBytes(Path.of(writeQuery("SELECT " + query, "").name()))));
+    }
+    assertThat(readEdges(files, RowShape.EDGE, ReadOptions.DEFAULT, 100))
+        .containsExactly("1|2", "3|4");
+  }
+
+  @Test
+  void readsNestedColumnsAndSkipsBadRows() throws SQLException {
+    InputFile file =
+        writeQuery(
+            "SELECT if(range = 1, NULL, {url: 'u' || range, emb: CASE range WHEN 2 THEN [1, 2, 3] WHEN 3 THEN [1, NULL] ELSE [range, 7] END::FLOAT[]}) AS page, range AS n FROM range(6)",
+            "");
+    assertThat(
+            readPoints(
+                file,
+                Map.of("columns", "page.emb", "id-column", "page.url", "max-bad-rows", "3"),
+                100))
+        .containsExactly("u0[0.0, 7.0]", "u4[4.0, 7.0]", "u5[5.0, 7.0]");
+    assertThat(
+            readEdges(
+                file, RowShape.EDGE, Map.of("columns", "n,page.url", "max-bad-rows", "1"), 100))
+        .containsExactly("0|u0", "2|u2", "3|u3", "4|u4", "5|u5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hash(range) AS a, range AS b", "[1.7e9 + range, 1]::DOUBLE[] AS a"})
+  void rejectsACoordinateThatFloat32Distorts(String columns) throws SQLException {
+    InputFile file = writeQuery("SELECT %s FROM range(9)".formatted(columns), "");
+    assertThatThrownBy(() -> readPoints(file, Map.of(), 100))
+        .hasMessageContaining("float32 changes the values of column 'a'");
   }
 
   @Test

@@ -11,8 +11,11 @@ import io.stagger.api.points.PointDataset;
 import io.stagger.api.result.ElementType;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.npy.NpyHeader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -60,6 +63,34 @@ class PointReaderTest {
             .hasMessageContaining(name + ": the file is truncated");
       }
     }
+  }
+
+  @Test
+  void readsACompressedArrayInFortranOrder() throws IOException {
+    assertThat(
+            readPoints(
+                createFile("points", compressGzip(readResource("fortran.npy"))), Map.of(), 9))
+        .isEqualTo(EXPECTED_ROWS);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "b1; 4; 01000001; [1.0, 0.0, 0.0, 1.0]",
+        "u2; 2; ffff0200; [65535.0, 2.0]",
+        "u4; 1; 00000080; [2.1474836E9]"
+      })
+  void readsBooleansAndUnsignedIntegers(
+      String typeCode, int dimensionCount, String elements, String expected) {
+    String header =
+        new String(
+            NpyHeader.encode(ElementType.INT32, 1, dimensionCount), StandardCharsets.ISO_8859_1);
+    var content = new ByteArrayOutputStream();
+    content.writeBytes(header.replace("i4", typeCode).getBytes(StandardCharsets.ISO_8859_1));
+    content.writeBytes(HexFormat.of().parseHex(elements));
+    assertThat(readPoints(createFile("points", content.toByteArray()), Map.of(), 100))
+        .containsExactly(expected);
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -261,7 +262,11 @@ class TextEdgeReaderTest {
   @Test
   void readsConcatenatedCompressedStreamsAndRejectsTruncatedOnes() throws IOException {
     byte[] text = "1 2\n3 4\n".getBytes(UTF_8);
-    for (byte[] stream : List.of(compressGzip(text), Zstd.compress(text))) {
+    var bzip2 = new ByteArrayOutputStream();
+    try (var output = new BZip2CompressorOutputStream(bzip2)) {
+      output.write(text);
+    }
+    for (byte[] stream : List.of(compressGzip(text), Zstd.compress(text), bzip2.toByteArray())) {
       ByteArrayOutputStream bytes = new ByteArrayOutputStream();
       bytes.writeBytes(stream);
       bytes.writeBytes(stream);
