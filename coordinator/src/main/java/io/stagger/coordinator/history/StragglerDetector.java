@@ -22,7 +22,6 @@ public final class StragglerDetector {
   public static final Duration MIN_PAUSE = Duration.ofSeconds(1);
 
   private static final long WINDOW_MILLIS = 500;
-  private static final double MIN_SLOWDOWN = 1.8;
   private static final long MIN_MISSED_MILLIS = 300;
   private static final double MIN_MISSED_SHARE = 0.04;
   private static final int MAX_LISTED_COUNT = 32;
@@ -86,7 +85,7 @@ public final class StragglerDetector {
     double healthyBusyMillis = 0;
     int healthyCount = 0;
     for (WorkerHealth worker : workers.values()) {
-      worker.classifySample(median, MIN_SLOWDOWN);
+      worker.classifySample(median);
       missed.accept(worker.getUncountedMissedMillis());
       double busyMillis = worker.takeBusyMillis();
       if (worker.getUncountedMissedMillis() == 0) {

@@ -21,6 +21,7 @@ final class WorkerHealth {
   /** Slightly more than the interval between heartbeats. */
   private static final long MERGE_GAP_MILLIS = 600;
 
+  private static final double MIN_SLOWDOWN = 1.8;
   private static final int MAX_EPISODES = 64;
 
   private final Straggler.Builder totals;
@@ -30,6 +31,9 @@ final class WorkerHealth {
   private long absenceEndMillis;
   private @Nullable EpisodeKind absence;
   private boolean isAwaitingReturn;
+
+  /** A stage's own measure includes a pause for some rounds after it. */
+  private boolean isReportInflated;
 
   private long busyNanos;
   private long taskWallNanos;
@@ -62,7 +66,8 @@ final class WorkerHealth {
     taskWallNanos += report.getTaskTimes().getWallNanos() - previous.getTaskTimes().getWallNanos();
     taskCpuNanos += report.getTaskTimes().getCpuNanos() - previous.getTaskTimes().getCpuNanos();
     if (report.getSlowdown() > 0) {
-      reportedSlowdown = report.getSlowdown();
+      isReportInflated &= report.getSlowdown() >= MIN_SLOWDOWN;
+      reportedSlowdown = isReportInflated ? 0 : report.getSlowdown();
     }
   }
 
@@ -82,6 +87,7 @@ final class WorkerHealth {
     }
     uncountedMissedMillis += millis;
     absenceEndMillis = nowMillis;
+    isReportInflated = true;
     addEpisode(absence, nowMillis - millis, nowMillis);
   }
 
@@ -96,8 +102,8 @@ final class WorkerHealth {
         : wallPerCpuTime;
   }
 
-  /** Counts the tasks since the previous sample as slow if they were {@code minSlowdown} slower. */
-  void classifySample(double medianWallPerCpuTime, double minSlowdown) {
+  /** Decides whether the tasks since the previous sample were slow. */
+  void classifySample(double medianWallPerCpuTime) {
     long millis = getSampleMillis();
     if (millis < MIN_SAMPLE_MILLIS) {
       return;
@@ -107,7 +113,7 @@ final class WorkerHealth {
     if (absenceEndMillis == 0 || startMillis > absenceEndMillis + MERGE_GAP_MILLIS) {
       wallPerCpuTime = getWallPerCpuTime();
       double slowdown = Math.max(wallPerCpuTime / medianWallPerCpuTime, reportedSlowdown);
-      if (slowdown >= minSlowdown) {
+      if (slowdown >= MIN_SLOWDOWN) {
         totals.setSlowMillis(totals.getSlowMillis() + millis);
         uncountedMissedMillis += Math.round(millis * (1 - 1 / slowdown));
         addEpisode(EpisodeKind.EPISODE_KIND_SLOW, startMillis, lastReportMillis);

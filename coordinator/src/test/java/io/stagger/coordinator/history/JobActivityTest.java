@@ -65,6 +65,18 @@ class JobActivityTest {
   }
 
   @Test
+  void trustsTheSlowdownOfAStageExceptAfterAPause() {
+    startJob(8);
+    runSeconds(2, index -> index == 2 ? null : new Load(1, 1));
+    reports.get(2).setSlowdown(25);
+    reports.get(6).setSlowdown(3);
+    runSeconds(5, _ -> new Load(1, 1));
+    assertThat(listStragglers())
+        .extracting(worker -> worker.getNodeId() + " " + worker.getSlowMillis())
+        .containsOnly("w2 0", "w6 5000");
+  }
+
+  @Test
   void newLeaderContinuesASmallStoredHistory() {
     startJob(800);
     runSeconds(30, index -> new Load(1, index == 7 ? 3 : 1));
