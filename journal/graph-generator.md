@@ -32,8 +32,8 @@ The result is slightly harder than cnr-2000 on both measures.
 ## Second calibration: slow modes of many shapes
 
 The first calibration misled us. Commit 637f048 needed 16 rounds on that graph and about 40 on cnr-2000. Every slow mode that crossed
-workers was a closed cycle of two pages, so they all decayed at one rate, which one extrapolation removes. The model above had no acceleration
-and could not see that. Calibrate against the engine itself, and not only against a plain method.
+workers was a closed cycle of two pages, and they were few. We did not establish why the engine removes those so quickly; the model above
+could not show it. Calibrate against the engine itself, and not only against a plain method.
 
 Now a template holds `SlowSet`s: cycles, cliques, stars, chains and cycles with shortcuts, of 2 to 50 pages (log-uniform; cliques up to 20).
 40% of them leak through one ordinary link. A cross-host set is cut into 2 or more runs of pages. Each run lives in another block that uses the
@@ -57,7 +57,9 @@ Rounds to 1e-6. The engine is 637f048 on 64 one-thread workers of one host, one 
 
 Matching the crawl's 0.5% of rank in divided closed sets does not reproduce its round count, so the crawl must have other slow modes, probably
 sets that leak a little. The chosen graph has about ten times the crawl's figure, in about 1% of its pages. It is therefore harder than the
-crawl for a method that gathers the slow vertices on one worker.
+crawl for a method that gathers the slow vertices on one worker. A one-process model with 8 groups of 8 id ranges, and 2 group rounds for each
+exchange, needs these cross-group exchanges on seed 2: 57 plain; 49 and 41 with Anderson acceleration of depth 5 and 10; 45 and 16 with a
+gathered solve of 0.2% and 2% of the vertices.
 
 ## The next night
 

@@ -1,14 +1,26 @@
 import json
 import os
+import shutil
+import socket
 import subprocess
+import time
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from pyarrow import fs
 
 import stagger
 
 STAGGER = Path(__file__).parents[2] / "bin" / "stagger"
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
 
 
 @dataclass
@@ -25,8 +37,68 @@ class LocalCluster:
         os.kill(next(node["pid"] for node in nodes if node["id"] == node_id), signal_number)
 
 
+def create_seaweed_command(directory):
+    """Return the command of an S3 server on the loopback interface, and its port."""
+    credentials = [{"accessKey": "test-key", "secretKey": "test-secret"}]
+    identity = {"name": "test", "actions": ["Admin"], "credentials": credentials}
+    (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    command = ["weed", "server", "-s3", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-dir=."]
+    command += ["-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=64"]
+    command += [
+        "-volume.minFreeSpace=0",
+        "-volume.max=32",
+        "-s3.port.iceberg=0",
+        "-s3.config=s3.json",
+    ]
+    with ExitStack() as reservations:
+        for service in ["master", "volume", "filer", "s3"]:
+            for option in ["port.grpc", "port"]:
+                listener = reservations.enter_context(socket.create_server(("127.0.0.1", 0)))
+                port = listener.getsockname()[1]
+                command.append(f"-{service}.{option}={port}")
+    return command, port
+
+
+def is_listening(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
 @pytest.fixture(scope="session")
-def cluster(tmp_path_factory):
+def s3_filesystem(tmp_path_factory):
+    """A SeaweedFS server with the bucket `bucket`, or None if `weed` is not on the path."""
+    if not shutil.which("weed"):
+        yield None
+        return
+    directory = tmp_path_factory.mktemp("seaweed")
+    command, port = create_seaweed_command(directory)
+    url = f"http://127.0.0.1:{port}"
+    with (
+        subprocess.Popen(command, cwd=directory, stderr=subprocess.DEVNULL) as server,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        patch.setenv("AWS_ENDPOINT_URL_S3", url)
+        patch.setenv("AWS_ACCESS_KEY_ID", "test-key")
+        patch.setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
+        patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        patch.delenv("STAGGER_S3_CREDENTIALS", raising=False)
+        try:
+            wait_until(lambda: is_listening(port))
+            filesystem = fs.S3FileSystem(
+                access_key="test-key",
+                secret_key="test-secret",
+                region="us-east-1",
+                endpoint_override=url,
+                allow_bucket_creation=True,
+            )
+            filesystem.create_dir("bucket")
+            yield filesystem
+        finally:
+            server.kill()
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory, s3_filesystem):
     cluster = LocalCluster(tmp_path_factory.mktemp("stagger") / "cluster")
     try:
         cluster.run_command("cluster", "start", "--workers", "4", "--worker-threads", "1")

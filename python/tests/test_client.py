@@ -1,10 +1,11 @@
 import pickle
 import signal
-import time
 
 import numpy as np
 import pandas as pd
 import pytest
+from conftest import wait_until
+from pyarrow import fs
 
 import stagger
 
@@ -30,13 +31,6 @@ def define_endless_job(directory):
     return stagger.JobRequest(
         "pagerank", "graph", directory / "edges.tsv", parameters={"rounds": 10**6}, sync="barrier"
     )
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.1)
 
 
 @pytest.mark.parametrize(("id_type", "output_format"), [(np.int64, "parquet"), (np.uint64, "tsv")])
@@ -77,6 +71,29 @@ def test_two_nights_join_back_by_hashed_id(client, tmp_path, id_type, output_for
     np.testing.assert_array_equal(
         topics.read_array("initial-centroids"), previous_topics.read_array("centroids")
     )
+
+
+def test_exports_to_a_new_s3_prefix_and_warm_starts_from_it(client, s3_filesystem):
+    if s3_filesystem is None:
+        pytest.skip("weed is not on the path")
+    with s3_filesystem.open_output_stream("bucket/rows.tsv") as file:
+        file.write(b"1 2\n2 3\n3 1\n40 1\n")
+    for date in ["02-01", "02-02"]:
+        previous_ranks = stagger.find_latest_output("s3://bucket/ranks", before=date)
+        previous_topics = stagger.find_latest_output("s3://bucket/topics", before=date)
+        pagerank = stagger.define_pagerank("s3://bucket/ro*.tsv", warm_start=previous_ranks)
+        kmeans = stagger.define_kmeans("s3://bucket/rows.tsv", k=2, warm_start=previous_topics)
+        ranks = client.run_job(pagerank, f"s3://bucket/ranks/{date}")
+        topics = client.run_job(kmeans, f"s3://bucket/topics/{date}")
+        assert sorted(ranks.read_table("ranks").id) == [1, 2, 3, 40]
+        assert sorted(topics.read_array("cluster-sizes")) == [1, 3]
+    assert previous_ranks.location == "s3://bucket/ranks/02-01"
+    assert client.export_result(ranks.job.id, ranks).job == ranks.job
+    assert not [
+        path
+        for path in s3_filesystem.get_file_info(fs.FileSelector("bucket", recursive=True))
+        if path.is_file and "_stagger" in path.path
+    ]
 
 
 def test_string_ids_come_back_unchanged(client, tmp_path):

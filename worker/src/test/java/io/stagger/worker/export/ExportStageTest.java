@@ -89,6 +89,46 @@ class ExportStageTest {
         .isEqualTo(IntStream.range(50, 100).toArray());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedExportToSharedStorageLeavesOneWholeOutput(boolean restartsAfterPublication)
+      throws IOException {
+    Path target = directory.resolve("out");
+    StageAssignment.Builder assignment =
+        createAssignment(
+            harness,
+            ExportSpec.newBuilder()
+                .setLocation(target.toString())
+                .putOptions("publish-shared", "true"));
+    harness.startAttempt(assignment, ExportStage::createStage);
+    harness.runUntil(
+        () -> restartsAfterPublication ? Files.exists(target) : !harness.listCommits().isEmpty());
+    harness.getProcess(0).kill();
+    harness.startAttempt(
+        assignment.setCheckpoint(harness.listCommits().getFirst().manifest()),
+        ExportStage::createStage);
+    harness.awaitFinalCommit();
+
+    assertRanks(target);
+    assertThat(NpyArray.read(target.resolve("assignments.npy")).values().toIntArray())
+        .hasSize(ROW_COUNT)
+        .isSorted()
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void sharedOutputIsNotPublishedOnSeparateDisks() {
+    harness.startAttempt(
+        createAssignment(harness, ExportSpec.newBuilder().putOptions("publish-shared", "true")),
+        context ->
+            ExportStage.createStage(
+                replaceLocation(
+                    context, directory.resolve("disk-" + context.getMemberIndex() % 2, "out"))));
+    assertThat(harness.awaitFailure().getMessage()).contains("the workers do not share");
+    assertThat(directory.resolve("disk-0/out")).doesNotExist();
+    assertThat(directory.resolve("disk-1/out")).doesNotExist();
+  }
+
   @Test
   void anAbsentHostPreventsReplacingAnOutputOnSeparateDisks() throws IOException {
     startDiskExport("first", member -> "disk-" + member, "host-down");
