@@ -15,7 +15,7 @@ An accepted job waited until enough workers were back to hold it, so with three 
 
 The estimate now grows once the real counts are known. Under the old rule, two running imports would then each have waited for the other. Yielding removes that deadlock.
 
-The first version made a k-means job yield before its own model was reported, and again afterwards: three attempts where two suffice. It now yields only once its model is known.
+The first version made a k-means job yield twice: three attempts where two suffice. The guess was that it yielded before its own model was reported. Preventing that changed nothing. The log showed that a second worker's larger model was dropped while the entry for the first was in flight.
 
 A graph is admitted with room for the largest failure domain. That costs a quarter of the memory on four machines, and 0.1% on 800. With two domains nothing is reserved, because a job then waits for the lost one. A stored graph needs no such room, so that it still runs while a machine is down.
 

@@ -195,7 +195,7 @@ final class JobScheduler {
             : admission.findModelShortage(job, modelBytes, stage.listLiveWorkers());
     if (shortage == null) {
       term.proposeDecision(
-          "admitting the model of " + job.getId(),
+          "admitting a model of %d bytes for %s".formatted(modelBytes, job.getId()),
           LogEntry.newBuilder()
               .setAdmitModel(
                   AdmitModel.newBuilder().setJobId(job.getId()).setModelBytes(modelBytes)));

@@ -116,7 +116,9 @@ public final class CommitRule {
     JobRecord job = state.getJobs().getJob(command.getJobId());
     if (JobTable.isActive(job)) {
       updateAcceptance(
-          job.toBuilder().setModelBytes(command.getModelBytes()).setAwaitsModel(false));
+          job.toBuilder()
+              .setModelBytes(Math.max(job.getModelBytes(), command.getModelBytes()))
+              .setAwaitsModel(false));
     }
   }
 
