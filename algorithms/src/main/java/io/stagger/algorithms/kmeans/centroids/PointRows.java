@@ -1,5 +1,9 @@
 package io.stagger.algorithms.kmeans.centroids;
 
+import java.nio.ByteBuffer;
+import java.nio.FloatBuffer;
+import java.nio.ByteOrder;
+import io.stagger.api.points.ValueType;
 import static io.stagger.api.StaggerException.invalidInput;
 
 import io.stagger.api.points.PointPartition;
@@ -11,10 +15,13 @@ import java.lang.foreign.ValueLayout;
  * read, which needs no second copy of the points. Not thread-safe.
  */
 public final class PointRows {
-  private static final int CACHE_LINE_BYTES = 64;
+  private static final int CACHE_LINE_BYTES = 64; private static final int MAX_VIEW_BYTES = 1 << 30; private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
   private final PointPartition partition;
   private final String sourceName;
+
+// Views of native values, or empty. In a worker, which uses several classes of MemorySegment, each access to a segment would make virtual calls.
+private final ByteBuffer storedBytes; private final FloatBuffer storedFloats;
 
   /** The norm of each cosine row, or 0 before its first read. Empty for Euclidean rows. */
   private final double[] norms;
@@ -26,6 +33,9 @@ public final class PointRows {
   public PointRows(PointPartition partition, Metric metric, String sourceName) {
     this.partition = partition;
     this.sourceName = sourceName;
+MemorySegment values = partition.getStoredValues();
+storedBytes = values.isNative() && values.byteSize() <= MAX_VIEW_BYTES ? values.asByteBuffer() : NO_BYTES;
+storedFloats = (partition.getValueType() == ValueType.FLOAT32 ? storedBytes : NO_BYTES).duplicate().order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer();
     norms = new double[metric == Metric.COSINE ? partition.rowCount() : 0];
   }
 
@@ -51,12 +61,11 @@ public final class PointRows {
    * instruction, but a loop this short keeps dozens of cache misses in flight.
    */
   public void prefetchRows(int[] rows, int count) {
-    MemorySegment values = partition.getStoredValues();
-    long rowBytes = values.byteSize() / partition.rowCount();
+    int rowBytes = storedBytes.capacity() / partition.rowCount();
     int sum = 0;
     for (int offset = 0; offset < rowBytes; offset += CACHE_LINE_BYTES) {
       for (int index = 0; index < count; index++) {
-        sum += values.get(ValueLayout.JAVA_BYTE, rows[index] * rowBytes + offset);
+        sum += storedBytes.get( rows[index] * rowBytes + offset);
       }
     }
     checksum += sum;
@@ -64,7 +73,7 @@ public final class PointRows {
 
   /** Copies {@code row} to {@code target[offset...]}. */
   public void copyRow(int row, float[] target, int offset) {
-    partition.copyRow(row, target, offset);
+    if (storedFloats.capacity() > 0) { storedFloats.get(row * getDimensionCount(), target, offset, getDimensionCount()); } else { partition.copyRow(row, target, offset); }
     if (norms.length > 0) {
       normalizeRow(row, target, offset, offset + partition.dimensionCount());
     }

@@ -23,12 +23,15 @@ public final class PanelBounds {
 
   static final int MIN_LEVEL_BITS = ROUNDING_OFFSET_BITS + UNKNOWN;
   static final int MAX_LEVEL_BITS = ROUNDING_OFFSET_BITS + EXCLUDED - 1;
-  private static final float STEPS_PER_SCORE = 4096;
+  private static final float STEPS_PER_SCORE = 4096; private static final int LEVELS_PER_CACHE_LINE = 32;
 
   final short[] levels;
   final float[] thresholds = new float[Panel.WIDTH];
   float inverseStep;
   float growth;
+
+@SuppressWarnings("UnusedVariable") // Keeps the compiler from removing prefetches.
+private int checksum;
 
   public PanelBounds(int centroidCount) {
     levels = new short[getPaddedCount(centroidCount)];
@@ -47,7 +50,10 @@ public final class PanelBounds {
     growth = Float.NaN;
   }
 
-  void moveThresholds(float[] newThresholds) {
+  /** Reads each cache line of the levels, in a loop that keeps dozens of misses in flight. */
+void prefetchLevels() { int sum = 0; for (int index = 0; index < levels.length; index += LEVELS_PER_CACHE_LINE) { sum += levels[index]; } checksum = sum; }
+
+void moveThresholds(float[] newThresholds) {
     growth =
         Float.isNaN(growth)
             ? 0

@@ -91,7 +91,7 @@ public final class ScoreBatch {
       int[] canonical,
       PanelBounds bounds,
       float[] drifts) {
-    MemorySegment.copy(panel.words, 0, memory, ValueLayout.JAVA_INT, 0, panel.words.length);
+    bounds.prefetchLevels(); MemorySegment.copy(panel.words, 0, memory, ValueLayout.JAVA_INT, 0, panel.words.length);
     int labelCount = selectLabels(canonical, bounds);
     Arrays.fill(thresholds, Float.POSITIVE_INFINITY);
     candidateCount = 0;
