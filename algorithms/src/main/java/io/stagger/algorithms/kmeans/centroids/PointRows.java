@@ -1,27 +1,30 @@
 package io.stagger.algorithms.kmeans.centroids;
 
-import java.nio.ByteBuffer;
-import java.nio.FloatBuffer;
-import java.nio.ByteOrder;
-import io.stagger.api.points.ValueType;
 import static io.stagger.api.StaggerException.invalidInput;
 
 import io.stagger.api.points.PointPartition;
+import io.stagger.api.points.ValueType;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.FloatBuffer;
 
 /**
  * The rows of a partition under a {@link Metric}. Cosine rows are normalized whenever they are
  * read, which needs no second copy of the points. Not thread-safe.
  */
 public final class PointRows {
-  private static final int CACHE_LINE_BYTES = 64; private static final int MAX_VIEW_BYTES = 1 << 30; private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_VIEW_BYTES = 1 << 30;
+  private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
   private final PointPartition partition;
   private final String sourceName;
 
-// Views of native values, or empty. In a worker, which uses several classes of MemorySegment, each access to a segment would make virtual calls.
-private final ByteBuffer storedBytes; private final FloatBuffer storedFloats;
+  // Views of native values, or empty. In a worker, which uses several classes of MemorySegment,
+  // each access to a segment would make virtual calls.
+  private final ByteBuffer storedBytes;
+  private final FloatBuffer storedFloats;
 
   /** The norm of each cosine row, or 0 before its first read. Empty for Euclidean rows. */
   private final double[] norms;
@@ -33,9 +36,14 @@ private final ByteBuffer storedBytes; private final FloatBuffer storedFloats;
   public PointRows(PointPartition partition, Metric metric, String sourceName) {
     this.partition = partition;
     this.sourceName = sourceName;
-MemorySegment values = partition.getStoredValues();
-storedBytes = values.isNative() && values.byteSize() <= MAX_VIEW_BYTES ? values.asByteBuffer() : NO_BYTES;
-storedFloats = (partition.getValueType() == ValueType.FLOAT32 ? storedBytes : NO_BYTES).duplicate().order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer();
+    MemorySegment values = partition.getStoredValues();
+    storedBytes =
+        values.isNative() && values.byteSize() <= MAX_VIEW_BYTES ? values.asByteBuffer() : NO_BYTES;
+    storedFloats =
+        (partition.getValueType() == ValueType.FLOAT32 ? storedBytes : NO_BYTES)
+            .duplicate()
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .asFloatBuffer();
     norms = new double[metric == Metric.COSINE ? partition.rowCount() : 0];
   }
 
@@ -65,7 +73,7 @@ storedFloats = (partition.getValueType() == ValueType.FLOAT32 ? storedBytes : NO
     int sum = 0;
     for (int offset = 0; offset < rowBytes; offset += CACHE_LINE_BYTES) {
       for (int index = 0; index < count; index++) {
-        sum += storedBytes.get( rows[index] * rowBytes + offset);
+        sum += storedBytes.get(rows[index] * rowBytes + offset);
       }
     }
     checksum += sum;
@@ -73,7 +81,11 @@ storedFloats = (partition.getValueType() == ValueType.FLOAT32 ? storedBytes : NO
 
   /** Copies {@code row} to {@code target[offset...]}. */
   public void copyRow(int row, float[] target, int offset) {
-    if (storedFloats.capacity() > 0) { storedFloats.get(row * getDimensionCount(), target, offset, getDimensionCount()); } else { partition.copyRow(row, target, offset); }
+    if (storedFloats.capacity() > 0) {
+      storedFloats.get(row * getDimensionCount(), target, offset, getDimensionCount());
+    } else {
+      partition.copyRow(row, target, offset);
+    }
     if (norms.length > 0) {
       normalizeRow(row, target, offset, offset + partition.dimensionCount());
     }

@@ -10,6 +10,9 @@ public final class EncodedCentroids {
   /** The word count of a row. */
   final int rowLength;
 
+  final int count;
+
+  /** The rows of all centroids, and then those of their remainders. */
   final int[] words;
 
   // These arrays are padded to whole vectors.
@@ -19,6 +22,8 @@ public final class EncodedCentroids {
 
   final float[] norms;
   final float[] residuals;
+  final float[] remainderFactors;
+  final float[] remainderResiduals;
 
   /** Lower bounds, with a spare rounding margin. */
   final float[] squaredNorms;
@@ -30,7 +35,10 @@ public final class EncodedCentroids {
     this.multiplier = multiplier;
     roundingMargin = encoder.roundingMargin;
     rowLength = getRowLength(multiplier.getWordCount());
-    words = new int[count * rowLength];
+    this.count = count;
+    words = new int[count * rowLength * (multiplier.isCoarse() ? 2 : 1)];
+    remainderFactors = new float[count];
+    remainderResiduals = new float[count];
     factors = new float[VectorShapes.padLength(count)];
     norms = new float[factors.length];
     residuals = new float[factors.length];
@@ -58,9 +66,18 @@ public final class EncodedCentroids {
     return 2 * (panel.maxResidual * norms[centroid] + panel.maxNorm * residuals[centroid]);
   }
 
-  private void copyColumn(PanelEncoder encoder, Panel panel, int column, int centroid) {
+  private void copyWords(Panel panel, int column, int row) {
     for (int word = 0; word < panel.words.length / WIDTH; word++) {
-      words[centroid * rowLength + word] = panel.words[word * WIDTH + column];
+      words[row * rowLength + word] = panel.words[word * WIDTH + column];
+    }
+  }
+
+  private void copyColumn(PanelEncoder encoder, Panel panel, int column, int centroid) {
+    copyWords(panel, column, centroid);
+    if (panel.remainder != null) {
+      copyWords(panel.remainder, column, count + centroid);
+      remainderFactors[centroid] = -2 * panel.remainder.scales[column];
+      remainderResiduals[centroid] = panel.remainder.residuals[column];
     }
     float norm = panel.norms[column];
     squaredNorms[centroid] = encoder.squaredNorms[column] - 2 * roundingMargin * norm * norm;

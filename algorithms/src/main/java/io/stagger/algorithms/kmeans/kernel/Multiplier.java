@@ -25,17 +25,25 @@ public sealed interface Multiplier permits VectorFloatMultiplier, VectorInt8Mult
   /** Returns the number of words of an encoded vector. */
   int getWordCount();
 
+  /** Returns whether the encoding rounds so much that its remainder is encoded too. */
+  boolean isCoarse();
+
   /**
-   * Fills {@code target}, and sets the squared residuals of {@code source}. May rotate all vectors
-   * in the same way.
+   * Sets the words, scales, offsets and squared residuals of {@code target} and its remainder. May
+   * rotate all vectors in the same way.
    *
    * @param isRow whether the vectors are centroids, which become the rows of a product
    */
   void encodeColumns(PanelEncoder source, boolean isRow, Panel target);
 
   /**
-   * Computes the products of the current panel of {@code batch} with {@code rowCount} of its
-   * selected centroids, from {@code fromIndex} on.
+   * Computes the products of the panel in {@code buffer} with {@code rowCount} of the selected
+   * centroids, from {@code fromIndex} on.
    */
-  void multiplyRows(EncodedCentroids centroids, ScoreBatch batch, int fromIndex, int rowCount);
+  void multiplyRows(
+      EncodedCentroids centroids,
+      ScoreBatch batch,
+      ProductBuffer buffer,
+      int fromIndex,
+      int rowCount);
 }

@@ -1,5 +1,7 @@
 package io.stagger.algorithms.kmeans.kernel;
 
+import org.jspecify.annotations.Nullable;
+
 /** {@link #WIDTH} vectors in the encoding of a {@link Multiplier}, one in each column. */
 public final class Panel {
   public static final int WIDTH = Math.max(16, 2 * VectorShapes.LANES);
@@ -20,8 +22,23 @@ public final class Panel {
   float maxNorm;
   float maxResidual;
 
+  /** The encoded difference between the vectors and this panel, if the encoding is coarse. */
+  final @Nullable Panel remainder;
+
   public Panel(Multiplier multiplier) {
+    this(multiplier, multiplier.isCoarse() ? new Panel(multiplier, null) : null);
+  }
+
+  private Panel(Multiplier multiplier, @Nullable Panel remainder) {
     words = new int[multiplier.getWordCount() * WIDTH];
+    this.remainder = remainder;
+  }
+
+  public static long estimateBytes(Multiplier multiplier) {
+    return (multiplier.getWordCount() + 5L)
+        * Integer.BYTES
+        * WIDTH
+        * (multiplier.isCoarse() ? 2 : 1);
   }
 
   public float getMaxNorm() {

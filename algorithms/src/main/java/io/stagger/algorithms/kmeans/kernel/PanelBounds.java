@@ -23,15 +23,16 @@ public final class PanelBounds {
 
   static final int MIN_LEVEL_BITS = ROUNDING_OFFSET_BITS + UNKNOWN;
   static final int MAX_LEVEL_BITS = ROUNDING_OFFSET_BITS + EXCLUDED - 1;
-  private static final float STEPS_PER_SCORE = 4096; private static final int LEVELS_PER_CACHE_LINE = 32;
+  private static final float STEPS_PER_SCORE = 4096;
+  private static final int LEVELS_PER_CACHE_LINE = 32;
 
   final short[] levels;
   final float[] thresholds = new float[Panel.WIDTH];
   float inverseStep;
   float growth;
 
-@SuppressWarnings("UnusedVariable") // Keeps the compiler from removing prefetches.
-private int checksum;
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing prefetches.
+  private int checksum;
 
   public PanelBounds(int centroidCount) {
     levels = new short[getPaddedCount(centroidCount)];
@@ -51,9 +52,15 @@ private int checksum;
   }
 
   /** Reads each cache line of the levels, in a loop that keeps dozens of misses in flight. */
-void prefetchLevels() { int sum = 0; for (int index = 0; index < levels.length; index += LEVELS_PER_CACHE_LINE) { sum += levels[index]; } checksum = sum; }
+  void prefetchLevels() {
+    int sum = 0;
+    for (int index = 0; index < levels.length; index += LEVELS_PER_CACHE_LINE) {
+      sum += levels[index];
+    }
+    checksum = sum;
+  }
 
-void moveThresholds(float[] newThresholds) {
+  void moveThresholds(float[] newThresholds) {
     growth =
         Float.isNaN(growth)
             ? 0

@@ -9,7 +9,7 @@ import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
  * is within g of the exact one. A vector's <em>residual</em> bounds the distance between its exact
  * and its encoded form: the measured quantization error, plus g times the norm. The latter covers
  * centering (u), a rotation (3u in each of at most 26 stages) or a float32 dot product (du + 8u),
- * and the 10 roundings that turn a product into a score.
+ * and the 20 roundings that turn a product into a score.
  */
 public final class PanelEncoder {
   /** Added to every norm. Its margin exceeds all errors from underflow. */
@@ -19,7 +19,6 @@ public final class PanelEncoder {
   final float[] coordinates;
 
   final float[] squaredNorms = new float[WIDTH];
-  final float[] squaredResiduals = new float[WIDTH];
 
   final float roundingMargin;
   private final float scale;
@@ -50,7 +49,12 @@ public final class PanelEncoder {
     target.maxNorm = 0;
     target.maxResidual = 0;
     for (int column = 0; column < WIDTH; column++) {
-      residuals[column] = computeRoot(squaredResiduals[column]) + roundingMargin * norms[column];
+      float margin = roundingMargin * norms[column];
+      residuals[column] = computeRoot(residuals[column]) + margin;
+      if (target.remainder != null) {
+        target.remainder.residuals[column] =
+            computeRoot(target.remainder.residuals[column]) + margin;
+      }
       norms[column] += residuals[column];
       target.maxNorm = Math.max(target.maxNorm, norms[column]);
       target.maxResidual = Math.max(target.maxResidual, residuals[column]);

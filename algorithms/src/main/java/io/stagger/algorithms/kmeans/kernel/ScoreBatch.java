@@ -5,7 +5,6 @@ import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 
@@ -17,6 +16,9 @@ import java.util.Arrays;
  * a centroid whose score may be below the threshold of some point of the panel.
  */
 public final class ScoreBatch {
+  /** Fewer float32 rows and their candidates are quicker to read than the remainder of a panel. */
+  private static final int MIN_REFINED_COLUMN_COUNT = 4;
+
   /** The candidates of the last panel. */
   public final int[] candidates;
 
@@ -30,7 +32,7 @@ public final class ScoreBatch {
 
   public int candidateCount;
 
-  /** The centroids to multiply. Every element is a valid centroid, even past their count. */
+  /** The centroids to multiply. */
   final int[] selected;
 
   // For each selected centroid: its factor, and |c|^2 less the error of its scores.
@@ -48,11 +50,11 @@ public final class ScoreBatch {
   /** The bits of each selected centroid's least score less threshold, or negative if that is. */
   final int[] gapBits;
 
-  final long panelAddress;
-  final long productAddress;
+  final ProductBuffer buffer;
+  final ProductBuffer remainderBuffer;
   final long rowAddress;
 
-  /** Owns the addresses above, which are valid while this batch is reachable. */
+  /** Owns the gathered rows at {@link #rowAddress}. */
   private final MemorySegment memory;
 
   private final int[] previousLabels = new int[WIDTH];
@@ -69,13 +71,12 @@ public final class ScoreBatch {
     bases = new float[selected.length];
     gapBits = new int[selected.length];
     failureMasks = new int[selected.length / VectorShapes.LANES];
-    long panelBytes = (long) dimensionCount * WIDTH * Float.BYTES;
-    long productBytes = (long) MAX_ROW_COUNT * WIDTH * Integer.BYTES;
+
     long rowBytes = MAX_ROW_COUNT * (dimensionCount + 2L * VectorShapes.VECTOR_BYTES);
-    memory = Arena.ofAuto().allocate(panelBytes + productBytes + rowBytes, 64);
-    panelAddress = memory.address();
-    productAddress = panelAddress + panelBytes;
-    rowAddress = productAddress + productBytes;
+    memory = Arena.ofAuto().allocate(rowBytes, 64);
+    rowAddress = memory.address();
+    buffer = new ProductBuffer(dimensionCount);
+    remainderBuffer = new ProductBuffer(Math.ceilDiv(dimensionCount, Integer.BYTES));
   }
 
   /**
@@ -91,17 +92,18 @@ public final class ScoreBatch {
       int[] canonical,
       PanelBounds bounds,
       float[] drifts) {
-    bounds.prefetchLevels(); MemorySegment.copy(panel.words, 0, memory, ValueLayout.JAVA_INT, 0, panel.words.length);
+    bounds.prefetchLevels();
+    buffer.loadPanel(panel);
     int labelCount = selectLabels(canonical, bounds);
     Arrays.fill(thresholds, Float.POSITIVE_INFINITY);
     candidateCount = 0;
-    centroids.multiplier.multiplyRows(centroids, this, 0, labelCount);
+    centroids.multiplier.multiplyRows(centroids, this, buffer, 0, labelCount);
     VectorScores.addCandidates(this, panel, centroids, 0, candidateRows, labelCount);
     bounds.moveThresholds(thresholds);
     int count = VectorBounds.selectCentroids(this, panel, centroids, bounds, drifts);
     for (int fromIndex = 0; fromIndex < count; fromIndex += MAX_ROW_COUNT) {
       int rowCount = Math.min(MAX_ROW_COUNT, count - fromIndex);
-      centroids.multiplier.multiplyRows(centroids, this, fromIndex, rowCount);
+      centroids.multiplier.multiplyRows(centroids, this, buffer, fromIndex, rowCount);
       long negativeRows = VectorScores.computeGaps(this, panel, fromIndex, rowCount);
       if (negativeRows != 0) {
         int newCount = listCandidateRows(negativeRows, fromIndex, canonical);
@@ -120,8 +122,39 @@ public final class ScoreBatch {
   /**
    * Sets {@link #candidateMasks} and {@link #labels}. Returns the columns with several candidates.
    */
-  public int findAmbiguousColumns() {
-    return VectorScores.matchCandidates(this);
+  public int findAmbiguousColumns(Panel panel, EncodedCentroids centroids) {
+    int columns = VectorScores.matchCandidates(this, -1);
+    if (panel.remainder == null || Integer.bitCount(columns) < MIN_REFINED_COLUMN_COUNT) {
+      return columns;
+    }
+    refineCandidates(panel, panel.remainder, centroids, columns);
+    return VectorScores.matchCandidates(this, columns);
+  }
+
+  /** Keeps the candidates of {@code columns}, with intervals that are a hundred times narrower. */
+  private void refineCandidates(
+      Panel panel, Panel remainder, EncodedCentroids centroids, int columns) {
+    remainderBuffer.loadPanel(remainder);
+    int oldCount = candidateCount;
+    candidateCount = 0;
+    for (int index = 0; index < oldCount; ) {
+      int rowCount = 0;
+      for (; index < oldCount && rowCount < MAX_ROW_COUNT; index++) {
+        candidateRows[rowCount] = index;
+        selected[rowCount] = candidates[index];
+        rowCount += Math.min(1, Integer.bitCount(candidateMasks[index] & columns));
+      }
+      if (rowCount > 0) {
+        centroids.multiplier.multiplyRows(centroids, this, remainderBuffer, 0, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+          candidates[candidateCount + row] = selected[row];
+          selected[row] += centroids.count;
+        }
+        centroids.multiplier.multiplyRows(centroids, this, buffer, 0, rowCount);
+        VectorScores.refineScores(this, panel, remainder, centroids, candidateRows, rowCount);
+        candidateCount += rowCount;
+      }
+    }
   }
 
   /** Selects each distinct label. Their scores give the first thresholds. */

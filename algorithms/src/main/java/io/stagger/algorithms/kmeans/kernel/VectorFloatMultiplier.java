@@ -27,6 +27,11 @@ record VectorFloatMultiplier(int dimensionCount) implements Multiplier {
   }
 
   @Override
+  public boolean isCoarse() {
+    return false;
+  }
+
+  @Override
   public void encodeColumns(PanelEncoder source, boolean isRow, Panel target) {
     for (int index = 0; index < target.words.length; index += LANES) {
       FloatVector.fromArray(FLOATS, source.coordinates, index)
@@ -38,20 +43,25 @@ record VectorFloatMultiplier(int dimensionCount) implements Multiplier {
       target.scales[column] = target.norms[column] * (isRow ? PRODUCT_UNIT : 1);
     }
 
-    Arrays.fill(source.squaredResiduals, 0);
+    Arrays.fill(target.residuals, 0);
   }
 
   @Override
   public void multiplyRows(
-      EncodedCentroids centroids, ScoreBatch batch, int fromIndex, int rowCount) {
+      EncodedCentroids centroids,
+      ScoreBatch batch,
+      ProductBuffer buffer,
+      int fromIndex,
+      int rowCount) {
     for (int row = 0; row < rowCount; row += ROW_STEP) {
       for (int offset = 0; offset < ROW_BYTES; offset += 2 * VECTOR_BYTES) {
         multiplyTile(
             centroids,
             batch.selected,
             fromIndex + row,
-            batch.panelAddress + offset,
-            batch.productAddress + row * ROW_BYTES + offset);
+            fromIndex + rowCount - 1,
+            buffer.panelAddress + offset,
+            buffer.productAddress + row * ROW_BYTES + offset);
       }
     }
   }
@@ -61,13 +71,14 @@ record VectorFloatMultiplier(int dimensionCount) implements Multiplier {
       EncodedCentroids centroids,
       int[] selected,
       int index,
+      int lastIndex,
       long panelAddress,
       long productAddress) {
     int[] words = centroids.words;
     int offset0 = selected[index] * centroids.rowLength;
-    int offset1 = selected[index + 1] * centroids.rowLength;
-    int offset2 = selected[index + 2] * centroids.rowLength;
-    int offset3 = selected[index + 3] * centroids.rowLength;
+    int offset1 = selected[Math.min(index + 1, lastIndex)] * centroids.rowLength;
+    int offset2 = selected[Math.min(index + 2, lastIndex)] * centroids.rowLength;
+    int offset3 = selected[Math.min(index + 3, lastIndex)] * centroids.rowLength;
     FloatVector left0 = FloatVector.zero(FLOATS);
     FloatVector right0 = FloatVector.zero(FLOATS);
     FloatVector left1 = FloatVector.zero(FLOATS);

@@ -54,6 +54,11 @@ final class VectorInt8Multiplier implements Multiplier {
   }
 
   @Override
+  public boolean isCoarse() {
+    return true;
+  }
+
+  @Override
   public void encodeColumns(PanelEncoder source, boolean isRow, Panel target) {
     // The transform needs a power of two. Two overlapping blocks cover any other dimension count.
     int blockLength = Integer.highestOneBit(dimensionCount) * WIDTH;
@@ -64,9 +69,11 @@ final class VectorInt8Multiplier implements Multiplier {
         VectorColumns.rotatePairs(source.coordinates, offset, blockLength, length);
       }
     }
-    for (int column = 0; column < WIDTH; column += LANES) {
-      computeScales(source.coordinates, column, isRow ? maxRowDigit : Byte.MAX_VALUE, target);
-      quantizeColumns(source, column, isRow ? maxRowDigit + 1 : 0, target);
+    for (Panel panel = target; panel != null; panel = panel.remainder) {
+      for (int column = 0; column < WIDTH; column += LANES) {
+        computeScales(source.coordinates, column, isRow ? maxRowDigit : Byte.MAX_VALUE, panel);
+        quantizeColumns(source, column, isRow ? maxRowDigit + 1 : 0, panel);
+      }
     }
   }
 
@@ -81,6 +88,7 @@ final class VectorInt8Multiplier implements Multiplier {
         .intoArray(target.scales, column);
   }
 
+  /** Replaces the coordinates by their remainders. */
   private void quantizeColumns(PanelEncoder source, int column, int digitOffset, Panel target) {
     FloatVector scales = FloatVector.fromArray(FLOATS, target.scales, column);
     FloatVector inverses = FloatVector.broadcast(FLOATS, 1f).div(scales);
@@ -93,7 +101,8 @@ final class VectorInt8Multiplier implements Multiplier {
           FloatVector.fromArray(FLOATS, source.coordinates, dimension * WIDTH + column);
       FloatVector rounded = values.mul(inverses).add(roundingOffsets);
       FloatVector digits = rounded.sub(roundingOffsets);
-      FloatVector errors = digits.mul(scales).sub(values);
+      FloatVector errors = values.sub(digits.mul(scales));
+      errors.intoArray(source.coordinates, dimension * WIDTH + column);
       squares = errors.mul(errors).add(squares);
       sums = digits.add(sums);
       // Shifts the digit in at the top. The last of a word's four stores is complete.
@@ -104,24 +113,28 @@ final class VectorInt8Multiplier implements Multiplier {
               .or(IntVector.zero(INTS).or(words).lanewise(VectorOperators.LSHR, 8));
       words.intoArray(target.words, (dimension >> 2) * WIDTH + column);
     }
-    squares.intoArray(source.squaredResiduals, column);
+    squares.intoArray(target.residuals, column);
     scales.mul(-1f - maxRowDigit).mul(sums).intoArray(target.offsets, column);
   }
 
   @Override
   public void multiplyRows(
-      EncodedCentroids centroids, ScoreBatch batch, int fromIndex, int rowCount) {
+      EncodedCentroids centroids,
+      ScoreBatch batch,
+      ProductBuffer buffer,
+      int fromIndex,
+      int rowCount) {
     long rowBytes = (long) centroids.rowLength * Integer.BYTES;
     long centroidAddress = batch.loadCentroids(centroids);
     int first = batch.selected[fromIndex];
     long rowAddress = centroidAddress + first * rowBytes;
-    // Labels, which are selected at index 0, are in no order.
+    // Labels and candidates, which are selected at index 0, are in no order.
     if (fromIndex == 0 || batch.selected[fromIndex + rowCount - 1] - first >= rowCount) {
       rowAddress = batch.rowAddress;
       gatherRows(centroidAddress, rowBytes, batch.selected, fromIndex, rowCount, rowAddress);
     }
     OneDnn.executeKernel(
-        kernels[(rowCount - 1) / ROW_STEP], rowAddress, batch.panelAddress, batch.productAddress);
+        kernels[(rowCount - 1) / ROW_STEP], rowAddress, buffer.panelAddress, buffer.productAddress);
   }
 
   private static void gatherRows(

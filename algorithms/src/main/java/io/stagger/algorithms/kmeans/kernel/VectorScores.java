@@ -49,7 +49,8 @@ final class VectorScores {
       FloatVector rightScales = FloatVector.fromArray(FLOATS, panel.scales, right);
       FloatVector leftThresholds = FloatVector.fromArray(FLOATS, batch.thresholds, left);
       FloatVector rightThresholds = FloatVector.fromArray(FLOATS, batch.thresholds, right);
-      long firstAddress = (batch.productAddress + (long) left * Integer.BYTES) & ADDRESS_MASK;
+      long firstAddress =
+          (batch.buffer.productAddress + (long) left * Integer.BYTES) & ADDRESS_MASK;
       for (int row = 0; row < rowCount; row++) {
         long address = firstAddress + row * ROW_BYTES;
         FloatVector factor = FloatVector.broadcast(FLOATS, factors[fromIndex + row]);
@@ -105,16 +106,16 @@ final class VectorScores {
       FloatVector thresholds = FloatVector.fromArray(FLOATS, batch.thresholds, column);
       FloatVector residuals = FloatVector.fromArray(FLOATS, panel.residuals, column).mul(2);
       FloatVector norms = FloatVector.fromArray(FLOATS, panel.norms, column).mul(2);
-      long address = batch.productAddress + (long) column * Integer.BYTES;
+      long firstAddress = batch.buffer.productAddress + (long) column * Integer.BYTES;
       for (int index = 0; index < count; index++) {
+        long address = (firstAddress + rows[index] * ROW_BYTES) & ADDRESS_MASK;
         int centroid = batch.selected[fromIndex + rows[index]];
         float norm = centroids.norms[centroid];
         FloatVector errors = residuals.mul(norm).add(norms.mul(centroids.residuals[centroid]));
         FloatVector scores =
             scales
                 .mul(
-                    IntVector.fromMemorySegment(
-                            INTS, MEMORY, address + rows[index] * ROW_BYTES, ORDER)
+                    IntVector.fromMemorySegment(INTS, MEMORY, address, ORDER)
                         .convert(VectorOperators.I2F, 0))
                 .add(offsets)
                 .mul(centroids.factors[centroid])
@@ -132,8 +133,74 @@ final class VectorScores {
     batch.candidateCount += count;
   }
 
-  /** Implements {@link ScoreBatch#findAmbiguousColumns}. */
-  static int matchCandidates(ScoreBatch batch) {
+  /**
+   * Narrows the scores of the candidates at {@code indexes}, and moves them to the end of the list.
+   * With the encoded remainders x" and c", the error of x'.c' + x".c' + x'.c" is (x - x' - x").c' +
+   * x'.(c - c' - c") + (x - x').(c - c').
+   */
+  static void refineScores(
+      ScoreBatch batch,
+      Panel panel,
+      Panel remainder,
+      EncodedCentroids centroids,
+      int[] indexes,
+      int count) {
+    float referenceError = REFERENCE_MARGIN * panel.maxNorm * panel.maxNorm;
+    float[] lowerBounds = batch.candidateScores;
+    for (int column = 0; column < WIDTH; column += LANES) {
+      FloatVector offsets = FloatVector.fromArray(FLOATS, panel.offsets, column);
+      FloatVector scales = FloatVector.fromArray(FLOATS, panel.scales, column);
+      FloatVector remainderOffsets = FloatVector.fromArray(FLOATS, remainder.offsets, column);
+      FloatVector remainderScales = FloatVector.fromArray(FLOATS, remainder.scales, column);
+      FloatVector thresholds = FloatVector.fromArray(FLOATS, batch.thresholds, column);
+      FloatVector norms = FloatVector.fromArray(FLOATS, panel.norms, column).mul(2);
+      FloatVector residuals = FloatVector.fromArray(FLOATS, panel.residuals, column).mul(2);
+      FloatVector remainderResiduals =
+          FloatVector.fromArray(FLOATS, remainder.residuals, column).mul(2);
+      long address = (batch.buffer.productAddress + (long) column * Integer.BYTES) & ADDRESS_MASK;
+      long remainderAddress =
+          (batch.remainderBuffer.productAddress + (long) column * Integer.BYTES) & ADDRESS_MASK;
+      for (int row = 0; row < count; row++) {
+        int centroid = batch.candidates[batch.candidateCount + row];
+        float norm = centroids.norms[centroid];
+        float residual = centroids.residuals[centroid];
+        FloatVector pointTerms =
+            remainderScales
+                .mul(
+                    IntVector.fromMemorySegment(
+                            INTS, MEMORY, remainderAddress + row * ROW_BYTES, ORDER)
+                        .convert(VectorOperators.I2F, 0))
+                .add(remainderOffsets)
+                .mul(centroids.factors[centroid]);
+        FloatVector centroidTerms =
+            scales
+                .mul(
+                    IntVector.fromMemorySegment(INTS, MEMORY, address + row * ROW_BYTES, ORDER)
+                        .convert(VectorOperators.I2F, 0))
+                .add(offsets)
+                .mul(centroids.remainderFactors[centroid]);
+        FloatVector scores =
+            residuals
+                .mul(norm)
+                .add(norms.mul(residual))
+                .add(pointTerms.add(centroidTerms))
+                .add(FloatVector.fromArray(FLOATS, lowerBounds, indexes[row] * WIDTH + column));
+        FloatVector errors =
+            remainderResiduals
+                .mul(norm)
+                .add(norms.mul(centroids.remainderResiduals[centroid]))
+                .add(residuals.mul(residual));
+        FloatVector upper =
+            scores.add(errors).add(4 * centroids.roundingMargin * norm * norm + referenceError);
+        thresholds = upper.blend(thresholds, upper.compare(VectorOperators.GT, thresholds));
+        scores.sub(errors).intoArray(lowerBounds, (batch.candidateCount + row) * WIDTH + column);
+      }
+      thresholds.intoArray(batch.thresholds, column);
+    }
+  }
+
+  /** Sets the masks and the labels of {@code columns}. Returns those with several candidates. */
+  static int matchCandidates(ScoreBatch batch, int columns) {
     int matchedColumns = 0;
     int ambiguousColumns = 0;
     for (int column = 0; column < WIDTH; column += LANES) {
@@ -152,9 +219,11 @@ final class VectorScores {
         matchedColumns |= mask;
         batch.candidateMasks[index] = column == 0 ? mask : mask | batch.candidateMasks[index];
       }
-      labels.intoArray(batch.labels, column);
+      IntVector.fromArray(INTS, batch.labels, column)
+          .blend(labels, VectorMask.fromLong(INTS, columns >>> column))
+          .intoArray(batch.labels, column);
     }
-    return ambiguousColumns;
+    return ambiguousColumns & columns;
   }
 
   static float computeMaxRise(float[] oldValues, float[] newValues) {

@@ -36,23 +36,36 @@ final class NearestCentroids {
    * Sets the labels of {@code batch}, whose columns are the rows {@code order[firstIndex...]}.
    * Returns the number of distances that it computed.
    */
-  int chooseLabels(ScoreBatch batch, Centroids centroids, PointRows rows, int[] order, int firstIndex) {
-    int ambiguousColumns = batch.findAmbiguousColumns();
-    if (ambiguousColumns == 0) { return 0; }
+  int chooseLabels(
+      ScoreBatch batch,
+      int ambiguousColumns,
+      Centroids centroids,
+      PointRows rows,
+      int[] order,
+      int firstIndex) {
+
+    if (ambiguousColumns == 0) {
+      return 0;
+    }
     loadPoints(ambiguousColumns, rows, order, firstIndex);
     int distanceCount = 0;
     for (int index = 0; index < batch.candidateCount; ) {
       int pairCount = 0;
       for (; index < batch.candidateCount && pairCount <= PAIR_CAPACITY - WIDTH; index++) {
-        pairCount = appendPairs(batch.candidateMasks[index] & ambiguousColumns, batch.candidates[index], pairCount);
+        pairCount =
+            appendPairs(
+                batch.candidateMasks[index] & ambiguousColumns, batch.candidates[index], pairCount);
       }
       comparePairs(centroids.getValues(), pairCount);
       distanceCount += pairCount;
     }
     for (int mask = ambiguousColumns; mask != 0; mask &= mask - 1) {
       int column = Integer.numberOfTrailingZeros(mask);
-      boolean isCertain = estimator.computeUpperBound(getDistance(firstKeys[column])) < estimator.computeLowerBound(getDistance(secondKeys[column]));
-      batch.labels[column] = isCertain ? (int) firstKeys[column] : applyReferenceRule(batch, centroids, column);
+      boolean isCertain =
+          estimator.computeUpperBound(getDistance(firstKeys[column]))
+              < estimator.computeLowerBound(getDistance(secondKeys[column]));
+      batch.labels[column] =
+          isCertain ? (int) firstKeys[column] : applyReferenceRule(batch, centroids, column);
     }
     return distanceCount;
   }
@@ -71,7 +84,9 @@ final class NearestCentroids {
     }
   }
 
-  /** Returns the new {@code pairCount}. Most candidates have no column or one, which is one step. */
+  /**
+   * Returns the new {@code pairCount}. Most candidates have no column or one, which is one step.
+   */
   private int appendPairs(int columns, int centroid, int pairCount) {
     int mask = columns;
     int index = pairCount;
@@ -102,7 +117,9 @@ final class NearestCentroids {
     for (int index = 0; index < batch.candidateCount; index++) {
       int candidate = batch.candidates[index];
       if (((batch.candidateMasks[index] >>> column) & 1) == 0
-          || estimator.computeLowerBound(estimator.estimateDistance(point, 0, centroids.getValues(), candidate)) > limit) {
+          || estimator.computeLowerBound(
+                  estimator.estimateDistance(point, 0, centroids.getValues(), candidate))
+              > limit) {
         continue;
       }
       double distance = centroids.computeSquaredDistance(candidate, point);

@@ -182,7 +182,7 @@ public final class PartitionSearch {
       Panel[] cached = cachedPanels.get();
       hasPanels = cached != null;
       if (cached == null) {
-        long byteCount = order.length * (multiplier.getWordCount() + 3L) * Integer.BYTES;
+        long byteCount = panelCount * Panel.estimateBytes(multiplier);
         cachedPanels = context.budget.admitCache(new Panel[panelCount], byteCount);
         cached = cachedPanels.get();
       }
@@ -200,8 +200,7 @@ public final class PartitionSearch {
     boolean isTooCoarse() {
       // The allowance is that of all rows, so that a few unusual panels do not decide.
       long freeCount = (long) FREE_DISTANCES_PER_ROW * labels.length;
-      return distanceCount > scoreCount / SCORES_PER_DISTANCE + freeCount
-          && !multiplier.equals(context.floatMultiplier);
+      return distanceCount > scoreCount / SCORES_PER_DISTANCE + freeCount && multiplier.isCoarse();
     }
 
     /** Returns the number of centroids that it multiplied. */
@@ -216,8 +215,9 @@ public final class PartitionSearch {
           batch.screenPanel(
               panel, encoding, index.canonical, loadBounds(panelIndex, panel), drifts);
       scoreCount += (long) count * WIDTH;
+      int columns = batch.findAmbiguousColumns(panel, encoding);
       distanceCount +=
-          scratch.nearest().chooseLabels(batch, index.centroids, rows, order, firstIndex);
+          scratch.nearest().chooseLabels(batch, columns, index.centroids, rows, order, firstIndex);
       for (int column = 0; column < WIDTH; column++) {
         labels[order[firstIndex + column]] = batch.labels[column];
       }

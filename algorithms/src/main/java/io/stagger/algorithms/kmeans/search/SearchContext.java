@@ -44,9 +44,7 @@ public final class SearchContext {
     this.budget = budget;
     origin = new float[estimator.dimensionCount()];
     floatMultiplier =
-        fastestMultiplier.getWordCount() == origin.length
-            ? fastestMultiplier
-            : Multiplier.createFloat(origin.length);
+        fastestMultiplier.isCoarse() ? Multiplier.createFloat(origin.length) : fastestMultiplier;
   }
 
   /** The first call chooses the origin among {@code rows}. */
