@@ -2,6 +2,7 @@ package io.stagger.coordinator.core;
 
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.WorkerRecord;
@@ -38,6 +39,10 @@ final class DirectiveSender {
   private final WorkerSessions sessions;
   private Map<Long, PublishedAttempt> attempts = new LinkedHashMap<>();
   private List<String> runningJobIds = List.of();
+
+  /** The directives of this tick. A reply to one needs no equal directive as its answer. */
+  private final Map<Long, Directive> recentDirectives = new HashMap<>();
+
   private long publishedVersion = -1;
   private long resendBudgetBytes;
 
@@ -53,6 +58,7 @@ final class DirectiveSender {
   }
 
   void onTick() {
+    recentDirectives.clear();
     resendBudgetBytes = RESEND_BYTES_PER_TICK;
   }
 
@@ -67,7 +73,11 @@ final class DirectiveSender {
             .filter(job -> job.getState() == JobState.JOB_STATE_RUNNING)
             .map(JobRecord::getId)
             .toList();
-    boolean changed = !jobIds.containsAll(runningJobIds);
+    // Workers release an ended job's memory at their next heartbeat, unless a job may need it now.
+    boolean changed =
+        !jobIds.containsAll(runningJobIds)
+            && state.getJobs().listActiveJobs().stream()
+                .anyMatch(job -> !JobTable.isAuxiliary(job));
     Map<Long, PublishedAttempt> current = new LinkedHashMap<>();
     for (JobStage stage : state.getJobs().listRunningStages()) {
       PublishedAttempt attempt = attempts.get(stage.getAttemptId());
@@ -155,7 +165,10 @@ final class DirectiveSender {
                 .addAllChanges(changes.stream().skip(epoch).toList()));
       }
     });
-    term.sendMessage(worker, LeaderMessage.newBuilder().setDirective(directive));
+    Directive built = directive.build();
+    if (!built.equals(recentDirectives.put(worker.incarnation(), built))) {
+      term.sendMessage(worker, LeaderMessage.newBuilder().setDirective(built));
+    }
   }
 
   private Directive.Builder createDirective() {
