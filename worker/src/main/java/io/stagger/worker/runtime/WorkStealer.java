@@ -136,7 +136,8 @@ public final class WorkStealer {
           && victim.deniedRound != round
           && victim.endNanos > latestEndNanos
           && !victim.owesGrant
-          && detector.isResponsive(victim.worker)) {
+          && detector.isResponsive(victim.worker)
+          && !preparePartitions(victim).isEmpty()) {
         latest = victim;
         latestEndNanos = victim.endNanos;
       }
@@ -199,6 +200,18 @@ public final class WorkStealer {
     reportLag();
   }
 
+  /** A thief that had to load a partition after the grant would end the round for everyone. */
+  private List<Integer> preparePartitions(Peer victim) {
+    return workload
+        .streamStealableUnits()
+        .filter(unit -> ownership.getOwner(unit) == victim.worker)
+        .map(ownership::getPartition)
+        .distinct()
+        .filter(workload::preparePartition)
+        .boxed()
+        .toList();
+  }
+
   private void sendRequest(Peer victim, long midpointNanos) {
     long victimCount =
         victims.stream()
@@ -208,13 +221,8 @@ public final class WorkStealer {
         StealRequest.newBuilder()
             .setMovedNanosPerWork(workload.estimateMovedNanosPerWork())
             .setMaxWork(workload.getAcceptableWork())
-            .setVictimCount((int) victimCount);
-    workload
-        .streamStealableUnits()
-        .filter(unit -> ownership.getOwner(unit) == victim.worker)
-        .map(ownership::getPartition)
-        .distinct()
-        .forEach(request::addPartitions);
+            .setVictimCount((int) victimCount)
+            .addAllPartitions(preparePartitions(victim));
     victim.owesGrant = true;
     victim.requestNanos = loop.nanoTime();
     channel.send(victim.worker, describeLoad(victim).setRequest(request).build());

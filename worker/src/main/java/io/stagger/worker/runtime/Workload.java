@@ -30,6 +30,11 @@ public interface Workload {
   /** Lists the units of other workers whose partitions this worker holds. */
   IntStream streamStealableUnits();
 
+  /** Returns whether units of {@code partition} could start at once. If not, starts to load it. */
+  default boolean preparePartition(int partition) {
+    return true;
+  }
+
   /** Lists the owned units that can move now, in the order in which they should. */
   IntStream streamMovableUnits();
 

@@ -105,6 +105,11 @@ public final class SliceWorkload<M> implements Workload {
   }
 
   @Override
+  public boolean preparePartition(int partition) {
+    return store.requestPoints(partition, onProgress);
+  }
+
+  @Override
   public IntStream streamMovableUnits() {
     return scheduler
         .streamPendingSlices()
