@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs k-means on real worker processes with little memory. */
 class MemoryLimitTest {
   private static final Pattern REFUSAL = Pattern.compile("need up to (\\d+) MiB .* has (\\d+) MiB");
-  private static final int REFUSED_CLUSTER_COUNT = 1200;
+  private static final int REFUSED_CLUSTER_COUNT = 3000;
 
   @TempDir Path directory;
 

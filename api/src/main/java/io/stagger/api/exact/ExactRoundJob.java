@@ -25,7 +25,7 @@ public interface ExactRoundJob<M> {
   int MAX_MODEL_COUNT = 6;
 
   /** The most tables of sums that one worker holds at once, counting those in messages. */
-  int MAX_TABLE_COUNT = 13;
+  int MAX_TABLE_COUNT = 6;
 
   /**
    * Returns an upper bound on the memory that all copies of the model and its sums need on each
