@@ -26,6 +26,7 @@ import io.stagger.worker.graphimport.layout.PartitionLayout;
 import io.stagger.worker.graphimport.layout.RangeCutter;
 import io.stagger.worker.graphimport.layout.VertexOrder;
 import io.stagger.worker.graphimport.rows.RowLoader.RowFormat;
+import io.stagger.worker.graphimport.rows.ThreadRows;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import io.stagger.worker.stage.StageContext;
@@ -69,6 +70,8 @@ public final class GraphImportStage extends ShuffleStage {
   private final Partitioner partitioner;
   private final PartitionLimits limits;
   private final EdgeShuffle edgeShuffle = new EdgeShuffle();
+  private long workerEdgeCount;
+  private long workerIdCount;
 
   public GraphImportStage(StageContext context) {
     super(context, listInputs(context.getAssignment().getSpec()));
@@ -125,6 +128,7 @@ public final class GraphImportStage extends ShuffleStage {
     }
     return loadRows(thread, listing, formats, IdDictionary.create(options.textIds()))
         .thenCompose(rows -> {
+          checkImportMemory(rows);
           CompletableFuture<IdSigns> signs = mergeSigns(thread, rows.idSigns());
           return IndexedGraph.build(thread, rows, options.undirected())
               .thenCompose(graph -> partitionGraph(graph, options, hints))
@@ -145,6 +149,17 @@ public final class GraphImportStage extends ShuffleStage {
     return partitioner
         .orderVertices(graph, hints)
         .thenCompose(order -> buildPartitions(graph, order, options));
+  }
+
+  private void checkImportMemory(ThreadRows rows) {
+    long edgeCount =
+        rows.chunksByInput().getFirst().stream().mapToLong(chunk -> chunk.targets().length).sum();
+    workerEdgeCount += edgeCount;
+    workerIdCount += rows.ids().ids().getCount();
+    PartitionLimits.checkImportMemory(
+        workerEdgeCount,
+        workerIdCount,
+        topology.getWorker(topology.getLocalWorker()).getMemoryBytes());
   }
 
   private void checkOutDegrees(IndexedGraph graph) {

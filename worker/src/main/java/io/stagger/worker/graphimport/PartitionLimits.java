@@ -15,6 +15,22 @@ import java.lang.foreign.MemorySegment;
 record PartitionLimits(long memoryBytes, long maxBlockBytes) {
   private static final int MEMORY_BYTES_PER_OUT_EDGE = 64;
   private static final int BLOCK_BYTES_PER_OUT_EDGE = 8;
+  private static final int IMPORT_BYTES_PER_EDGE = 16;
+  private static final int IMPORT_BYTES_PER_ID = 32;
+
+  /**
+   * The size of an input does not show its {@code idCount}, the distinct ids that a worker read.
+   */
+  static void checkImportMemory(long edgeCount, long idCount, long workerMemoryBytes) {
+    long requiredBytes = IMPORT_BYTES_PER_EDGE * edgeCount + IMPORT_BYTES_PER_ID * idCount;
+    if (requiredBytes > workerMemoryBytes) {
+      throw new StaggerException(
+          ErrorCode.REFUSED,
+          ("a worker needs about %,d MiB of memory to import its %,d edges with %,d distinct ids, but"
+                  + " has %,d MiB; add workers or raise --worker-memory")
+              .formatted(requiredBytes >> 20, edgeCount, idCount, workerMemoryBytes >> 20));
+    }
+  }
 
   /** The out-edges of a vertex share one partition. {@code outDegrees} are unsigned. */
   void checkOutDegrees(VertexIds ids, int[] outDegrees) {

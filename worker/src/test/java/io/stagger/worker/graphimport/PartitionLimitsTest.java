@@ -24,6 +24,15 @@ class PartitionLimitsTest {
   }
 
   @Test
+  void refusesImportWithTooManyDistinctIds() {
+    PartitionLimits.checkImportMemory(5_000_000, 500_000, 200 << 20);
+
+    assertThatThrownBy(() -> PartitionLimits.checkImportMemory(5_000_000, 8_000_000, 200 << 20))
+        .isInstanceOf(StaggerException.class)
+        .hasMessageContainingAll("needs about 320 MiB", "has 200 MiB");
+  }
+
+  @Test
   void refusesPartitionWhoseWeightsExceedBlock() {
     GraphPartition partition =
         new GraphPartition(
