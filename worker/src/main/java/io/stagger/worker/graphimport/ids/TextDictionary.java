@@ -16,6 +16,9 @@ import java.util.zip.CRC32C;
 final class TextDictionary extends IdDictionary {
   private static final int MAX_TEXT_BYTES = Integer.MAX_VALUE - 8;
 
+  private static final int BATCH_ID_COUNT = 256;
+
+  private final int[] prefetchedBytes = new int[BATCH_ID_COUNT];
   private final CRC32C checksum = new CRC32C();
   private final List<int[]> columns = new ArrayList<>();
   private byte[] utf8 = new byte[1024];
@@ -29,17 +32,31 @@ final class TextDictionary extends IdDictionary {
   public int[] addIds(VertexIds ids, int count) {
     VertexIds.Text text = (VertexIds.Text) ids;
     int[] numbers = new int[count];
-    for (int i = 0; i < count; i++) {
-      numbers[i] = addId(text.utf8(), text.offsets()[i], text.offsets()[i + 1]);
+    for (int from = 0; from < count; from += BATCH_ID_COUNT) {
+      addBatch(text.utf8(), text.offsets(), from, Math.min(count, from + BATCH_ID_COUNT), numbers);
     }
     columns.add(numbers);
     return numbers;
   }
 
-  private int addId(byte[] bytes, int from, int to) {
-    checksum.reset();
-    checksum.update(bytes, from, to - from);
-    int hash = (int) checksum.getValue();
+  /** A lookup has three dependent cache misses. Those of a batch overlap in a branch-free loop. */
+  private void addBatch(byte[] bytes, int[] starts, int from, int to, int[] numbers) {
+    for (int i = from; i < to; i++) {
+      checksum.reset();
+      checksum.update(bytes, starts[i], starts[i + 1] - starts[i]);
+      numbers[i] = (int) checksum.getValue();
+    }
+    for (int i = from; i < to; i++) {
+      int end = offsets[(int) slots[numbers[i] & (slots.length - 1)]];
+      int start = end - (starts[i + 1] - starts[i]);
+      prefetchedBytes[i - from] = utf8[Math.max(0, start)] + utf8[Math.max(0, end - 1)];
+    }
+    for (int i = from; i < to; i++) {
+      numbers[i] = addId(bytes, starts[i], starts[i + 1], numbers[i]);
+    }
+  }
+
+  private int addId(byte[] bytes, int from, int to, int hash) {
     int slot = hash & (slots.length - 1);
     for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
       int number = (int) slots[slot] - 1;
@@ -112,15 +129,12 @@ final class TextDictionary extends IdDictionary {
     };
   }
 
-  private VertexIds getIds() {
+  private VertexIds.Text getIds() {
     return new VertexIds.Text(utf8, offsets);
   }
 
   private int[] computeOrder() {
-    VertexIds ids = getIds();
-    int[] order = IndexArrays.fillAscending(new int[distinctCount], 0);
-    IntArrays.mergeSort(order, (left, right) -> IdOrder.compareIds(ids, left, ids, right));
-    return order;
+    return TextSorter.computeOrder(getIds(), distinctCount);
   }
 
   private void renumberColumns(int[] order, int firstIndex) {

@@ -10,6 +10,7 @@ import io.stagger.worker.graphimport.ids.IdDictionary;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Parsed rows with the user's ids. The id columns may be longer than their counts. {@link RowChunk}
@@ -29,19 +30,44 @@ record RowBatch(
       int inputIndex, EdgeBatch batch, RowShape shape, IdType idType, int[] buffer) {
     int idCount = shape.getIdCount();
     int targetCount = idCount == 2 ? batch.count : 0;
-    boolean text = idType == IdType.STRING;
+    double[] values = Arrays.copyOf(batch.values, shape.hasValue() ? batch.count : 0);
+    boolean isText = idType == IdType.STRING;
+    if (isText) {
+      numberTextSources(batch, idCount);
+    }
     int[] runEnds =
-        text || targetCount == 0
-            ? IntArrays.EMPTY_ARRAY
-            : collapseRuns(batch.sources, batch.count, buffer);
+        targetCount == 0 ? IntArrays.EMPTY_ARRAY : collapseRuns(batch.sources, batch.count, buffer);
+    int sourceCount = runEnds.length == 0 ? batch.count : runEnds.length;
     return new RowBatch(
         inputIndex,
-        runEnds.length == 0 ? batch.count : runEnds.length,
-        text ? selectText(batch, 0, idCount, batch.count) : new VertexIds.Numeric(batch.sources),
+        sourceCount,
+        isText
+            ? selectText(batch, sourceCount, run -> (int) batch.sources[run])
+            : new VertexIds.Numeric(batch.sources),
         runEnds,
         targetCount,
-        text ? selectText(batch, 1, idCount, targetCount) : new VertexIds.Numeric(batch.targets),
-        Arrays.copyOf(batch.values, shape.hasValue() ? batch.count : 0));
+        isText
+            ? selectText(batch, targetCount, row -> 2 * row + 1)
+            : new VertexIds.Numeric(batch.targets),
+        values);
+  }
+
+  /** Sets each source to the index of its text, which consecutive equal sources share. */
+  private static void numberTextSources(EdgeBatch batch, int idCount) {
+    int[] offsets = batch.textOffsets;
+    for (int row = 0, first = 0; row < batch.count; row++) {
+      int index = row * idCount;
+      if (!Arrays.equals(
+          batch.text,
+          offsets[first],
+          offsets[first + 1],
+          batch.text,
+          offsets[index],
+          offsets[index + 1])) {
+        first = index;
+      }
+      batch.sources[row] = first;
+    }
   }
 
   /** Keeps one source for each run and returns the runs' ends, unless that would save nothing. */
@@ -62,9 +88,10 @@ record RowBatch(
     return Arrays.copyOf(ends, runCount);
   }
 
-  private static VertexIds selectText(EdgeBatch batch, int column, int idCount, int rowCount) {
+  private static VertexIds selectText(
+      EdgeBatch batch, int rowCount, IntUnaryOperator textIndexByRow) {
     int[] indexes = new int[rowCount];
-    Arrays.setAll(indexes, row -> row * idCount + column);
+    Arrays.setAll(indexes, textIndexByRow);
     return new VertexIds.Text(batch.text, batch.textOffsets).selectIds(indexes);
   }
 

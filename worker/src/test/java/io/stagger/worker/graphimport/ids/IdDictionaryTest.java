@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,24 @@ class IdDictionaryTest {
     VertexIds sorted = dictionary.sortIds();
 
     assertThat(List.of(sorted.formatId(first[0]), sorted.formatId(second[0]))).isEqualTo(ids);
+  }
+
+  @Test
+  void sortsTextIdsWithSharedPrefixesAndZeroBytes() {
+    SplittableRandom random = new SplittableRandom(2);
+    List<String> ids = new ArrayList<>(List.of(""));
+    while (ids.size() < 5000) {
+      String suffix =
+          Character.toString("\0ab".charAt(random.nextInt(3))).repeat(random.nextInt(7));
+      ids.add(ids.get(random.nextInt(ids.size())) + suffix);
+    }
+    IdDictionary dictionary = IdDictionary.create(true);
+    ids.forEach(id -> dictionary.addIds(createIds(id)));
+
+    VertexIds sorted = dictionary.sortIds();
+
+    assertThat(IntStream.range(0, sorted.getCount()).mapToObj(sorted::formatId).toList())
+        .isEqualTo(ids.stream().distinct().sorted().toList());
   }
 
   private static VertexIds createIds(String id) {
