@@ -1,14 +1,17 @@
 package io.stagger.benchmarks.machines;
 
-import io.stagger.formats.IdType;
-import io.stagger.formats.ReadOptions;
-import io.stagger.formats.edge.EdgeBatch;
-import io.stagger.formats.edge.EdgeReader;
-import io.stagger.formats.edge.RowShape;
-import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * A small linear summary of {@code id rank} rows. The sketches of disjoint parts add up to the
@@ -22,29 +25,35 @@ import java.util.SplittableRandom;
  */
 record RankSketch(long rowCount, long idChecksum, double[] projections) {
   private static final int PROJECTION_COUNT = 127;
+  private static final Pattern INTEGER_ID = Pattern.compile("-?\\d+");
   static final RankSketch EMPTY = new RankSketch(0, 0, new double[PROJECTION_COUNT]);
 
-  /** Reads a file whose ids are integers. */
   static RankSketch readFile(InputFile file) {
     long rowCount = 0;
     long idChecksum = 0;
     double[] projections = new double[PROJECTION_COUNT];
-    EdgeBatch batch = new EdgeBatch();
-    try (EdgeReader reader =
-        EdgeReader.open(
-            FileSplit.of(file), RowShape.VERTEX_VALUE, IdType.INTEGER, ReadOptions.DEFAULT)) {
-      while (reader.read(batch)) {
-        rowCount += batch.count;
-        for (int row = 0; row < batch.count; row++) {
-          SplittableRandom random = new SplittableRandom(batch.sources[row]).split();
-          idChecksum += random.nextLong();
-          for (int index = 0; index < PROJECTION_COUNT; index++) {
-            projections[index] += batch.values[row] * random.nextGaussian() / random.nextGaussian();
-          }
+    try (BufferedReader reader = Files.newBufferedReader(Path.of(file.name()))) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        int separator = line.lastIndexOf('\t');
+        double rank = Double.parseDouble(line.substring(separator + 1));
+        SplittableRandom random =
+            new SplittableRandom(computeSeed(line.substring(0, separator))).split();
+        rowCount++;
+        idChecksum += random.nextLong();
+        for (int index = 0; index < PROJECTION_COUNT; index++) {
+          projections[index] += rank * random.nextGaussian() / random.nextGaussian();
         }
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return new RankSketch(rowCount, idChecksum, projections);
+  }
+
+  private static long computeSeed(String id) {
+    return INTEGER_ID.matcher(id).matches()
+        ? new BigInteger(id).longValue()
+        : UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
   }
 
   RankSketch addSketch(RankSketch other) {
