@@ -8,8 +8,11 @@ import io.stagger.algorithms.kmeans.search.SearchContext;
 
 /** Upper bounds on the heap that a job needs on one worker. See journal/model-memory.md. */
 final class MemoryEstimate {
-  /** An index keeps its centroids, and has them in int8 and, if that is too coarse, in float32. */
-  private static final int INDEX_BYTES_PER_VALUE = 4 + 1 + 4;
+  /**
+   * An index keeps its centroids, and has them in two int8 digits and, if that is too coarse, in
+   * float32.
+   */
+  private static final int INDEX_BYTES_PER_VALUE = 4 + 2 + 4;
 
   /**
    * Float32 copies of the centroids outside models: 2 of the initial ones, and 4 in a checkpoint
@@ -33,9 +36,10 @@ final class MemoryEstimate {
         * (bytesPerValue * context.dataset.dimensionCount() + sumBytes + BYTES_PER_CLUSTER);
   }
 
-  /** Counts five copies of a panel, and a panel of scores for each centroid. */
+  /** Counts five copies of a panel, and the digits and a panel of scores of each centroid. */
   static long computeBytesPerThread(int clusterCount, int dimensionCount) {
     return FIXED_BYTES_PER_THREAD
+        + 2L * clusterCount * (dimensionCount + 4L * Panel.WIDTH)
         + (5L * dimensionCount + clusterCount) * (Panel.WIDTH + 4) * Float.BYTES;
   }
 }

@@ -66,7 +66,7 @@ class KMeansTest {
   void estimatesDocumentedModelMemory() {
     var dataset = new PointDataset(200_000, 768, new ExponentRange(-60, 0));
     var job = new KMeans().createJob(createSeededParameters(2000, 30, 0), dataset);
-    assertThat(Math.ceilDiv(job.estimateModelMemoryBytes(), 1 << 20)).isEqualTo(240);
+    assertThat(Math.ceilDiv(job.estimateModelMemoryBytes(), 1 << 20)).isEqualTo(243);
   }
 
   @Test

@@ -97,14 +97,14 @@ public final class PointLayout {
 
   /**
    * Points can stream from their blocks, so only the state of each must fit in memory. At full
-   * speed an algorithm may use half as much memory again as the points. {@code pointCount} is 0
-   * until it is known.
+   * speed an algorithm may use as much memory again as the points. {@code pointCount} is 0 until it
+   * is known.
    */
   static ResourceEstimate estimateResources(long pointBytes, long pointCount) {
     return ResourceEstimate.newBuilder()
         .setMemoryBytes(pointCount * MIN_STATE_BYTES_PER_POINT)
         .setPreferredMemoryBytes(
-            pointBytes + Math.max(pointBytes / 2, pointCount * MIN_STATE_BYTES_PER_POINT))
+            pointBytes + Math.max(pointBytes, pointCount * MIN_STATE_BYTES_PER_POINT))
         .setDiskBytes(pointBytes * 2)
         .build();
   }
