@@ -15,8 +15,7 @@ import java.util.List;
  *   <li>{@link #reduceGlobal} builds the next model from the global total, on every worker.
  * </ol>
  *
- * <p>Every method must be deterministic and thread-safe. The runtime may call one several times,
- * and with provisional totals and models whose outcome it discards.
+ * <p>Every method must be deterministic and thread-safe. The runtime may call one several times.
  *
  * @param <M> the immutable model, including whatever a worker precomputes once per round
  */

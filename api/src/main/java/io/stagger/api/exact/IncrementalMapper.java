@@ -50,13 +50,6 @@ public final class IncrementalMapper<M> {
     previousSums = isInitialization ? new RowTable() : sums;
   }
 
-  /** Prepares the cache, if there is one, for a model that is close to {@code model}. */
-  public void mapProvisionalModel(M model) {
-    if (mapper.hasCache()) {
-      mapper.map(model);
-    }
-  }
-
   /** Returns the state for the next owner. If it is empty, that owner repeats the last round. */
   public ByteBuffer encodeState() {
     return mapper.hasCache() ? mapper.encodeMinimalCache() : ByteBuffer.allocate(0);

@@ -13,9 +13,9 @@ public record ModelStatus(
     Phase phase, int completedRounds, double progress, Map<String, Double> metrics) {
   /** The kind of round that runs on a model. A job passes through the phases in this order. */
   public enum Phase {
-    /** Sums are unrelated to those of other rounds, so the runtime does not speculate. */
+    /** Sums are unrelated to those of other rounds. */
     INITIALIZATION,
-    /** Sums of the previous iteration may stand in for late ones in a provisional model. */
+    /** Only the change of the sums since the previous iteration crosses the network. */
     ITERATION,
     /** Exactly one round. Its map yields {@link PartitionMapper#listResultParts}. */
     LAST_ROUND,

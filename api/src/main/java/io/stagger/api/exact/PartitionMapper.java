@@ -29,9 +29,9 @@ public interface PartitionMapper<M> {
   }
 
   /**
-   * Applies {@code model} to the partition. Models may come in any order: speculation is a call
-   * with a provisional model, and validation is a later call with the exact one. With a cache, the
-   * cost should fall with the distance between consecutive models.
+   * Applies {@code model} to the partition. Models may come in any order, since a worker may repeat
+   * or miss rounds. With a cache, the cost should fall with the distance between consecutive
+   * models.
    */
   void map(M model);
 

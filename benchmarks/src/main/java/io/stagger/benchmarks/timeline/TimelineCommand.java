@@ -40,7 +40,7 @@ public final class TimelineCommand extends BaseCommand {
   @Option(
       names = "--spans",
       description = "A pattern for the span names to draw. Default: ${DEFAULT-VALUE}.")
-  String spanPattern = "map|rebuild|speculate";
+  String spanPattern = "map|rebuild";
 
   @Option(names = "--output", required = true, description = "The SVG file.")
   Path output = Path.of("");

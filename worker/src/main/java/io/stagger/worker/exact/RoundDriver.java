@@ -52,7 +52,6 @@ final class RoundDriver<M>
   private final FailureDetector detector;
   private final TaskExecutor executor;
   private final boolean reassigns;
-  private final boolean speculates;
   private final Channel<ExactMessage.Builder> channel;
   private final OwnershipTable ownership;
   private final SliceStore<M> store;
@@ -67,7 +66,7 @@ final class RoundDriver<M>
   private final CheckpointCommitter<M> checkpoints;
   private final ResultCommitter<M> result;
   private RoundState<M> state;
-  private boolean hasExactTotal;
+  private boolean hasTotal;
   private boolean hasReportedLoad;
 
   RoundDriver(
@@ -87,9 +86,6 @@ final class RoundDriver<M>
     state = firstState;
     JobSpec spec = context.getAssignment().getSpec();
     reassigns = TuningSwitches.allowsReassignment(spec);
-    speculates =
-        !TuningSwitches.usesBarrier(spec)
-            && TuningSwitches.parse(spec).getInt("max-staleness", 0) > 0;
     Channel<ExactMessage> exchange = messenger.getChannel(Envelope.Channel.EXCHANGE);
     channel =
         (worker, message, payload, onDelivered) -> {
@@ -158,30 +154,17 @@ final class RoundDriver<M>
 
   @Override
   public void onTotal(int round, TotalSums total) {
-    if (round != state.round() || hasExactTotal) {
+    if (round != state.round() || hasTotal) {
       return;
     }
-    if (!total.isProvisional()) {
-      hasExactTotal = true;
-      // A lost worker makes the last round repeat, so its total must leave the sums unchanged.
-      boolean isLastRound = state.getPhase() == Phase.LAST_ROUND;
-      executor.submitTask(
-          Priority.URGENT,
-          "update model",
-          () -> isLastRound ? sums.previewTotal(round, total) : sums.applyTotal(round, total),
-          this::onNextState);
-    } else if (allowsSpeculation() && scheduler.isWaiting()) {
-      executor.submitTask(
-          Priority.BACKGROUND,
-          "provisional model",
-          () -> sums.previewTotal(round, total),
-          next -> {
-            if (next.round() == state.round() + 1) {
-              scheduler.queueSpeculation(next.model());
-            }
-            onProgress();
-          });
-    }
+    hasTotal = true;
+    // A lost worker makes the last round repeat, so its total must leave the sums unchanged.
+    boolean isLastRound = state.getPhase() == Phase.LAST_ROUND;
+    executor.submitTask(
+        Priority.URGENT,
+        "update model",
+        () -> isLastRound ? sums.previewTotal(total) : sums.applyTotal(round, total),
+        this::onNextState);
   }
 
   @Override
@@ -203,7 +186,7 @@ final class RoundDriver<M>
   @Override
   public void onProgress() {
     scheduler.startTasks();
-    if (reassigns && !hasExactTotal) {
+    if (reassigns && !hasTotal) {
       balanceLoad();
     }
     if (scheduler.isWaiting() && !stealer.isExpectingGrant()) {
@@ -221,7 +204,7 @@ final class RoundDriver<M>
       allReduce.onWaitTick();
       scheduler.streamRemoteOwners().forEach(detector::probeIfSilent);
     }
-    if (!hasExactTotal) {
+    if (!hasTotal) {
       snapshots.onTick(scheduler.isWaiting());
     }
     checkpoints.commitIfResponsible();
@@ -295,11 +278,11 @@ final class RoundDriver<M>
 
   private void startRound(RoundState<M> next) {
     state = next;
-    hasExactTotal = false;
+    hasTotal = false;
     hasReportedLoad = false;
 
     router.startRound(next.avoidedWorkers());
-    allReduce.startRound(next.round(), allowsSpeculation());
+    allReduce.startRound(next.round());
     snapshots.startRound(next.round());
     scheduler.startRound(next, publisher.startRound(next.round(), next.getPhase()));
     workload.startRound();
@@ -310,10 +293,5 @@ final class RoundDriver<M>
             .setFraction(next.getStatus().progress())
             .setSummary(next.createSummary())
             .build());
-  }
-
-  /** In a round of absolute sums, nothing could stand in for the missing slices. */
-  private boolean allowsSpeculation() {
-    return speculates && state.getPhase() == Phase.ITERATION && state.previousModel() != null;
   }
 }

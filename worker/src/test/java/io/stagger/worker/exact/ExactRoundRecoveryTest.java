@@ -221,11 +221,9 @@ class ExactRoundRecoveryTest {
       StageHarness harness, RandomGenerator random, int workerCount) {
     ExactScenario scenario =
         new ExactScenario(harness, workerCount, 3, new HashChainJob(12, random.nextInt(4) > 0));
-    scenario
-        .spec
-        .setSyncMode(
-            random.nextInt(8) > 0 ? SyncMode.SYNC_MODE_PARTIAL : SyncMode.SYNC_MODE_BARRIER)
-        .putTuning("max-staleness", random.nextBoolean() ? "0" : "1");
+    scenario.spec.setSyncMode(
+        random.nextInt(8) > 0 ? SyncMode.SYNC_MODE_PARTIAL : SyncMode.SYNC_MODE_BARRIER);
+    scenario.rebuildMicros = random.nextBoolean() ? 40_000 : 9_000;
     harness.getNetwork().setDelay(Duration.ZERO, Duration.ofMillis(random.nextInt(1, 10)));
     harness.getNetwork().setLossProbability(random.nextInt(4) > 0 ? 0 : 0.01);
     scenario.startAttempt();

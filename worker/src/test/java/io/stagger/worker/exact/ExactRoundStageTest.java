@@ -109,22 +109,6 @@ class ExactRoundStageTest {
   }
 
   @Test
-  void speculatesOneRoundAheadWhileWorkerIsLate() {
-    ExactScenario scenario = new ExactScenario(5, 8, 10);
-    scenario.spec.putTuning("reassignment", "false").putTuning("max-staleness", "1");
-    scenario.startAttempt();
-    // The first message of a round is sent at its end, so this stops early in round 4.
-    scenario.runUntilRound(3);
-    scenario.harness.getSimulator().runFor(Duration.ofMillis(50));
-    scenario.harness.getProcess(7).pause();
-    scenario.harness.getSimulator().runFor(Duration.ofSeconds(1));
-    assertThat(scenario.getNewestRound()).isEqualTo(4);
-    assertThat(scenario.taskCounts).containsEntry("speculate", 7 * 64);
-    scenario.harness.getProcess(7).resume();
-    scenario.finishAndVerify();
-  }
-
-  @Test
   void peersAndMessagesPerWorkerGrowWithSquareRootOfWorkerCount() {
     int workerCount = 256;
     int roundCount = 4;

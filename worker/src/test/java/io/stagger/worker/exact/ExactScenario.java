@@ -66,10 +66,7 @@ final class ExactScenario {
 
   final StageHarness harness;
   final JobSpec.Builder spec =
-      JobSpec.newBuilder()
-          .putTuning("min-slice-rows", "1")
-          .putTuning("slices-per-thread", "64")
-          .putTuning("max-staleness", "1");
+      JobSpec.newBuilder().putTuning("min-slice-rows", "1").putTuning("slices-per-thread", "64");
   final List<Delivery> deliveries = new ArrayList<>();
   final Map<String, Integer> taskCounts = new HashMap<>();
 
@@ -96,7 +93,7 @@ final class ExactScenario {
       taskCounts.merge(name, 1, Integer::sum);
       long meanMicros =
           switch (name) {
-            case "map", "speculate" -> 3_000;
+            case "map" -> 3_000;
             case "rebuild" -> rebuildMicros;
             default -> 500;
           };

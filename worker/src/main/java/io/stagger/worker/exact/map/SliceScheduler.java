@@ -1,6 +1,5 @@
 package io.stagger.worker.exact.map;
 
-import io.stagger.api.exact.IncrementalMapper;
 import io.stagger.api.exact.RowTable;
 import io.stagger.worker.exact.state.RoundState;
 import io.stagger.worker.runtime.OwnershipTable;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs this worker's slices in the current round, each at most once. It also computes the slices of
- * suspected owners, as backups, and speculates on the next round when no exact work is left.
+ * suspected owners, as backups.
  */
 public final class SliceScheduler<M> {
   /** The rest of the stage. */
@@ -60,7 +59,7 @@ public final class SliceScheduler<M> {
   private boolean hasSealedBatch;
   private int runningCount;
 
-  /** Also counts the tasks of earlier rounds, and speculation. */
+  /** Also counts the tasks of earlier rounds. */
   private int taskCount;
 
   /** The pending slices without and with a cache. */
@@ -70,9 +69,6 @@ public final class SliceScheduler<M> {
 
   /** Changes whenever the results of running tasks become useless. */
   private int generation;
-
-  private @Nullable M provisionalModel;
-  private final Deque<Slice<M>> speculativeSlices = new ArrayDeque<>();
 
   /** {@code needsBackups} accepts the owners whose slices this worker should compute too. */
   public SliceScheduler(
@@ -107,8 +103,6 @@ public final class SliceScheduler<M> {
     ownedBatch = new SliceBatch(false, sums);
     startedSlices.clear();
     combinedSlices.clear();
-    speculativeSlices.clear();
-    provisionalModel = null;
     store.evictStaleCaches(this::isComputed);
     updatePendingSlices();
   }
@@ -136,13 +130,10 @@ public final class SliceScheduler<M> {
   public void startTasks() {
     while (taskCount < executor.getThreadCount()) {
       Slice<M> slice = removeNextSlice();
-      if (slice != null) {
-        startExactTask(slice);
-      } else if (provisionalModel != null && isWaiting() && !speculativeSlices.isEmpty()) {
-        startSpeculation(speculativeSlices.remove(), provisionalModel);
-      } else {
+      if (slice == null) {
         return;
       }
+      startTask(slice);
     }
   }
 
@@ -158,14 +149,6 @@ public final class SliceScheduler<M> {
     }
   }
 
-  /** Queues maps on a provisional model of the next round, which prepare the slices' caches. */
-  public void queueSpeculation(M model) {
-    provisionalModel = model;
-    store.listSlices().stream()
-        .filter(slice -> isComputed(slice.id))
-        .forEach(speculativeSlices::add);
-  }
-
   /** Returns whether a slice that now has another owner is inseparable from this round's sums. */
   public boolean hasRevokedSums() {
     return !combinedSlices.stream().allMatch(ownership::isOwned);
@@ -176,7 +159,7 @@ public final class SliceScheduler<M> {
     return store.streamRemoteSlices().map(ownership::getOwner).distinct();
   }
 
-  /** Returns whether no exact work is left in this round. */
+  /** Returns whether no work is left in this round. */
   public boolean isWaiting() {
     return pendingByPartition.isEmpty() && runningCount == 0;
   }
@@ -242,7 +225,7 @@ public final class SliceScheduler<M> {
     return slice;
   }
 
-  private void startExactTask(Slice<M> slice) {
+  private void startTask(Slice<M> slice) {
     SliceBatch batch =
         ownership.isOwned(slice.id) ? ownedBatch : new SliceBatch(true, new RowTable());
     boolean isRebuild = slice.needsRebuild(state);
@@ -282,26 +265,5 @@ public final class SliceScheduler<M> {
     if (isRebuild || state.previousModel() == null) {
       times.recordRebuild(nanos);
     }
-  }
-
-  private void startSpeculation(Slice<M> slice, M model) {
-    IncrementalMapper<M> mapper = slice.findMapperOfRound(state.round());
-    if (mapper == null) {
-      return;
-    }
-    slice.isBusy = true;
-    taskCount++;
-    executor.submitTask(
-        Priority.BACKGROUND,
-        "speculate",
-        () -> {
-          mapper.mapProvisionalModel(model);
-          return slice;
-        },
-        _ -> {
-          slice.isBusy = false;
-          taskCount--;
-          listener.onProgress();
-        });
   }
 }

@@ -39,7 +39,6 @@ public final class AllReduce {
   private final Listener listener;
   private final NavigableMap<Integer, RoundRoles> rolesByRound = new TreeMap<>();
   private int currentRound;
-  private boolean allowsProvisionalTotal;
 
   public AllReduce(ReduceRouter router, TaskExecutor executor, int sliceCount, Listener listener) {
     this.router = router;
@@ -48,13 +47,12 @@ public final class AllReduce {
     this.listener = listener;
   }
 
-  public void startRound(int round, boolean allowsProvisionalTotal) {
+  public void startRound(int round) {
     for (RoundRoles roles : rolesByRound.headMap(round).values()) {
       roles.ownSums().releasePartials();
       roles.groupReducers().values().forEach(GroupReducer::releasePartials);
     }
     currentRound = round;
-    this.allowsProvisionalTotal = allowsProvisionalTotal;
     closeRoles(rolesByRound.headMap(round - RETAINED_ROUND_COUNT));
     updateRoutes();
   }
@@ -75,7 +73,7 @@ public final class AllReduce {
       roles
           .roots()
           .computeIfAbsent(header.getRole(), role -> createRoot(round, role))
-          .onPartial(sender, partial, allowsProvisionalTotal);
+          .onPartial(sender, partial);
     } else {
       roles
           .groupReducers()

@@ -38,12 +38,10 @@ final class ScatterGather {
 
   private final ByteBuffer[] totals;
   private final BitSet receivedShards = new BitSet();
-  private final BitSet exactShards = new BitSet();
   private List<Integer> avoidedWorkers = List.of();
   private int[] reducers = {};
   private int waitTicks;
 
-  /** {@code onTotal} gets at most one provisional total, and then the exact one. */
   ScatterGather(ReduceRouter router, Fanout fanout, int round, Consumer<TotalSums> onTotal) {
     this.router = router;
     this.fanout = fanout;
@@ -73,7 +71,7 @@ final class ScatterGather {
     }
   }
 
-  /** Called on each tick during which this worker has no exact work. */
+  /** Called on each tick during which this worker has no work. */
   void onWaitTick() {
     router.probeWorkers(Arrays.stream(reducers));
     if (++waitTicks == DEFAULT_ROUTE_TIMEOUT_TICKS) {
@@ -90,21 +88,16 @@ final class ScatterGather {
 
   void onShardTotal(Total header, ByteBuffer payload) {
     int shard = header.getRole() - fanout.firstRole();
-    if (exactShards.get(shard)) {
+    if (receivedShards.get(shard)) {
       return;
     }
-    boolean isFirstOfShard = !receivedShards.get(shard);
     totals[shard] = payload;
     receivedShards.set(shard);
-    exactShards.set(shard, !header.getProvisional());
     if (shard == 0) {
       avoidedWorkers = header.getAvoidedWorkersList();
     }
-    boolean isExact = exactShards.cardinality() == totals.length;
-    if (isExact || (isFirstOfShard && receivedShards.cardinality() == totals.length)) {
-      onTotal.accept(new TotalSums(!isExact, avoidedWorkers, List.of(totals)));
-    }
-    if (isExact) {
+    if (receivedShards.cardinality() == totals.length) {
+      onTotal.accept(new TotalSums(avoidedWorkers, List.of(totals)));
       Arrays.fill(totals, ByteBuffer.allocate(0));
     }
   }

@@ -43,7 +43,6 @@ final class TotalPublisher {
         Total.newBuilder()
             .setRound(round)
             .setRole(role)
-            .setProvisional(total.isProvisional())
             .addAllAvoidedWorkers(total.avoidedWorkers())
             .build();
     reply = new Reply(header, PayloadFragments.concatenateBuffers(total.shards()));

@@ -24,7 +24,7 @@ public final class GlobalSums<M> {
     state = firstState;
   }
 
-  /** Applies the exact total of {@code round}, unless it is outdated. Returns the newest state. */
+  /** Applies the total of {@code round}, unless it is outdated. Returns the newest state. */
   public synchronized RoundState<M> applyTotal(int round, TotalSums total) {
     if (round == state.round()) {
       state = deriveState(sums, total);
@@ -35,11 +35,8 @@ public final class GlobalSums<M> {
     return state;
   }
 
-  /** Returns the state that a provisional total of {@code round} would give, or a newer one. */
-  public synchronized RoundState<M> previewTotal(int round, TotalSums total) {
-    if (round != state.round()) {
-      return state;
-    }
+  /** Returns the state that follows from {@code total}, without applying it. */
+  public synchronized RoundState<M> previewTotal(TotalSums total) {
     RowTable copy = new RowTable();
     copy.addAll(sums, 1);
     return deriveState(copy, total);

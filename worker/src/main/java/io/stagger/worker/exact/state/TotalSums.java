@@ -6,8 +6,6 @@ import java.util.List;
 /**
  * The encoded change of the sums over all slices in one round.
  *
- * @param isProvisional whether some slices are missing, so that their previous sums stand in
  * @param avoidedWorkers the workers that should have no role in the next round
  */
-public record TotalSums(
-    boolean isProvisional, List<Integer> avoidedWorkers, List<ByteBuffer> shards) {}
+public record TotalSums(List<Integer> avoidedWorkers, List<ByteBuffer> shards) {}
