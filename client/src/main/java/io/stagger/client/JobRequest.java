@@ -130,6 +130,10 @@ public final class JobRequest {
     return acceptedLostHosts;
   }
 
+  boolean hasVertexValues(JobInput values) {
+    return vertexValues.containsValue(values);
+  }
+
   UploadMode getUploadMode() {
     return uploadMode;
   }

@@ -5,10 +5,13 @@ import io.stagger.api.StaggerException;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
+import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.output.StagedOutput;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -94,12 +97,14 @@ final class JobSubmitter {
     if (!request.getAcceptedLostHosts().isEmpty()) {
       options.put("accept-lost-shards", String.join(",", request.getAcceptedLostHosts()));
     }
-    return new JobSubmission.Input(
-        location,
-        options,
-        uploadedLocations.contains(location)
-            ? upload.uploadFiles(listCompleteInput(location))
-            : List.of());
+    if (!uploadedLocations.contains(location)) {
+      return new JobSubmission.Input(location, options, List.of());
+    }
+    List<InputFile> files = new ArrayList<>(listCompleteInput(location));
+    if (request.hasVertexValues(input) && StagedOutput.removeJobFile(files)) {
+      ReadOptions.RESULT_TABLE_OPTIONS.forEach(options::putIfAbsent);
+    }
+    return new JobSubmission.Input(location, options, upload.uploadFiles(files));
   }
 
   private static List<InputFile> listCompleteInput(String location) {

@@ -1,6 +1,7 @@
 package io.stagger.formats;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What a file's metadata and first rows show of one column.
@@ -45,8 +46,11 @@ public record Column(String name, Kind kind, Role role, double spread, double ro
     DATA,
     /** The unnamed index of a data frame. */
     ROW_INDEX,
-    /** A part of another column, which is read only by name. */
-    NESTED
+    /**
+     * Read only if an option selects it: a field of a struct, or a column without a name and
+     * values.
+     */
+    OPTIONAL
   }
 
   /** Describes a column from {@code sample}, in which only finite values count. */
@@ -62,6 +66,15 @@ public record Column(String name, Kind kind, Role role, double spread, double ro
       }
     }
     return new Column(name, kind, role, Math.max(0, max - min), roundingError);
+  }
+
+  /**
+   * Returns whether {@code sample} is a run of consecutive integers that is too long for chance.
+   */
+  public static boolean countsRows(double[] sample) {
+    return sample.length >= 8
+        && IntStream.range(0, sample.length)
+            .allMatch(row -> sample[row] == Math.rint(sample[0]) + row);
   }
 
   /**

@@ -4,14 +4,26 @@ import io.stagger.api.StaggerException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of one file. Hosts exchange it, to resolve one {@link InputSchema} from the same
  * file.
+ *
+ * @param delimiter null unless the file is text
  */
-public record FileHead(String fileName, Evidence evidence, Header header, List<Column> columns) {
+public record FileHead(
+    String fileName,
+    Evidence evidence,
+    Header header,
+    List<Column> columns,
+    @Nullable Delimiter delimiter) {
   /** The head of an input without files. */
   public static final FileHead EMPTY = new FileHead("", Evidence.NO_ROWS, Header.NONE, List.of());
+
+  public FileHead(String fileName, Evidence evidence, Header header, List<Column> columns) {
+    this(fileName, evidence, header, columns, null);
+  }
 
   /** What the description rests on, from the most to the least reliable. */
   public enum Evidence {

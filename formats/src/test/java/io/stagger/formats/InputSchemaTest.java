@@ -34,6 +34,13 @@ class InputSchemaTest {
         "EDGE => -5 3~3 -9223372036854775808~-1 -70 => -5|3 3|-9223372036854775808 -1|-70",
         "EDGE => 18446744073709551615 3~18446744073709551614 9223372036854775808 => 18446744073709551615|3 18446744073709551614|9223372036854775808",
         "EDGE => 18446744073709551616 3~3 4 => 18446744073709551616|3 3|4",
+        "EDGE => x y~y z & Q42,a Q43~Q43 Q44,b => x|y y|z Q42,a|Q43 Q43|Q44,b",
+        "EDGE => src,,dst~5,,6 => 5|6",
+        "EDGE => x,y~\uFEFFy,z => x|y y|z",
+        "EDGE => from to~to go~go from => from|to to|go go|from => header=false",
+        "EDGE => 5\t6,7~6\t5,7 => 5|6,7 6|5,7 => ids=string",
+        "EDGE => page,view_count~5,6 => 5|6 => columns=page,view_count",
+        "POINT => 1,5,5~2,5,5~3,5,5~4,5,5~5,5,5~6,5,5~7,5,5~8,5,5 => [5.0] [5.0] [5.0] [5.0] [5.0] [5.0] [5.0] [5.0] => columns=2",
         "EDGE => 05 5~5 050 => 05|5 5|050",
         "EDGE => 5,6.0~6,7.0 => 5|6 6|7",
         "EDGE => (5,6)~(6,7) => 5|6 6|7",
@@ -121,6 +128,11 @@ class InputSchemaTest {
     ReadOptions unstated = ReadOptions.parseSideInput("vertices", Map.of(), Map.of());
     assertThatThrownBy(() -> readEdges(createFiles("title~x"), RowShape.VERTEX, unstated, 100))
         .hasMessageContaining("--file-option vertices.header=true");
+  }
+
+  @Test
+  void keepsTheFirstRowIfTheStatedHeaderIsAComment() {
+    assertThat(readRows("EDGE", "#dst,src~6,5", Map.of("header", "true"), 100)).isEqualTo("5|6");
   }
 
   @Test

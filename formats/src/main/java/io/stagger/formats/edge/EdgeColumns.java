@@ -21,7 +21,7 @@ public final class EdgeColumns {
   private static final Pattern TARGET_NAME =
       compileIdName("target|tgt|dst|dest|destination|to|end");
   private static final Pattern VALUE_NAME =
-      Pattern.compile("(?i)weight|value|(page)?rank|score|count");
+      Pattern.compile("(?i)(.*[ _.])?(weight|value|(page)?rank|score|count)");
 
   private EdgeColumns() {}
 
@@ -108,6 +108,18 @@ public final class EdgeColumns {
                       ? " " + indexes.stream().limit(20).map(head::describeColumn).toList()
                       : "",
                   formatAdvice(head, shape, indexes, options)));
+    }
+    if (shape == RowShape.EDGE
+        && indexes.stream()
+                .filter(index -> VALUE_NAME.matcher(head.columns().get(index).name()).matches())
+                .count()
+            == 1
+        && head.header() == FileHead.Header.DECLARED) {
+      throw head.createError(
+          "one of the columns %s is named like a value, not like an id; pass %s if they are the source and the target"
+              .formatted(
+                  head.listNames(),
+                  options.formatOption("columns", head.formatSelection(indexes))));
     }
     return indexes;
   }

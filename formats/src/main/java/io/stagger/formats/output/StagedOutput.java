@@ -150,4 +150,9 @@ public final class StagedOutput implements AutoCloseable {
       throw ResultWriter.createWriteError(getStagingLocation(), e);
     }
   }
+
+  /** Leaves only the data among {@code files}, and returns whether they are a job's output. */
+  public static boolean removeJobFile(List<InputFile> files) {
+    return files.removeIf(file -> file.name().endsWith("/" + JOB_FILE));
+  }
 }

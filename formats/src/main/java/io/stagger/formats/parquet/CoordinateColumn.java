@@ -119,7 +119,9 @@ final class CoordinateColumn {
       elements.add(Column.of(field.name(), field.kind(), field.role(), sample));
     }
     if (elements.size() == 1) {
-      return elements.getFirst();
+      return field.role() == Column.Role.DATA && Column.countsRows(sample)
+          ? Column.of(field.name(), field.kind(), Column.Role.KEY, sample)
+          : elements.getFirst();
     }
     int distorted = Column.findDistortedColumn(elements);
     double error = distorted < 0 ? 0 : elements.get(distorted).roundingError();

@@ -90,7 +90,7 @@ record ParquetField(
             && !element.isSetLogicalType()
             && !element.isSetConverted_type();
     return new ParquetField(
-        name, kind, Column.Role.NESTED, leaves, isStruct ? children : List.of());
+        name, kind, Column.Role.OPTIONAL, leaves, isStruct ? children : List.of());
   }
 
   String describeType() {

@@ -7,11 +7,13 @@ import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
 import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /** Selects the id and the coordinates among the columns of a file. */
@@ -69,7 +71,7 @@ public final class PointColumns {
     }
     List<Integer> selection =
         options.columns().isEmpty()
-            ? head.listIndexes(Column.Role.KEY, Column.Role.DATA)
+            ? new ArrayList<>(new TreeSet<>(head.listIndexes(Column.Role.KEY, Column.Role.DATA)))
             : ColumnSelection.resolveIndexes("--columns", options.columns(), head);
     List<Integer> ids =
         ColumnSelection.resolveIndexes(

@@ -30,7 +30,7 @@ public final class PointReader implements AutoCloseable {
     this.split = split;
     this.idType = idType;
     decoder = detectFormat(split).createRowDecoder(split, idType, options);
-    schema = PointSchema.of(decoder.getDimensionCount(), List.of());
+    schema = new PointSchema(decoder.getDimensionCount());
   }
 
   /** Opens {@code split} with the schema in {@code options}, or else with that of its own file. */

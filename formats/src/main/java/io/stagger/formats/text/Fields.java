@@ -52,7 +52,7 @@ final class Fields {
 
   boolean startsWithHash(byte[] line, int position) {
     bytes = line;
-    return line[skipBlanks(position)] == '#';
+    return line[findContent(position)] == '#';
   }
 
   Delimiter getDelimiter() {
@@ -69,7 +69,7 @@ final class Fields {
   int splitLine(byte[] line, int position) {
     bytes = line;
     count = 0;
-    position = skipBlanks(position);
+    position = findContent(position);
     if (hasBrackets && (line[position] == '(' || line[position] == '[')) {
       position = removeBrackets(position);
     }
@@ -163,6 +163,12 @@ final class Fields {
       bytes[end++] = bytes[position];
     }
     return -1;
+  }
+
+  /** Skips blanks, and the byte order mark that starts each of several concatenated files. */
+  private int findContent(int lineStart) {
+    boolean hasMark = ((long) WORDS.get(bytes, lineStart) & 0xFFFFFF) == 0xBFBBEF;
+    return skipBlanks(hasMark ? lineStart + 3 : lineStart);
   }
 
   private int skipBlanks(int position) {

@@ -7,12 +7,12 @@ import io.stagger.formats.IdType;
 import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,13 +56,12 @@ record HeaderDetector(
       return classifyNumbers(numberColumns, followsComment);
     }
     if (texts.stream().limit(2).allMatch(ID_COLUMN_NAME.asMatchPredicate())) {
-      return Verdict.HEADER;
+      return listOtherTexts(others).containsAll(texts) ? Verdict.AMBIGUOUS : Verdict.HEADER;
     }
     if (shape != null && (hasFormOfIds() || recursIn(others))) {
       return Verdict.DATA;
     }
-    int[] namedNumbers =
-        listColumns(column -> isName(column) && Numbers.classifyColumn(others, column).isNumeric());
+    int[] namedNumbers = listColumns(column -> isName(column) && holdsNumbers(column));
     if (shape == null || shape.hasValue()) {
       Verdict withoutNumbers =
           others.isEmpty() && texts.getLast().matches("[\\p{L}_].*")
@@ -82,6 +81,12 @@ record HeaderDetector(
       return Verdict.DATA;
     }
     return namesIntegerIds ? Verdict.HEADER : Verdict.AMBIGUOUS;
+  }
+
+  /** Also true for malformed numbers, so that the error is about them and not about their name. */
+  private boolean holdsNumbers(int column) {
+    Column.Kind kind = Numbers.classifyColumn(others, column);
+    return kind.isNumeric() || kind == Column.Kind.OTHER;
   }
 
   private boolean namesSchemaColumns(List<String> texts) {
@@ -185,13 +190,24 @@ record HeaderDetector(
         && others.stream().allMatch(row -> Numbers.classifyField(row, column) == kind);
   }
 
-  /** A text that another row repeats is an id, unless that row repeats the whole header. */
+  /** A text that another row repeats is an id. */
   private boolean recursIn(List<Fields> rows) {
+    return IntStream.of(listTextColumns())
+        .mapToObj(first::getText)
+        .anyMatch(listOtherTexts(rows)::contains);
+  }
+
+  /**
+   * Returns the fields of {@code rows}, without a copy of the first row, which concatenated files
+   * have.
+   */
+  private Set<String> listOtherTexts(List<Fields> rows) {
     List<String> texts = first.listTexts();
-    List<String> words = IntStream.of(listTextColumns()).mapToObj(texts::get).toList();
     return rows.stream()
         .map(Fields::listTexts)
-        .anyMatch(row -> !Collections.disjoint(row, words) && !row.equals(texts));
+        .filter(row -> !row.equals(texts))
+        .flatMap(List::stream)
+        .collect(Collectors.toSet());
   }
 
   private boolean hasFormOfIds() {

@@ -18,6 +18,13 @@ final class Numbers {
   private static final Pattern DECIMAL_ID =
       Pattern.compile("[+-]?(?!\\d{1,3}\\.000$)\\d{1,40}(\\.\\d{1,20})?([eE]\\+?\\d{1,2})?");
 
+  /**
+   * Such as the {@code 2,3} of an adjacency list, {@code (7} or {@code 1,5}, which make no column
+   * text.
+   */
+  private static final Pattern PUNCTUATED_NUMBERS =
+      Pattern.compile("(?=[^\\d]*\\d)[\\d.-]*+(:|[ ,;()\\[\\]{}][\\d ,;()\\[\\]{}.-]*)");
+
   private Numbers() {}
 
   static Column.Kind classifyField(Fields row, int field) {
@@ -29,6 +36,9 @@ final class Numbers {
     }
     if (!Double.isNaN(row.parseDouble(field))) {
       return row.hasOnlyDigits(field) ? Column.Kind.DIGITS : Column.Kind.REAL;
+    }
+    if (PUNCTUATED_NUMBERS.matcher(row.getText(field)).matches()) {
+      return Column.Kind.OTHER;
     }
     return row.getLength(field) <= 4
             && MISSING_VALUES.contains(row.getText(field).toLowerCase(Locale.ROOT))
@@ -47,7 +57,8 @@ final class Numbers {
       kinds.add(kind);
       textMargin += (kind == Column.Kind.TEXT ? 1 : 0) - (kind.isNumeric() ? 1 : 0);
     }
-    for (Column.Kind kind : List.of(Column.Kind.REAL, Column.Kind.DIGITS, Column.Kind.INTEGER)) {
+    for (Column.Kind kind :
+        List.of(Column.Kind.REAL, Column.Kind.DIGITS, Column.Kind.INTEGER, Column.Kind.OTHER)) {
       if (textMargin <= 0 && kinds.contains(kind)) {
         return kind;
       }

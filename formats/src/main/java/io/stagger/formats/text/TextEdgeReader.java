@@ -81,11 +81,15 @@ final class TextEdgeReader implements EdgeReader {
     return batch.count > 0;
   }
 
-  /** One name alone can be a real id, but both mean that files were concatenated. */
+  /**
+   * One name alone can be a real id, but a whole row of names means that files were concatenated.
+   */
   private boolean repeatsHeader(Fields fields) {
-    return idColumnNames.length == 2
+    int last = idColumnNames.length - 1;
+    return last >= 0
+        && shape != RowShape.VERTEX_VALUE
         && fields.hasContent(columns[0], idColumnNames[0])
-        && fields.hasContent(columns[1], idColumnNames[1]);
+        && fields.hasContent(columns[last], idColumnNames[last]);
   }
 
   private void appendRow(Fields fields, EdgeBatch batch) {
@@ -94,7 +98,7 @@ final class TextEdgeReader implements EdgeReader {
     }
     if (repeatsHeader(fields)) {
       throw new BadRowException(
-          "the row repeats the header; remove it, skip it with --max-bad-rows, or put '# ' before the header if the row is an edge");
+          "the row repeats the header; remove it, or put '# ' before the header if the row is data");
     }
     for (int idIndex = 0; idIndex < idColumns.length; idIndex++) {
       idColumns[idIndex].readId(idIndex, batch);

@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
  * file's first rows, so that two spellings, such as {@code 7} and {@code 007}, never become one id.
  */
 final class TextIdColumn {
-  private static final Set<String> NULL_MARKERS = Set.of("\\N", "NA", "NULL", "null");
+  private static final Set<String> NULL_MARKERS =
+      Set.of("\\N", "NA", "NULL", "null", "NaN", "nan", "None");
 
   private final RowCursor rows;
   private final Fields fields;

@@ -23,7 +23,7 @@ final class TextLayout {
   private static final String NO_HEADER_COMMENT = "# no header";
 
   private static final int SAMPLE_LINE_COUNT = 32;
-  private static final int MIN_INTEGER_COLUMN_ROW_COUNT = 6;
+  private static final int MIN_INTEGER_COLUMN_ROW_COUNT = 4;
 
   private final OpenSplit file;
   private final @Nullable RowShape shape;
@@ -51,6 +51,9 @@ final class TextLayout {
         || sample.listLeadingComments().contains(NO_HEADER_COMMENT)) {
       return Verdict.DATA;
     }
+    if (Boolean.TRUE.equals(options.hasHeader()) && followsCommentHeader(rows.getFirst())) {
+      return Verdict.DATA;
+    }
     if (options.hasHeader() != null || dialect.hasBrackets()) {
       return Boolean.TRUE.equals(options.hasHeader()) ? Verdict.HEADER : Verdict.DATA;
     }
@@ -76,8 +79,25 @@ final class TextLayout {
     return detected;
   }
 
-  /** Throws if the first row may be a header or data. */
+  /** A stated header is the comment above {@code row} if that row has a number. */
+  private boolean followsCommentHeader(Fields row) {
+    return !listCommentNames(row.getTrimmedCount()).isEmpty()
+        && IntStream.range(0, row.getCount())
+            .anyMatch(field -> Numbers.classifyField(row, field).isNumeric());
+  }
+
+  /** Throws if the first row is a title, or may be a header or data. */
   void checkFirstRow() {
+    if (verdict != Verdict.HEADER
+        && options.maxBadRowCount() == 0
+        && rows.size() > 2
+        && rows.getFirst().getTrimmedCount() == 1
+        && Numbers.classifyField(rows.getFirst(), 0) == Column.Kind.TEXT
+        && findUsualColumnCount(rows) > 1) {
+      throw file.createError(
+          "the first line, %s, has 1 column, unlike the rows below; remove it, or put '# ' before it"
+              .formatted(rows.getFirst().quoteField(0)));
+    }
     if (verdict == Verdict.AMBIGUOUS) {
       Fields first = rows.getFirst();
       boolean isNumbered = first.parseInteger(first.getTrimmedCount() - 1);
@@ -135,7 +155,11 @@ final class TextLayout {
     FileHead.Evidence evidence =
         rows.size() == 1 ? FileHead.Evidence.ONE_LINE : FileHead.Evidence.ROWS;
     return new FileHead(
-        file.getName(), dataRows.isEmpty() ? FileHead.Evidence.NO_ROWS : evidence, header, columns);
+        file.getName(),
+        dataRows.isEmpty() ? FileHead.Evidence.NO_ROWS : evidence,
+        header,
+        columns,
+        dialect.delimiter());
   }
 
   /**
@@ -166,7 +190,7 @@ final class TextLayout {
     if (comments.isEmpty()
         || !comments.getLast().startsWith("#")
         || comments.contains(NO_HEADER_COMMENT)
-        || options.hasHeader() != null) {
+        || Boolean.FALSE.equals(options.hasHeader())) {
       return List.of();
     }
     return Stream.of(dialect.delimiter(), Delimiter.COMMA, Delimiter.SPACE)
@@ -189,7 +213,8 @@ final class TextLayout {
         names.size() > 1 && ((index == 0 && name.isEmpty()) || name.startsWith("Unnamed: 0"));
     Column.Role role = isRowIndex ? Column.Role.ROW_INDEX : Column.Role.DATA;
     if (shape != null || !kind.isNumeric()) {
-      return Column.of(name, kind, role);
+      boolean isSpacer = kind == Column.Kind.EMPTY && name.isEmpty() && !names.isEmpty();
+      return Column.of(name, kind, isSpacer ? Column.Role.OPTIONAL : role);
     }
     double[] values = new double[dataRows.size()];
     Arrays.setAll(
@@ -198,6 +223,12 @@ final class TextLayout {
             index < dataRows.get(row).getCount()
                 ? dataRows.get(row).parseDouble(index)
                 : Double.NaN);
+    if (index == 0
+        && !isRowIndex
+        && dataRows.getFirst().getCount() > 2
+        && Column.countsRows(values)) {
+      role = Column.Role.KEY;
+    }
     boolean isUncertain =
         kind == Column.Kind.INTEGER && values.length < MIN_INTEGER_COLUMN_ROW_COUNT;
     return Column.of(name, isUncertain ? Column.Kind.NUMBER : kind, role, values);

@@ -161,13 +161,16 @@ final class TextSample {
     List<Delimiter> candidates = new ArrayList<>(List.of(Delimiter.values()));
     Delimiter inherited =
         options.sideInput() == null ? null : options.sideInput().mainOptions().delimiter();
-    if (inherited != null && inherited != Delimiter.SPACE) {
-      candidates.add(1, inherited);
+    Delimiter preferred =
+        options.schema() == null ? inherited : options.schema().head().delimiter();
+    if (preferred != null) {
+      // A space also matches a tab, and would split the ids of a file with tabs.
+      candidates.add(preferred == Delimiter.SPACE ? 1 : 0, preferred);
     }
     Dialect best = new Dialect(Delimiter.TAB, quoting, false);
     int bestCount = minColumnCount > 1 ? 0 : lines.size() - 1;
     for (Delimiter candidate :
-        inherited != null && minColumnCount == 1 ? List.of(inherited) : candidates) {
+        preferred != null && minColumnCount == 1 ? List.of(preferred) : candidates) {
       Dialect dialect = new Dialect(candidate, quoting, false);
       int splitCount = 0;
       for (Fields row : bestCount < lines.size() ? splitRows(dialect) : List.<Fields>of()) {

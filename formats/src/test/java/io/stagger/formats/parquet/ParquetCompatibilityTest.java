@@ -118,6 +118,19 @@ class ParquetCompatibilityTest {
   }
 
   @Test
+  void readsANamedRangeIndexFromTheMetadata() throws SQLException {
+    String index = "{'kind': 'range', 'name': 'page', 'start': 10, 'stop': 14, 'step': 2}";
+    InputFile file =
+        writeQuery(
+            "SELECT 7 AS link FROM range(2)",
+            ", KV_METADATA {pandas: '%s'}"
+                .formatted(
+                    ("{'columns': [{'name': 'link'}], 'index_columns': [" + index + "]}")
+                        .replace('\'', '"')));
+    assertThat(readEdges(file, RowShape.EDGE, Map.of(), 100)).containsExactly("10|7", "12|7");
+  }
+
+  @Test
   void rejectsAColumnThatIsSelectedTwiceOrAmbiguously() throws SQLException {
     InputFile file = writeQuery("SELECT 5 AS \"0\", 6 AS \"1\", 7 AS \"2\"", "");
 
@@ -141,7 +154,7 @@ class ParquetCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"__index_level_0__", "index"})
+  @ValueSource(strings = {"__index_level_0__", "index", "__null_dask_index__"})
   void skipsTheUnnamedIndexOfADataFrameUnlessItHoldsTheIds(String name) throws SQLException {
     String metadata = ", KV_METADATA {pandas: '{\"index_columns\": [\"%s\"]}'}".formatted(name);
     InputFile series = writeQuery("SELECT 2.0 AS b, 7 AS " + name, metadata);
@@ -260,7 +273,7 @@ class ParquetCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"hash(range) AS a, range AS b", "[1.7e9 + range, 1]::DOUBLE[] AS a"})
+  @ValueSource(strings = {"hash(range) AS a, range % 3 AS b", "[1.7e9 + range, 1]::DOUBLE[] AS a"})
   void rejectsACoordinateThatFloat32Distorts(String columns) throws SQLException {
     InputFile file = writeQuery("SELECT %s FROM range(9)".formatted(columns), "");
     assertThatThrownBy(() -> readPoints(file, Map.of(), 100))

@@ -12,7 +12,6 @@ import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointColumns;
 import io.stagger.formats.point.PointReader;
 import io.stagger.transport.proto.InputSpec;
-import io.stagger.transport.proto.StageKind;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
@@ -103,9 +102,8 @@ final class HostLister {
               .toList();
     } else if (files.isVisible(spec.getLocation())) {
       found = new ArrayList<>(files.listFiles(spec.getLocation()));
-      if (context.getAssignment().getKind() == StageKind.STAGE_KIND_JOIN) {
-        input.setIsJobOutput(
-            found.removeIf(file -> file.name().endsWith("/" + StagedOutput.JOB_FILE)));
+      if (context.getAssignment().getSpec().getVertexValuesMap().containsValue(spec)) {
+        input.setIsJobOutput(StagedOutput.removeJobFile(found));
       }
     } else {
       return input

@@ -2,6 +2,7 @@ package io.stagger.worker.input;
 
 import io.stagger.api.graph.GraphMetadata;
 import io.stagger.formats.Column;
+import io.stagger.formats.Delimiter;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
 import io.stagger.formats.InputSchema;
@@ -109,6 +110,9 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
             .setFileName(head.fileName())
             .setEvidence(head.evidence().name())
             .setHeader(head.header().name());
+    if (head.delimiter() != null) {
+      encoded.setDelimiter(head.delimiter().name());
+    }
     for (Column column : head.columns()) {
       encoded.addColumns(
           ListedColumn.newBuilder()
@@ -138,6 +142,7 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
                     Column.Role.valueOf(column.getRole()),
                     column.getSpread(),
                     column.getRoundingError()))
-            .toList());
+            .toList(),
+        head.getDelimiter().isEmpty() ? null : Delimiter.valueOf(head.getDelimiter()));
   }
 }

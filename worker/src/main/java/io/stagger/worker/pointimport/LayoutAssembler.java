@@ -17,7 +17,7 @@ import java.util.List;
 /** Orders the partitions of all workers by row, and checks that they form one dataset. */
 record LayoutAssembler(String location, List<String> fileNames, ReadOptions options) {
   private static PointSchema getSchema(ImportedPartition partition) {
-    return new PointSchema(partition.getDimensionCount(), 0, 0);
+    return new PointSchema(partition.getDimensionCount());
   }
 
   Manifest createManifest(PartitionReport report, long sequence) {
