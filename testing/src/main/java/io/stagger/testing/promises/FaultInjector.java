@@ -135,7 +135,11 @@ public record FaultInjector(ProcessCluster cluster, Recorder recorder, RandomGen
                     worker -> worker.id().equals(node.id()) && worker.state().equals("DRAINED")));
     AutoCloseable restart = damageDisk(FaultKind.EMPTY_DISK, node);
     client.removeWorker(node.id());
-    return restart;
+    // The cluster does not know the machine until its replacement has registered.
+    return () -> {
+      restart.close();
+      cluster.waitUntilHealthy();
+    };
   }
 
   /** A total outage fails the first request of an operation, and a partial one any request. */

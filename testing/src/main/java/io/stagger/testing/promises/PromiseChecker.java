@@ -29,6 +29,7 @@ public final class PromiseChecker {
   private final List<Violation> violations = new ArrayList<>();
   private final List<Call> exports;
   private final List<Event.DomainShortage> shortages;
+  private final List<Event.Fault> removals;
   private final Event.FinalListing listing;
   private final Map<String, String> digestsByKey = new HashMap<>();
   private final Map<Workload, String> digestsByWorkload = new HashMap<>();
@@ -40,6 +41,10 @@ public final class PromiseChecker {
             .filter(call ->
                 call.hasFinalOutput()
                     || (isExport(call) && call.hasError(ErrorCode.OUTCOME_UNKNOWN)))
+            .toList();
+    removals =
+        History.selectEvents(events, Event.Fault.class)
+            .filter(fault -> fault.kind() == FaultKind.DRAIN)
             .toList();
     shortages = History.selectEvents(events, Event.DomainShortage.class).toList();
     listing =
@@ -73,6 +78,9 @@ public final class PromiseChecker {
             && jobs.stream().anyMatch(job -> job.state() == JobState.CANCELLED);
     jobs.stream()
         .filter(job -> !wasCancelled || job.state() != JobState.CANCELLED)
+        .filter(job ->
+            calls.stream()
+                .noneMatch(call -> job.equals(call.job()) && lacksRemovedShard(call, job)))
         .forEach(this::checkJobOutcome);
     checkRefusal(calls.getFirst());
     for (Call call : calls) {
@@ -115,6 +123,19 @@ public final class PromiseChecker {
           job.accepted() ? Rule.P4_ACCEPTED_JOB_COMPLETES : Rule.P4_FAULTS_ONLY_DELAY,
           job);
     }
+  }
+
+  /** A job on shards must fail before its acceptance while the machine of one is removed. */
+  private boolean lacksRemovedShard(Call call, Job job) {
+    ErrorDetail error = job.error();
+    return call.plan().source() == JobPlan.Source.SHARDS
+        && !job.accepted()
+        && error != null
+        && error.code() == ErrorCode.DATA_LOST
+        && removals.stream()
+            .anyMatch(removal ->
+                removal.startMillis() <= call.endMillis()
+                    && call.startMillis() <= removal.endMillis());
   }
 
   private void checkRefusal(Call submission) {

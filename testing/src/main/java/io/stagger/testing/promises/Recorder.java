@@ -152,10 +152,7 @@ public final class Recorder {
       // These jobs also cover rounds on stale inputs, which are off by default.
       request.putTuning("max-staleness", 4);
     }
-    if (plan.source() == JobPlan.Source.FILES && plan.workload().inputKind == InputKind.POINTS) {
-      // These jobs also cover speculation, which is off by default.
-      request.putTuning("max-staleness", 1);
-    }
+
     if (plan.source() == JobPlan.Source.DATASET) {
       // These jobs also cover the topologies that only large clusters use by default.
       request.putTuning(
