@@ -120,9 +120,12 @@ public record Settings(Map<String, String> values) {
   }
 
   int getWorkerCount() {
+    return parseWorkerCount(isLocal() ? 2 : 0);
+  }
 
+  private int parseWorkerCount(int minCount) {
     int defaultCount = Math.max(isLocal() ? 3 : 1, getCpuCount() / getWorkerThreadCount());
-    return (int) getNumber("workers", defaultCount, isLocal() ? 2 : 0, 4096);
+    return (int) getNumber("workers", defaultCount, minCount, 4096);
   }
 
   int getWorkerThreadCount() {
@@ -147,7 +150,7 @@ public record Settings(Map<String, String> values) {
     return ResidentMemory.computePoolBytes(getWorkerDataBytes(), getWorkerThreadCount());
   }
 
-  long getWorkerMemoryBytes() {
+  private long parseWorkerMemoryBytes() {
     String text = values.get("worker-memory");
     long byteCount;
     if (text == null) {
@@ -155,7 +158,7 @@ public record Settings(Map<String, String> values) {
           ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
               .getTotalMemorySize();
       long reservedBytes = COORDINATOR_RESERVE_BYTES * (isLocal() ? getCoordinators().size() : 1);
-      byteCount = (machineBytes / 100 * 88 - reservedBytes) / Math.max(1, getWorkerCount());
+      byteCount = (machineBytes / 100 * 88 - reservedBytes) / Math.max(1, parseWorkerCount(0));
     } else if (text.matches("\\d{1,7}[mMgG]")) {
       int shift = text.toLowerCase(Locale.ROOT).endsWith("g") ? 30 : 20;
       byteCount = Long.parseLong(text.substring(0, text.length() - 1)) << shift;
@@ -163,6 +166,11 @@ public record Settings(Map<String, String> values) {
       throw StaggerException.invalidInput(
           "--worker-memory must be a size such as 512m or 4g, but is '%s'".formatted(text));
     }
+    return byteCount;
+  }
+
+  long getWorkerMemoryBytes() {
+    long byteCount = parseWorkerMemoryBytes();
     if (byteCount < MIN_WORKER_BYTES) {
       throw StaggerException.invalidInput(
           "each of %d workers would get %d MiB, but needs %d MiB; change --workers or --worker-memory"
@@ -174,7 +182,7 @@ public record Settings(Map<String, String> values) {
   /** By default, nodes warm up if each worker has a core and the memory for it. */
   boolean isWarmUpEnabled() {
     boolean hasResources =
-        getWorkerCount() <= getCpuCount() && getWorkerMemoryBytes() >= MIN_WARM_UP_BYTES;
+        parseWorkerCount(0) <= getCpuCount() && parseWorkerMemoryBytes() >= MIN_WARM_UP_BYTES;
     return Boolean.parseBoolean(values.getOrDefault("warm-up", Boolean.toString(hasResources)));
   }
 
