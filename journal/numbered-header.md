@@ -38,3 +38,5 @@ docs/formats.md has the table.
 
 The error first advised only `--header`, which does not reach `--vertices`, `--teleport` or `--init`. An option for each, also in `verify`, would be six
 more options, so the comment `# no header` resolves any one file.
+
+[input-schema.md](input-schema.md) later narrowed the accepted misread, and added options for the other files.
