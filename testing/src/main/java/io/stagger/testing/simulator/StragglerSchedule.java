@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Slows every worker, so that rounds outlast the thresholds of reassignment and of early pushes,
+ * Slows every worker, so that rounds outlast the thresholds of reassignment,
  * and slows a changing subset several times more.
  */
 final class StragglerSchedule {

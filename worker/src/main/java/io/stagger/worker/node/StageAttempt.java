@@ -199,6 +199,11 @@ final class StageAttempt implements StageContext {
   }
 
   @Override
+  public void releaseNativeMemory() {
+    environment.releaseMemory().run();
+  }
+
+  @Override
   public void closeAfterAttempt(AutoCloseable resource) {
     resources.add(resource);
   }

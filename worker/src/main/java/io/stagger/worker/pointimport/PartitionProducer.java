@@ -86,8 +86,7 @@ final class PartitionProducer {
                 InputListing.PARTITIONS_PER_WORKER,
                 Math.max(PARTITIONS_PER_MEMBER, 2 * context.getThreadCount()));
     long runCount = Math.max(1, Math.round(partitionsPerMember * shareCount));
-    List<List<FileRange>> runs = new ArrayList<>();
-    listing.listRuns(member, runCount).forEach(run -> addContiguousRuns(run, runs));
+    List<List<FileRange>> runs = listing.listRuns(member, runCount);
     initialRunCount = runs.size();
     unreadRuns = new UnreadRuns(context, channel, listing, runs);
     List<String> names = listing.listFileNames();
@@ -107,17 +106,6 @@ final class PartitionProducer {
   /** Returns whether the format itself compresses the rows, as Parquet does. */
   private static boolean hasRowGroups(String fileName) {
     return FileFormat.isEncoded(fileName) && !FileFormat.hasCompressionSuffix(fileName);
-  }
-
-  /** Divides {@code run} wherever it skips a file that is on another machine. */
-  private static void addContiguousRuns(List<FileRange> run, List<List<FileRange>> runs) {
-    int start = 0;
-    for (int end = 1; end <= run.size(); end++) {
-      if (end == run.size() || run.get(end).getFileIndex() != run.get(end - 1).getFileIndex() + 1) {
-        runs.add(run.subList(start, end));
-        start = end;
-      }
-    }
   }
 
   /** Gives runs to the idle threads. */

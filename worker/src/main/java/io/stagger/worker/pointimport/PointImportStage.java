@@ -84,7 +84,12 @@ public final class PointImportStage extends RuntimeStage {
     channel = messenger.getChannel(Envelope.Channel.CONTROL);
     partitionCountsByOwner = new int[topology.getWorkerCount()];
     replication =
-        new ReplicationQueue(topology, context.getBlocks(), context.getJobCache(), this::onDurable);
+        new ReplicationQueue(
+            topology,
+            context.getBlocks(),
+            context.getJobCache(),
+            context::releaseNativeMemory,
+            this::onDurable);
     recovery = new PartitionRecovery(topology, context.getBlocks(), context, replication);
     cachedReports = createReduction(PointImportMessage.Builder::setCached, this::commitLayout);
     durableReports = createReduction(PointImportMessage.Builder::setDurable, this::commitDataset);

@@ -111,7 +111,7 @@ public final class PointLayout {
 
   /** Returns the most bytes of points that leave room for an algorithm's state. */
   static long computeMaxPointBytes(long memoryBytes) {
-    return memoryBytes / 3 * 2;
+    return memoryBytes / 2;
   }
 
   public PointDataset getDataset() {

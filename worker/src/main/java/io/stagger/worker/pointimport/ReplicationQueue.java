@@ -28,12 +28,16 @@ final class ReplicationQueue {
   /** With fewer transfers, one slow holder leaves this worker idle. */
   private static final int MAX_RUNNING_COUNT = 6;
 
+  /** Streaming retains this fraction of the bytes that could be cached without it. */
+  private static final int RETAINED_DIVISOR = 3;
+
   /** {@code onStarted} lets the source of {@code content} produce more. */
   private record Write(ImportedPartition partition, MemorySegment content, Runnable onStarted) {}
 
   private final Topology topology;
   private final StageBlocks blocks;
   private final Map<BlockId, Object> jobCache;
+  private final Runnable releaseMemory;
   private final long maxCachedBytes;
 
   private final BiConsumer<ImportedPartition, BlockRef> onDurable;
@@ -45,6 +49,8 @@ final class ReplicationQueue {
   private int runningCount;
   private int partitionCount;
   private long addedBytes;
+  private long retainedBytes;
+  private long unreleasedBytes;
 
   /** Whether iteration maps the stored blocks, which lets the kernel evict their pages. */
   private boolean isStreaming;
@@ -54,10 +60,12 @@ final class ReplicationQueue {
       Topology topology,
       StageBlocks blocks,
       Map<BlockId, Object> jobCache,
+      Runnable releaseMemory,
       BiConsumer<ImportedPartition, BlockRef> onDurable) {
     this.topology = topology;
     this.blocks = blocks;
     this.jobCache = jobCache;
+    this.releaseMemory = releaseMemory;
     this.onDurable = onDurable;
     WorkerInfo worker = topology.getWorker(topology.getLocalWorker());
     maxCachedBytes = PointLayout.computeMaxPointBytes(worker.getMemoryBytes());
@@ -70,11 +78,14 @@ final class ReplicationQueue {
     }
   }
 
-  /** From now on, writes each partition at once and keeps it in memory only until it is durable. */
+  /**
+   * From now on, writes each partition at once and keeps most in memory only until they are
+   * durable.
+   */
   void startStreaming() {
     if (!isStreaming) {
       isStreaming = true;
-      durablePartitions.keySet().forEach(jobCache::remove);
+      durablePartitions.values().forEach(partition -> releaseUnlessRetained(partition.getBlock()));
       startWrites();
     }
   }
@@ -188,11 +199,27 @@ final class ReplicationQueue {
       durablePartitions.put(
           written.getId(), write.partition().toBuilder().setBlock(written).build());
       if (isStreaming) {
-        jobCache.remove(written.getId());
+        releaseUnlessRetained(written);
       }
       onDurable.accept(write.partition(), written);
     }
     startWrites();
+  }
+
+  /**
+   * A cyclic scan of more pages than the page cache holds misses on all, so some stay outside it.
+   */
+  private void releaseUnlessRetained(BlockRef block) {
+    if (retainedBytes + block.getLength() <= maxCachedBytes / RETAINED_DIVISOR) {
+      retainedBytes += block.getLength();
+    } else {
+      jobCache.remove(block.getId());
+      unreleasedBytes += block.getLength();
+      if (unreleasedBytes > maxCachedBytes / RETAINED_DIVISOR || (hasReadInput && isDurable())) {
+        unreleasedBytes = 0;
+        releaseMemory.run();
+      }
+    }
   }
 
   private boolean hasLostHolder(BlockRef block) {

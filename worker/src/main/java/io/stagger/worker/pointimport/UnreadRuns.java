@@ -41,8 +41,8 @@ final class UnreadRuns {
   /** A neighbor gains at most this fraction of its share from one member. */
   private static final int GAIN_DIVISOR = 7;
 
-  /** Shares stay even if the points need more than this fraction of the memory. */
-  private static final int MEMORY_DIVISOR = 3;
+  /** Shares stay even if the points need more than this share of the memory. */
+  private static final int MAX_MEMORY_PERCENT = 22;
 
   private final StageContext context;
   private final Channel<PointImportMessage> channel;
@@ -136,7 +136,7 @@ final class UnreadRuns {
     return !spec.getAlgorithm().isEmpty()
         && spec.getDatasetName().isEmpty()
         && TuningSwitches.allowsReassignment(spec)
-        && listing.getEstimate().getPreferredMemoryBytes() <= memoryBytes / MEMORY_DIVISOR
+        && listing.estimatePointBytes() <= memoryBytes / 100 * MAX_MEMORY_PERCENT
         && !listing.hasUnevenSplits()
         && listing.computeMaxThreadBytes() / listing.getMinSplitBytes() >= MIN_SPLITS_PER_THREAD;
   }

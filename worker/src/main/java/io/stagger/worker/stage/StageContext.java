@@ -45,6 +45,9 @@ public interface StageContext extends StageLinks, StageThreads, StageControl {
    */
   Map<BlockId, Object> getJobCache();
 
+  /** Pauses the worker for a full garbage collection, which frees unreachable native segments. */
+  void releaseNativeMemory();
+
   /** Closes {@code resource} on an I/O thread, once the leader has ended the attempt. */
   void closeAfterAttempt(AutoCloseable resource);
 

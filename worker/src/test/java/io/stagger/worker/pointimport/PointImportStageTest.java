@@ -246,7 +246,7 @@ class PointImportStageTest {
     assertThat(PointLayout.estimateResources(8_000, 1_000).getPreferredMemoryBytes())
         .isEqualTo(44_000);
     assertThat(PointLayout.estimateResources(512_000, 1_000).getPreferredMemoryBytes())
-        .isEqualTo(768_000);
+        .isEqualTo(1_024_000);
   }
 
   @Test
