@@ -108,7 +108,7 @@ final class KMeansInput implements WorkloadInput {
       Path directory, JobStatus job, MessageDigest digest) throws IOException {
     for (String name : List.of("centroids", "assignments", "initial-centroids", "cluster-sizes")) {
       Path file = directory.resolve(name + ".npy");
-      if (name.equals("assignments") && !ids.isEmpty() && job.state() == JobState.COMPLETE) {
+      if (name.equals("assignments") && !ids.isEmpty() && Files.exists(directory.resolve(name))) {
         TableRows.read(directory.resolve(name))
             .lines()
             .forEach(line -> digest.update(line.getBytes(UTF_8)));

@@ -25,6 +25,6 @@ interface AttemptHost {
   /** Asks the leader for the holders of {@code block} that are up. */
   Cancellable locateBlock(BlockRef block, Consumer<List<WorkerInfo>> onHolders);
 
-  /** An attempt has failed or asked for a restart, so its report should be sent now. */
-  void onAttemptAborted();
+  /** Tells the leader of an attempt's end or model size, ahead of the next heartbeat. */
+  void sendReportNow();
 }

@@ -341,13 +341,15 @@ final class StageAttempt implements StageContext {
       report.setFailure(JobFailures.describeFailure(cause));
       report.setNeedsAbsentHosts(cause instanceof AbsentHostsException);
       close();
-      host.onAttemptAborted();
+      host.sendReportNow();
     }
   }
 
   @Override
   public void reportModelMemory(long byteCount) {
     report.setModelBytes(byteCount);
+    // The job's acceptance waits for this report.
+    host.sendReportNow();
   }
 
   @Override
@@ -360,7 +362,7 @@ final class StageAttempt implements StageContext {
     if (!loop.isClosed()) {
       report.setRestartReason("member " + memberIndex + ": " + reason);
       close();
-      host.onAttemptAborted();
+      host.sendReportNow();
     }
   }
 }

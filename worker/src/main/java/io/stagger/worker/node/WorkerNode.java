@@ -238,7 +238,7 @@ public final class WorkerNode {
     }
 
     @Override
-    public void onAttemptAborted() {
+    public void sendReportNow() {
       sendHeartbeat();
     }
   }

@@ -362,7 +362,7 @@ public final class StageHarness {
     }
 
     @Override
-    public void onAttemptAborted() {
+    public void sendReportNow() {
       if (isLiveMember(worker) && abortReport == null) {
         tables.get(workers.indexOf(worker)).takeReports().stream()
             .filter(
