@@ -20,13 +20,11 @@ final class ClusterMerger {
   /** The levels of the result, the finest included. */
   static final int LEVEL_COUNT = 3;
 
-  private static final int POINTER_JUMP_COUNT = 2;
-
   /** One in this many internal edges votes for leaving a cluster as it is. */
   private static final int INTERNAL_EDGE_STRIDE = 32;
 
-  /** Bounds the load on the owner of a huge cluster. */
-  private static final int MAX_CLUSTER_VOTE_COUNT = 1 << 16;
+  /** More votes for one cluster do not improve the cut. */
+  private static final int MAX_CLUSTER_VOTE_COUNT = 512;
 
   private static final int QUOTA_SLOT_COUNT = 1 << 18;
 
@@ -81,7 +79,7 @@ final class ClusterMerger {
         .thenCompose(rows ->
             thread
                 .compute("choose parents", () -> chooseParents(rows))
-                .thenCompose(parents -> jumpPointers(parents, POINTER_JUMP_COUNT))
+                .thenCompose(this::findGrandparents)
                 .thenCompose(roots -> addLevel(rows, roots)));
   }
 
@@ -138,14 +136,10 @@ final class ClusterMerger {
     return parents;
   }
 
-  private CompletableFuture<int[]> jumpPointers(int[] parents, int jumpCount) {
-    if (jumpCount == 0) {
-      return CompletableFuture.completedFuture(parents);
-    }
+  private CompletableFuture<int[]> findGrandparents(int[] parents) {
     return lookUpValues(parents, parents)
         .thenCompose(
-            ancestors -> thread.compute("find roots", () -> breakCycles(parents, ancestors)))
-        .thenCompose(ancestors -> jumpPointers(ancestors, jumpCount - 1));
+            ancestors -> thread.compute("find roots", () -> breakCycles(parents, ancestors)));
   }
 
   /** Makes the smaller of two clusters that chose each other their root. */

@@ -76,8 +76,17 @@ record VertexWork(int intervalBits, int[] workByInterval, long[] prefixSums) {
      * edges with global indexes in the same pass. This is a collective operation.
      */
     CompletableFuture<VertexWork> estimateWork(int remoteTargetWork) {
+      long edgeCount = graph.countEdges();
+      long startNanos = thread.getNanoTime();
       return thread
-          .computeAllToAll("renumber edges", this::sampleTargets)
+          .compute("renumber edges", this::sampleTargets)
+          .thenCompose(packets -> {
+            // The speeds from parsing are stale after a long clustering.
+            if (!order.equals(graph.idOrder())) {
+              thread.shareSpeed(edgeCount, thread.getNanoTime() - startNanos);
+            }
+            return thread.allToAll(packets);
+          })
           .thenCompose(packets ->
               thread.compute("count targets", () -> encodeWork(packets, remoteTargetWork)))
           .thenCompose(thread::allGather)

@@ -99,7 +99,9 @@ public final class ShuffleThread {
             .thenAccept(shuffle::updateSpeeds);
   }
 
-  /** Returns a future that completes once {@link Shuffle#getThreadSpeed} has its final values. */
+  /**
+   * Returns a future that completes once {@link Shuffle#getThreadSpeed} has the last shared values.
+   */
   public CompletableFuture<Void> awaitSpeeds() {
     return speedsShared;
   }

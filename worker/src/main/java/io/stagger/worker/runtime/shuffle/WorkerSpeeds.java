@@ -43,10 +43,19 @@ final class WorkerSpeeds {
     Arrays.setAll(rates, worker -> nanos[worker] == 0 ? 0 : itemCounts[worker] / nanos[worker]);
     double[] measuredRates = Arrays.stream(rates).filter(rate -> rate > 0).sorted().toArray();
     double median = measuredRates.length == 0 ? 0 : measuredRates[measuredRates.length / 2];
-    return Arrays.stream(rates)
-        .map(rate ->
-            rate > 0 && rate < SLOW_THRESHOLD * median ? SLOW_SHARE_FACTOR * rate / median : 1)
-        .map(speed -> Math.max(MIN_SPEED, speed))
-        .toArray();
+    double[] speeds = new double[rates.length];
+    Arrays.setAll(
+        speeds,
+        worker ->
+            rates[worker] > 0
+                ? computeShare(rates[worker] / median)
+                : shuffle.getThreadSpeed(shuffle.getFirstThread(worker)));
+    return speeds;
+  }
+
+  private static double computeShare(double relativeRate) {
+    return relativeRate < SLOW_THRESHOLD
+        ? Math.max(MIN_SPEED, SLOW_SHARE_FACTOR * relativeRate)
+        : 1;
   }
 }
