@@ -45,6 +45,10 @@ final class NeighborSampler {
 
   private final IndexedGraph graph;
   private final IdDirectory directory;
+
+  /** A slow thread samples only its share of its edges, so that the others need not wait. */
+  private final List<RowChunk> chunks;
+
   private final ShuffleThread thread;
   private final byte[] sourceLevels = new byte[EdgeBatch.CAPACITY];
   private final byte[] targetLevels = new byte[EdgeBatch.CAPACITY];
@@ -53,6 +57,8 @@ final class NeighborSampler {
     this.graph = graph;
     directory = graph.directory();
     thread = graph.getThread();
+    double share = thread.getShuffle().getThreadSpeed(thread.getIndex());
+    chunks = graph.edges().subList(0, (int) Math.ceil(share * graph.edges().size()));
   }
 
   /** Samples the neighbors of the owned vertices that {@code isSampled} accepts. Collective. */
@@ -77,7 +83,7 @@ final class NeighborSampler {
 
   private int[] countDegrees() {
     int[] counts = graph.threadDegrees().clone();
-    for (RowChunk chunk : graph.edges()) {
+    for (RowChunk chunk : chunks) {
       IndexArrays.countIndexes(chunk.targets(), counts);
     }
     return counts;
@@ -111,7 +117,7 @@ final class NeighborSampler {
     RangeLookup owners = new RangeLookup(directory.firstIndexes());
     int[] buffer = RowChunk.allocateSourceBuffer();
     int[] pairs = new int[4 * buffer.length];
-    for (RowChunk chunk : graph.edges()) {
+    for (RowChunk chunk : chunks) {
       int count = selectPairs(chunk.expandSources(buffer), chunk.targets(), levels, pairs);
       IndexArrays.gatherRange(graph.idOrder().threadIndexes(), pairs, 0, count, pairs);
       routePairs(pairs, count, owners, outbox);

@@ -150,9 +150,13 @@ public final class RowLoader {
       }
       RowBatch rows =
           RowBatch.wrap(split.inputIndex(), batch, format.shape, format.idType, runBuffer);
+      boolean exceedsShare = distributesRows && claimedBytes > MAX_SHARE_FACTOR * shareBytes;
       if (format.hints.isPresent()) {
-        format.hints.get().addRows(split.fileSplit(), rows.sources(), rows.sourceCount());
-      } else if (distributesRows && claimedBytes > MAX_SHARE_FACTOR * shareBytes) {
+        // Hints are optional, so a thread drops those that could exceed its memory.
+        if (!exceedsShare) {
+          format.hints.get().addRows(split.fileSplit(), rows.sources(), rows.sourceCount());
+        }
+      } else if (exceedsShare) {
         nextTargetThread = (nextTargetThread + 1) % thread.getShuffle().getThreadCount();
         packets.add(new Packet(nextTargetThread, rows.encode()));
       } else {
