@@ -146,8 +146,13 @@ public final class GraphImportStage extends ShuffleStage {
     }
     graph.getThread().reportProgress(0.65);
     checkOutDegrees(graph);
+    WorkerInfo worker = topology.getWorker(topology.getLocalWorker());
+    long ownedCount = (long) graph.directory().ownedIds().getCount() * worker.getThreadCount();
+    boolean canCluster =
+        PartitionLimits.estimateImportBytes(workerEdgeCount, workerIdCount, ownedCount)
+            <= worker.getMemoryBytes();
     return partitioner
-        .orderVertices(graph, hints)
+        .orderVertices(graph, hints, canCluster)
         .thenCompose(order -> buildPartitions(graph, order, options));
   }
 

@@ -17,12 +17,20 @@ record PartitionLimits(long memoryBytes, long maxBlockBytes) {
   private static final int BLOCK_BYTES_PER_OUT_EDGE = 8;
   private static final int IMPORT_BYTES_PER_EDGE = 16;
   private static final int IMPORT_BYTES_PER_ID = 32;
+  private static final int CLUSTERING_BYTES_PER_VERTEX = 200;
+
+  /** Returns the peak memory of a worker's import. */
+  static long estimateImportBytes(long edgeCount, long idCount, long clusteredVertexCount) {
+    return IMPORT_BYTES_PER_EDGE * edgeCount
+        + IMPORT_BYTES_PER_ID * idCount
+        + CLUSTERING_BYTES_PER_VERTEX * clusteredVertexCount;
+  }
 
   /**
    * The size of an input does not show its {@code idCount}, the distinct ids that a worker read.
    */
   static void checkImportMemory(long edgeCount, long idCount, long workerMemoryBytes) {
-    long requiredBytes = IMPORT_BYTES_PER_EDGE * edgeCount + IMPORT_BYTES_PER_ID * idCount;
+    long requiredBytes = estimateImportBytes(edgeCount, idCount, 0);
     if (requiredBytes > workerMemoryBytes) {
       throw new StaggerException(
           ErrorCode.REFUSED,

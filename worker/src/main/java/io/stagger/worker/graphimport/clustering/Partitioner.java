@@ -28,6 +28,9 @@ public enum Partitioner {
 
   private static final int SAMPLE_STRIDE = 509;
 
+  /** A sample of short edges that outweighs those of all other threads. */
+  private static final Fraction RANGE_OVERRIDE = new Fraction(1L << 40, 1L << 40);
+
   public static Partitioner parse(String name) {
     return switch (name) {
       case "auto" -> AUTO;
@@ -39,8 +42,13 @@ public enum Partitioner {
     };
   }
 
-  /** Orders the vertices of {@code graph}. This is a collective operation. */
-  public CompletableFuture<VertexOrder> orderVertices(IndexedGraph graph, OrderHints hints) {
+  /**
+   * Orders the vertices of {@code graph}. This is a collective operation.
+   *
+   * @param canCluster if false on any thread, {@link #AUTO} chooses {@link #RANGE}
+   */
+  public CompletableFuture<VertexOrder> orderVertices(
+      IndexedGraph graph, OrderHints hints, boolean canCluster) {
     ShuffleThread thread = graph.getThread();
     return switch (this) {
       case RANGE -> CompletableFuture.completedFuture(graph.idOrder());
@@ -52,12 +60,14 @@ public enum Partitioner {
               : new ClusterOrdering(graph).orderVertices();
       case AUTO ->
           graph.directory().getIdCount() < MIN_CLUSTERED_VERTEX_COUNT
-              ? RANGE.orderVertices(graph, hints)
+              ? RANGE.orderVertices(graph, hints, canCluster)
               : thread
-                  .compute("sample locality", () -> sampleShortEdges(graph))
+                  .compute(
+                      "sample locality",
+                      () -> canCluster ? sampleShortEdges(graph) : RANGE_OVERRIDE)
                   .thenCompose(sample -> sample.sumOverThreads(thread))
                   .thenApply(fraction -> fraction < MIN_SHORT_EDGE_FRACTION ? CLUSTER : RANGE)
-                  .thenCompose(choice -> choice.orderVertices(graph, hints));
+                  .thenCompose(choice -> choice.orderVertices(graph, hints, canCluster));
     };
   }
 
