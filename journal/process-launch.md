@@ -107,3 +107,26 @@ chosen below it. The failure was not reproduced before or after the change.
 
 `run --concurrent` submits both jobs at once, so that one's import can overlap the other's computation. It is off by default, because a job may
 read an earlier job's output. Its gain has not been measured.
+
+## The client on one core
+
+A command against a running cluster used 0.9 s of CPU time, and its profile is flat: the JVM and its 120 jars 0.2 s, picocli 0.15 s, Jackson 0.15 s, and TLS
+0.25 s, of which 0.09 s is the JDK's table for P-256. C1 takes 27% of the samples.
+
+Seconds outside the job, for 10,000 edges on one core of a busy machine. Nine alternating runs; each row adds to the one above. The answers were certified, but not compared with the reference.
+
+| Change | Median | Range |
+|---|--:|---|
+| None | 1.40 | 1.16-1.59 |
+| The cache at a fixed address | 1.37 | 1.17-1.71 |
+| Native reflection, and no optional picocli converters | 1.29 | 1.00-1.49 |
+| Five times the C1 thresholds (ce23c6f) | 1.22 | 0.91-1.36 |
+
+A cache of the client's own, 33 MB instead of 66, gained nothing (0.94 against 0.95 s of CPU time), nor did the serial collector or compressed pointers.
+The interpreter alone took 3.1 s. Without any cache the command took 1.22 s, so `run --cluster` no longer spends 26 s on recording one.
+
+## `--local` without Raft
+
+The metadata of a `--local` cluster cannot outlive its command, so its coordinator now applies entries at once, without Ratis (ce23c6f). This was not timed alone.
+A trace of 10,000 edges on 16 cores has workers launched at 0.32 s and registered at 0.87 s, and the exit at 1.36 s. Two JVM starts in sequence remain.
+Workers inside the client's JVM would save one of them and compile each method once. They stay separate processes, so that `--local` measures the real engine.

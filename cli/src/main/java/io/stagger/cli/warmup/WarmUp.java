@@ -43,7 +43,7 @@ public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
   /** Leaves the cores to the start of the cluster, and to a job that follows it at once. */
-  private static final Duration START_DELAY = Duration.ofSeconds(5);
+  private static final Duration START_DELAY = Duration.ofSeconds(10);
 
   /** Lets cancelled tasks end: an interrupt could fail an initializer that real jobs need too. */
   private static final Duration DRAIN_DELAY = Duration.ofSeconds(3);
@@ -59,6 +59,7 @@ public final class WarmUp {
 
   /** Starts a worker's warm-up in the background. The worker must {@link #cancel} it. */
   public void startOnWorker(long poolBytes) {
+    startAfterDelay(() -> ResidentMemory.trimPoolUnderPressure(poolBytes));
     startAfterDelay(() -> {
       ResidentMemory.touchNativePool(poolBytes, () -> cancelled);
       ResidentMemory.touchHeap(() -> cancelled);

@@ -1,0 +1,55 @@
+# The first night of new JVMs
+
+## Problem
+
+On 200 one-core machines, 637f048 took 106 s for a first k-means and 85 s for a later one, and 52 s against 30 s for a hashed import. The gap is a
+fixed number of seconds, so it grows in importance as jobs get shorter. The AOT cache with its profiles was already in use.
+
+CPU time by thread showed where it goes. In a first hashed PageRank, a worker used 9.5 s against 4.1 s later: 3.5 s in the compilers instead of 0.6, 1.2 s in the
+collector instead of 0.2, and 1.4 s more in slower code. Each worker pauses for these at its own moments, and every exchange waits for the last one.
+
+Figures are from 16 workers on one-core virtual machines, with AOT caches, no stragglers and 3.75 million edges each. All results were verified.
+Unless stated, each is a single run, and a repeated warm night differed by up to 10%.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A warm-up routine for each kernel | Tried before (eae2220, and one for k-means). It misses the transport, the codecs and the stages, and must follow every change to them. |
+| A hidden job on the real cluster | Not built. It would also open the real connections, but it needs hiding in every list, metric and history, preemption in the scheduler and input files under an allowed root. A worker that restarts alone would stay cold. |
+| **A private cluster inside each JVM** (ce23c6f) | Nine workers and a coordinator without a log, on loopback, with their own credentials. It uses only the client's interface, so it survived a rewrite of the k-means kernel and of point import unchanged. |
+
+## Steps
+
+Seconds of the first night, then of the second. Rows of different series have different inputs and engines, so compare within a row or a series.
+
+| Series | Configuration | Idle s | PageRank | k-means |
+|---|---|--:|---|---|
+| 200,000 points, 10 rounds | No warm-up | 80 | 19.3, 10.9 | 22.7, 18.7 |
+| | Synthetic jobs on workers | 80 | 14.9, 9.6 | 18.7, 17.1 |
+| | The same, with default C2 thresholds and `AlwaysPreTouch` | 80 | 18.1, 12.1 | 20.7, 17.7 |
+| 625,000 points, 5 rounds, harder graph | Also touched memory, and the coordinator's warm-up | 90 | 17.1, 12.4 | 38.1, 32.2 |
+| | The same, with an initial heap of 1,400 MiB instead of 768 | 90 | 17.8, 15.0 | 38.5, 33.1 |
+| 625,000 points, 30 rounds (8f8d788) | Shorter, without full collections, at k = 2,000 | 110 | 15.5, 12.5 | 51.4, 47.7 |
+| | The same, with compilation logs | 110 | 15.9, 11.8 | 52.2, 46.6 |
+
+- I expected idle time to make the default C2 thresholds affordable. They lost: C2 still took 4 s in each first job, instead of 0.7 to 1.0 s, and warm nights were no faster.
+- The first versions did not finish within the idle time. Cancelling one then ran nine full collections, one for each private worker, a second of the real job.
+  The whole warm-up now takes about 90 s on these machines.
+- The coordinator's warm-up was not timed alone. A first export fell from 0.49 to 0.27 s with it, against 0.2 s later.
+
+## Page faults
+
+The collector's extra time was page faults. Touching 400 MB took 3.5 s the first time, 0.04 s right after freeing it, and 1.8 s again 4 s later, beside a busy
+worker: these guests return free pages to their host after 2 s. So a job pays for every new page, on every night.
+
+The warm-up fills the initial heap once. It also allocates and frees a native pool, which glibc keeps because of a high trim threshold and one arena.
+The collector's time in a first PageRank fell from 0.85 to 0.31 s, and to 0.08 s without the nine collections. The pool's own gain was not measured.
+The heap may grow to nearly all of a worker's memory, so the pool is trimmed whenever the heap nears its limit; the first version forgot that.
+Serving all allocations from the pool (`mmap_max=0`) was rejected: one small live block at its top would keep gigabytes resident while the heap grows.
+
+## What remains
+
+I suspected deoptimization, since the private cluster is smaller than the real one. A worker logged only 20 deoptimizations in two real nights.
+The first jobs still use 1.2 to 3.7 s more CPU time, half of it in the compilers, for code that runs once a round or once a job.
+Each import is 3 to 4 s longer, mostly in its first exchanges, when workers are idle. Those open the connections, which close after 60 s without traffic.
