@@ -16,8 +16,9 @@ import org.slf4j.LoggerFactory;
 /** Moves frames over one authenticated socket, in both directions. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
-  /** The largest socket read or write. It fits in the L2 cache. */
-  static final int BUFFER_BYTES = 256 << 10;
+  /** The largest socket read or write: a whole chunk of a block, unless the process is small. */
+  static final int BUFFER_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 2048, 128 << 10, 1100 << 10);
 
   /** Bounds the time for which one large message occupies the event loop. */
   private static final int MAX_BUFFERS_PER_FLUSH = 8;
