@@ -64,8 +64,10 @@ public final class WorkerServer implements AutoCloseable {
    * @param onAssignment runs on the event loop before each stage
    */
   public static WorkerServer start(WorkerConfig config, Runnable onAssignment) throws IOException {
+    var server = new WorkerServer(config, "", NettyEventLoop::new);
+    server.eventLoop.execute(new MemoryGuard(server.eventLoop)::scheduleCheck);
     return bindAndStart(
-        new WorkerServer(config, "", NettyEventLoop::new),
+        server,
         config,
         new ProcessHooks(onAssignment, System::gc, WorkerServer::compactHeapIfFull));
   }
