@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,24 @@ class ClusterCommandsTest {
         .containsExactly(0, 1);
     runCommand("verify kmeans --input @named.csv --init @init.csv --result @named")
         .requireSuccess();
+  }
+
+  @Test
+  void ignoresTheIdColumnOfInitialCentroids() throws IOException {
+    Files.writeString(directory.resolve("keyed.csv"), "h,x,y\n7,0.5,90.5\n9,90.5,0.5\n");
+    Files.writeString(directory.resolve("with-id.csv"), "h,y,x\n7,80.5,1.5\n9,1.5,80.5\n");
+    Files.writeString(directory.resolve("without-id.csv"), "y,x\n80.5,1.5\n1.5,80.5\n");
+    for (String name : List.of("with-id", "without-id")) {
+      runOnCluster(
+              "kmeans --k 2 --input @keyed.csv --id-column h --init @%s.csv --output @%s"
+                  .formatted(name, name))
+          .requireSuccess();
+      assertThat(
+              NpyArray.read(directory.resolve(name + "/initial-centroids.npy"))
+                  .values()
+                  .toFloatArray())
+          .containsExactly(1.5f, 80.5f, 80.5f, 1.5f);
+    }
   }
 
   @Test

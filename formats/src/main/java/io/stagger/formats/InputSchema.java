@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The columns that all files of an input are read with.
@@ -38,20 +40,23 @@ public record InputSchema(
           ? schema.selection
           : resolver.apply(file).selection;
     }
-    Map<String, Integer> indexesByName = new HashMap<>();
+    Map<String, Integer> exactIndexes = new HashMap<>();
+    Map<String, Integer> caseInsensitiveIndexes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     for (int index = 0; index < names.size(); index++) {
-      indexesByName.merge(names.get(index), index, (_, _) -> -1);
+      exactIndexes.merge(names.get(index), index, (_, _) -> -1);
+      caseInsensitiveIndexes.merge(names.get(index), index, (_, _) -> -1);
     }
     List<Integer> indexes =
         schema.selection.stream()
-            .map(index -> indexesByName.getOrDefault(expectedNames.get(index), -1))
+            .map(expectedNames::get)
+            .map(name ->
+                exactIndexes.getOrDefault(name, caseInsensitiveIndexes.getOrDefault(name, -1)))
             .toList();
+    boolean hasAllNames = !indexes.contains(-1) && Set.copyOf(indexes).size() == indexes.size();
     // Resolving the file on its own also rejects a further column that no option deselects.
     List<Integer> ownIndexes =
-        options.columns().isEmpty() || indexes.contains(-1)
-            ? resolver.apply(file).selection
-            : indexes;
-    if (Set.copyOf(indexes).equals(Set.copyOf(ownIndexes))) {
+        options.columns().isEmpty() || !hasAllNames ? resolver.apply(file).selection : indexes;
+    if (hasAllNames && Set.copyOf(indexes).equals(Set.copyOf(ownIndexes))) {
       return indexes;
     }
     if (!options.columns().isEmpty()
@@ -59,13 +64,48 @@ public record InputSchema(
         || schema.head.header() == FileHead.Header.COMMENT) {
       return ownIndexes;
     }
+    boolean mayHaveSameOrder =
+        ownIndexes.equals(schema.selection)
+            && IntStream.range(0, indexes.size())
+                .allMatch(position ->
+                    indexes.get(position) < 0
+                        || indexes.get(position).equals(ownIndexes.get(position)));
     throw file.createError(
-        "the columns are %s, but those of %s are %s; rename them, or pass %s to read them by position"
+        "the columns are %s, but those of %s are %s; rename them%s"
             .formatted(
                 names.stream().limit(20).toList(),
                 schema.head.fileName(),
                 expectedNames.stream().limit(20).toList(),
-                options.formatOption("columns", schema.formatPositions(options))));
+                mayHaveSameOrder
+                    ? ", or pass %s if both have the same order"
+                        .formatted(options.formatOption("columns", schema.formatPositions(options)))
+                    : ", since their order differs too"));
+  }
+
+  /**
+   * Throws if {@code file} has a header but the schema's text file has none, so that no names
+   * relate their columns.
+   */
+  public static void checkSchemaHasNames(FileHead file, ReadOptions options) {
+    FileHead schemaHead = options.schema() == null ? FileHead.EMPTY : options.schema().head;
+    if (file.header() != FileHead.Header.DECLARED
+        || file.columns().size() < 2
+        || schemaHead.isEmpty()
+        || schemaHead.hasNames()
+        || schemaHead.delimiter() == null
+        || !options.columns().isEmpty()) {
+      return;
+    }
+    String names = String.join(",", file.listNames());
+    boolean isExample =
+        file.columns().size() == schemaHead.columns().size()
+            && names.matches("[\\p{L}\\w.:,-]{1,200}");
+    throw file.createError(
+        "the columns are %s, but %s has no header; name the columns of the files without one, as in %s"
+            .formatted(
+                file.listNames().stream().limit(20).toList(),
+                schemaHead.fileName(),
+                options.formatOption("column-names", isExample ? names : "NAMES")));
   }
 
   private String formatPositions(ReadOptions options) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to read the files of one input. Readers detect each null option from the content.
  *
+ * @param columnNames the names of all columns of a text file without a header; may be empty
  * @param columns names or 1-based indexes of the columns to read; empty for all columns
  * @param idColumn the name or 1-based index of the column that identifies a point
  * @param allowsRounding whether a coordinate may lose significant digits as a float32
@@ -25,6 +26,7 @@ public record ReadOptions(
     @Nullable Delimiter delimiter,
     @Nullable Quoting quoting,
     @Nullable Boolean hasComments,
+    List<String> columnNames,
     List<String> columns,
     @Nullable String idColumn,
     boolean weighted,
@@ -60,6 +62,7 @@ public record ReadOptions(
   public static final ReadOptions DEFAULT = parse(Map.of());
 
   public ReadOptions {
+    columnNames = List.copyOf(columnNames);
     columns = List.copyOf(columns);
     if (maxBadRowCount < 0) {
       throw StaggerException.invalidInput(
@@ -73,16 +76,14 @@ public record ReadOptions(
   }
 
   private static ReadOptions parse(Map<String, String> options, @Nullable SideInput sideInput) {
-    String columns = options.get("columns");
     return new ReadOptions(
         findChoice(options, "ids", ID_TYPES),
         findChoice(options, "header", BOOLEANS),
         findChoice(options, "delimiter", DELIMITERS),
         findChoice(options, "quotes", QUOTINGS),
         findChoice(options, "comments", BOOLEANS),
-        columns == null
-            ? List.of()
-            : Arrays.stream(columns.split(",", -1)).map(String::strip).toList(),
+        splitList(options.get("column-names")),
+        splitList(options.get("columns")),
         options.get("id-column"),
         isSet(options, "weighted"),
         isSet(options, "undirected"),
@@ -112,6 +113,7 @@ public record ReadOptions(
         delimiter,
         quoting,
         hasComments,
+        columnNames,
         columns,
         idColumn,
         weighted,
@@ -136,6 +138,12 @@ public record ReadOptions(
     return sideInput == null
         ? "--%s %s".formatted(name, value)
         : "--file-option %s.%s=%s".formatted(sideInput.name(), name, value);
+  }
+
+  private static List<String> splitList(@Nullable String value) {
+    return value == null
+        ? List.of()
+        : Arrays.stream(value.split(",", -1)).map(String::strip).toList();
   }
 
   private static boolean isSet(Map<String, String> options, String name) {

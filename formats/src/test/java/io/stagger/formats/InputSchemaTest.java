@@ -30,6 +30,20 @@ class InputSchemaTest {
         "EDGE => parent,child & parent,child~a.io,b.io~b.io,c.io => a.io|b.io b.io|c.io => header=true",
         "EDGE => parent,child~1,2 & child,parent~4,3 => 1|2 3|4",
         "EDGE => dst,src~2,1 & 4,3 => 1|2 3|4",
+        "EDGE => dst,src & 2,1~4,3 => 1|2 3|4 => column-names=dst,src",
+        "EDGE => 2,1~4,3 & :END_ID,:START_ID => 1|2 3|4 => column-names=:END_ID,:START_ID",
+        "EDGE => src,dst & 1,2~3,4 => 1|2 3|4",
+        "EDGE => 1,2~2,3 & a,b~3,4 & b,a~6,5 => 1|2 2|3 3|4 5|6 => column-names=a,b",
+        "EDGE => follower,followee~u,v & w,x~y,z => u|v w|x y|z => column-names=follower,followee",
+        "EDGE => u,v~w,x & follower,followee~y,z => u|v w|x y|z => column-names=follower,followee",
+        "EDGE => citing,cited~1,2 & Cited,Citing~4,3 => 1|2 3|4",
+        "VERTEX => degree,id~100,11 => 11 => columns=id",
+        "VERTEX_VALUE => clicks,page~15,12 => 12|15.0",
+        "VERTEX_VALUE => article,boost~12,1.5 => 12|1.5",
+        "VERTEX_VALUE => clicks,article~15,12 => 12|15.0 => columns=article,clicks",
+        "VERTEX_VALUE => 15.0,12~20.0,14 => 12|15.0 14|20.0 => columns=2,1",
+        "WEIGHTED_EDGE => boost,a,b~2.0,5,6 => 5|6|2.0 => columns=a,b,boost",
+        "POINT => .5,1.5~2.5,3.5 & y,x~5.5,4.5 => [0.5, 1.5] [2.5, 3.5] [4.5, 5.5] => column-names=x,y",
         "EDGE => src,dst~x,y~y,z & src,dst~7,8 => x|y y|z 7|8",
         "EDGE => -5 3~3 -9223372036854775808~-1 -70 => -5|3 3|-9223372036854775808 -1|-70",
         "EDGE => 18446744073709551615 3~18446744073709551614 9223372036854775808 => 18446744073709551615|3 18446744073709551614|9223372036854775808",
@@ -99,6 +113,9 @@ class InputSchemaTest {
       value = {
         "{\"a\":5,\"b\":6}~{\"a\":6,\"b\":7} => each line is a record",
         "Row(a=5, b=6)~Row(a=6, b=7) => each line is a record",
+        "src,dst~1,2 & target,source~4,3 => their order differs",
+        "citing,cited~1,2 & cited,citer~4,3 => their order differs",
+        "year,citing,cited~1999,1,2 => --columns SOURCE,TARGET",
         "% bip unweighted~1 1 => no square matrix",
         "%%MatrixMarket matrix coordinate pattern general~2 3 1~1 1 => no square matrix",
         "-1 5~5 18446744073709551615 => both negative ids and ids above",
@@ -128,6 +145,12 @@ class InputSchemaTest {
     ReadOptions unstated = ReadOptions.parseSideInput("vertices", Map.of(), Map.of());
     assertThatThrownBy(() -> readEdges(createFiles("title~x"), RowShape.VERTEX, unstated, 100))
         .hasMessageContaining("--file-option vertices.header=true");
+  }
+
+  @Test
+  void suggestsTheColumnThatIsNamedLikeAnId() {
+    assertThatThrownBy(() -> readRows("VERTEX", "degree,id~100,11", Map.of(), 100))
+        .hasMessageEndingWith("--columns id");
   }
 
   @Test

@@ -73,7 +73,8 @@ record KMeansSettings(
     float[] values = new float[count * dimensionCount];
     if (content.remaining() != values.length * Float.BYTES) {
       throw invalidInput(
-          "init must hold k = %d centroids of %d dimensions (%d bytes of float32), but has %d bytes"
+          ("init must hold k = %d centroids of %d dimensions (%d bytes of float32), but has %d bytes;"
+                  + " if its file has further columns, select the coordinates with --file-option init.columns=LIST")
               .formatted(count, dimensionCount, values.length * Float.BYTES, content.remaining()));
     }
     content.asFloatBuffer().get(values);

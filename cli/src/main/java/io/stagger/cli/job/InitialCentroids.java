@@ -71,19 +71,21 @@ public final class InitialCentroids {
       throw createOrderError(head, "this machine cannot read those of the points", options);
     }
     return schema.head().hasNames()
-        ? schema.selection().stream().map(schema.head().listNames()::get).toList()
+        ? schema.selection().stream()
+            .skip(inputOptions.containsKey("id-column") ? 1 : 0)
+            .map(schema.head().listNames()::get)
+            .toList()
         : List.of();
   }
 
   private static StaggerException createOrderError(
       FileHead head, String conflict, ReadOptions options) {
     return head.createError(
-        "the columns are %s, but %s; state them in the order of the points' coordinates, as in %s"
+        "the columns are %s, but %s; state them in the order of the points' coordinates with %s"
             .formatted(
                 head.listNames().stream().limit(20).toList(),
                 conflict,
-                options.formatOption(
-                    "columns", head.formatSelection(head.listIndexes(Column.Role.DATA)))));
+                options.formatOption("columns", "LIST")));
   }
 
   private static List<InputFile> listFiles(String location) {

@@ -20,6 +20,13 @@ public final class InputFormatOptions extends NamedOptions {
   @Nullable Boolean hasHeader;
 
   @Option(
+      names = "--column-names",
+      paramLabel = "NAMES",
+      description =
+          "The names of all columns of text files without a header. A first row with these names is a header.")
+  @Nullable String columnNames;
+
+  @Option(
       names = "--delimiter",
       paramLabel = "NAME",
       description = "tab, space, comma, semicolon or pipe. Default: detected.")

@@ -45,6 +45,7 @@ final class JobSpecs {
           "max-bad-rows",
           "allow-rounding",
           "header",
+          "column-names",
           "id-column",
           "ids",
           "undirected",

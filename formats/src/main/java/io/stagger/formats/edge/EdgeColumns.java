@@ -10,6 +10,7 @@ import io.stagger.formats.ReadOptions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -20,6 +21,9 @@ public final class EdgeColumns {
   private static final Pattern SOURCE_NAME = compileIdName("source|src|from|start");
   private static final Pattern TARGET_NAME =
       compileIdName("target|tgt|dst|dest|destination|to|end");
+  private static final Pattern ID_NAME =
+      Pattern.compile(
+          ".*[a-z]I[dD]|(?i:(.*[ _.:-])?id|(node|vertex|page|url|host|domain|user)(id)?)");
   private static final Pattern VALUE_NAME =
       Pattern.compile("(?i)(.*[ _.])?(weight|value|(page)?rank|score|count)");
 
@@ -43,6 +47,9 @@ public final class EdgeColumns {
         options.columns().isEmpty()
             ? orderByName(head, shape, listDefaultColumns(head, shape, idType, options), options)
             : ColumnSelection.resolveIndexes("--columns", options.columns(), head);
+    if (options.columns().isEmpty() && shape.hasValue()) {
+      checkValueIsLast(head, shape, selection, idType, options);
+    }
     boolean isIdList = shape == RowShape.VERTEX_VALUE && selection.size() == 1;
     if (selection.size() != shape.getColumnCount() && !isIdList) {
       throw head.createError(
@@ -71,6 +78,11 @@ public final class EdgeColumns {
   /** Returns the index in {@code file} of each id of {@code shape}, and then of its value. */
   public static List<Integer> matchColumns(
       FileHead file, RowShape shape, IdType idType, ReadOptions options) {
+    List<Integer> indexes = file.listIndexes(Column.Role.DATA);
+    if (!namesIds(file, shape, indexes)
+        || !moveNamedIdsFirst(file, shape, indexes).equals(indexes)) {
+      InputSchema.checkSchemaHasNames(file, options);
+    }
     return InputSchema.matchColumns(
         file, options, head -> resolveSchema(head, shape, idType, options));
   }
@@ -134,8 +146,10 @@ public final class EdgeColumns {
     }
     List<Integer> example =
         moveNamedIdsFirst(head, shape, indexes).subList(0, shape.getColumnCount());
+    boolean isKnown = !head.hasNames() || (!shape.hasValue() && namesIds(head, shape, indexes));
     return "; select them, as in "
-        + options.formatOption("columns", head.formatSelection(example))
+        + options.formatOption(
+            "columns", isKnown ? head.formatSelection(example) : formatRoles(shape))
         + (shape == RowShape.EDGE ? ", or pass --weighted if the third column is a weight" : "");
   }
 
@@ -179,21 +193,82 @@ public final class EdgeColumns {
         && (source == ordered.get(1) || target == ordered.get(0))) {
       throw head.createError(
           "the column names %s contradict the order source, target; pass %s"
-              .formatted(
-                  head.listNames(),
-                  options.formatOption(
-                      "columns", shape.hasValue() ? "SOURCE,TARGET,WEIGHT" : "SOURCE,TARGET")));
+              .formatted(head.listNames(), options.formatOption("columns", formatRoles(shape))));
     }
     return ordered;
   }
 
+  /** Throws if the last column of {@code selection} may hold ids, and an earlier one the values. */
+  private static void checkValueIsLast(
+      FileHead head,
+      RowShape shape,
+      List<Integer> selection,
+      @Nullable IdType idType,
+      ReadOptions options) {
+    Column first = head.columns().get(selection.getFirst());
+    if (namesIds(head, shape, selection)
+        || findColumn(head, selection, VALUE_NAME) >= 0
+        || first.role() != Column.Role.DATA) {
+      return;
+    }
+    List<Integer> reals =
+        selection.stream().filter(index -> getKind(head, index) == Column.Kind.REAL).toList();
+    if (reals.size() == 1
+        && !reals.contains(selection.getLast())
+        && (head.hasNames() || idType != IdType.STRING)) {
+      throw head.createError(
+          "the floating-point column %s precedes a column that may hold ids; pass %s if it holds values, or else %s"
+              .formatted(
+                  head.describeColumn(reals.getFirst()),
+                  options.formatOption(
+                      "columns",
+                      head.formatSelection(
+                          selection.stream()
+                              .sorted(Comparator.comparing(reals::contains))
+                              .toList())),
+                  options.formatOption("columns", head.formatSelection(selection))));
+    }
+    if (shape == RowShape.VERTEX_VALUE
+        && head.header() == FileHead.Header.DECLARED
+        && reals.size() != 1
+        && first.kind().isNumeric()) {
+      throw head.createError(
+          "either of the columns %s may hold the ids; pass %s if the first does, or else %s"
+              .formatted(
+                  selection.stream().map(head::describeColumn).toList(),
+                  options.formatOption("columns", head.formatSelection(selection)),
+                  options.formatOption("columns", head.formatSelection(selection.reversed()))));
+    }
+  }
+
+  private static String formatRoles(RowShape shape) {
+    return String.join(",", shape.listRoles()).toUpperCase(Locale.ROOT);
+  }
+
+  private static boolean namesIds(FileHead head, RowShape shape, List<Integer> indexes) {
+    return !listNamedIds(head, shape, indexes).isEmpty();
+  }
+
   private static List<Integer> moveNamedIdsFirst(
       FileHead head, RowShape shape, List<Integer> indexes) {
+    return Stream.concat(listNamedIds(head, shape, indexes).stream(), indexes.stream())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns the index of each id of {@code shape}, or an empty list unless the names identify all.
+   */
+  private static List<Integer> listNamedIds(FileHead head, RowShape shape, List<Integer> indexes) {
+    if (shape.getIdCount() == 1) {
+      int id = findColumn(head, indexes, ID_NAME);
+      return id >= 0 && id == findColumn(head, indexes.reversed(), ID_NAME)
+          ? List.of(id)
+          : List.of();
+    }
     int source = findColumn(head, indexes, SOURCE_NAME);
     int target = findColumn(head, indexes, TARGET_NAME);
-    return shape.getIdCount() == 2 && source >= 0 && target >= 0 && source != target
-        ? Stream.concat(Stream.of(source, target), indexes.stream()).distinct().toList()
-        : indexes;
+    return source >= 0 && target >= 0 && source != target ? List.of(source, target) : List.of();
   }
 
   private static Pattern compileIdName(String roles) {

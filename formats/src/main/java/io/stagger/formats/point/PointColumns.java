@@ -52,6 +52,7 @@ public final class PointColumns {
    * Returns the index in {@code file} of the id column, if there is one, and of each coordinate.
    */
   public static List<Integer> matchColumns(FileHead file, ReadOptions options) {
+    InputSchema.checkSchemaHasNames(file, options);
     return InputSchema.matchColumns(file, options, head -> selectColumns(head, options));
   }
 

@@ -9,6 +9,7 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -90,11 +91,15 @@ record HeaderDetector(
   }
 
   private boolean namesSchemaColumns(List<String> texts) {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    names.addAll(texts);
+    if (!options.columnNames().isEmpty() && names.containsAll(options.columnNames())) {
+      return true;
+    }
     InputSchema schema = options.schema();
     if (schema == null || schema.head().header() != FileHead.Header.DECLARED) {
       return false;
     }
-    Set<String> names = Set.copyOf(texts);
     return schema.selection().stream()
         .allMatch(index -> names.contains(schema.head().columns().get(index).name()));
   }

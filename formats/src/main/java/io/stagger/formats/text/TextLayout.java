@@ -65,6 +65,9 @@ final class TextLayout {
         new HeaderDetector(
                 rows.getFirst(), rows.subList(1, rows.size()), largeSample, shape, options)
             .classifyRow(!sample.listLeadingComments().isEmpty());
+    if (detected != Verdict.HEADER && !options.columnNames().isEmpty()) {
+      return Verdict.DATA;
+    }
     FileHead schemaHead = options.schema() == null ? FileHead.EMPTY : options.schema().head();
     if (detected == Verdict.NUMBERED_DATA
         && schemaHead.header() == FileHead.Header.NUMBERED_ROW
@@ -108,13 +111,15 @@ final class TextLayout {
               && !first.parseInteger(0)
               && Numbers.classifyColumn(rows, 0).isNumeric();
       throw file.createError(
-          "the first row, which starts with %s, may be %s or data; pass %s if it is a header, or else %s%s"
+          ("the first row, which starts with %s, may be %s or data; pass %s if every file has a header, %s%s if none has,"
+                  + " or %s with the header's names if only some have")
               .formatted(
                   first.quoteField(0),
                   isNumbered ? "the numbered header of pandas" : "a header",
                   options.formatOption("header", "true"),
                   options.formatOption("header", "false"),
-                  needsStringIds ? " --ids string" : ""));
+                  needsStringIds ? " --ids string" : "",
+                  options.formatOption("column-names", "NAMES")));
     }
   }
 
@@ -138,10 +143,12 @@ final class TextLayout {
   FileHead createHead() {
     List<Fields> dataRows = listDataRows();
     int columnCount = dataRows.isEmpty() ? 0 : findUsualColumnCount(dataRows);
+    boolean hasStatedNames = !options.columnNames().isEmpty();
+    List<String> commentNames = listCommentNames(columnCount);
+    List<String> defaultNames =
+        commentNames.containsAll(options.columnNames()) ? commentNames : options.columnNames();
     List<String> names =
-        verdict == Verdict.HEADER
-            ? listHeaderNames(dataRows, columnCount)
-            : listCommentNames(columnCount);
+        verdict == Verdict.HEADER ? listHeaderNames(dataRows, columnCount) : defaultNames;
     List<Column> columns = new ArrayList<>();
     for (int index = 0; index < (names.isEmpty() ? columnCount : names.size()); index++) {
       columns.add(describeColumn(dataRows, index, names));
@@ -157,7 +164,7 @@ final class TextLayout {
     return new FileHead(
         file.getName(),
         dataRows.isEmpty() ? FileHead.Evidence.NO_ROWS : evidence,
-        header,
+        hasStatedNames ? FileHead.Header.DECLARED : header,
         columns,
         dialect.delimiter());
   }

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Slows every worker, so that rounds outlast the thresholds of reassignment,
- * and slows a changing subset several times more.
+ * Slows every worker, so that rounds outlast the thresholds of reassignment, and slows a changing
+ * subset several times more.
  */
 final class StragglerSchedule {
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(100);
