@@ -51,11 +51,22 @@ The machine was busy with other work during all of these runs.
 Refusing every inexact value above 2^24 would refuse sound data at a large scale. Comparing a column's rounding error with its own spread would refuse
 a constant with noise in its last bit, and would accept a hash. The rule compares with the other columns: an error above 1% of the widest spread (timestamps),
 or above both 1 and the narrowest spread (hashes). It sees 32 rows, so it costs nothing per row and misses values that grow later.
+So every row is also checked for an integer (by its type, or its spelling in text) that float32 rounds. Such values are mostly hashes or timestamps;
+a column of large counts is the price, and needs `--allow-rounding`. The float32 paths are unchanged.
 
 ## Options for the other files
 
 Passing `--header true` on unchanged would drop the first row of a teleport file without a header, and of every warm start. So it only settles a doubt.
 One repeatable `--file-option` replaces an option for each file.
+
+## Headers in only some files
+
+An independent test with 61 new cases found three silent misreads: a file with only `dst,src` beside one without a header, and two teleport files with the value first.
+It also found inputs that no option could read, since `--header` applies to every file.
+
+Taking the names from a file without rows was rejected: listing stops at each host's first file with rows, so the result would depend on where the files are.
+Each reader instead refuses a header if the schema has no names, unless the names state the default order. `--column-names` then gives every file names,
+and also tells a header from a row of string ids. An error now suggests concrete columns of a named file only if its names identify them; two of the old guesses gave wrong results.
 
 ## Result
 

@@ -124,6 +124,11 @@ public record ReadOptions(
         inputSchema);
   }
 
+  /** Returns whether to reject coordinates that float32 distorts. Centroids are always rounded. */
+  public boolean rejectsRounding() {
+    return !allowsRounding && sideInput == null;
+  }
+
   /** Throws if {@code badRowCount}, the sum over all readers of the input, exceeds the limit. */
   public void checkBadRowCount(long badRowCount) {
     if (badRowCount > maxBadRowCount) {

@@ -88,6 +88,8 @@ class InputSchemaTest {
         "POINT => x,url~1.5,http://a & url,x~http://b,2.5 => http://a[1.5] http://b[2.5] => id-column=url",
         "POINT => x,kind~.5,0~.5,1~.5,0~.5,1~.5,0~.5,1 => [0.5] [0.5] [0.5] [0.5] [0.5] [0.5] => columns=x",
         "POINT => 7046029254386353131,3~4658895280553007687,5 => [3.0] [5.0] => columns=2",
+        "POINT => 5,3~7,5 & 8,2~16777217,4 => [5.0, 3.0] [7.0, 5.0] [8.0, 2.0] [1.6777216E7, 4.0] => allow-rounding=true",
+        "POINT => 5,3~7,5 & 16777218,16777216.5 => [5.0, 3.0] [7.0, 5.0] [1.6777218E7, 1.6777216E7]",
         "POINT => 1700000001,3~1700000020,5 => [1.7E9, 3.0] [1.7E9, 5.0] => allow-rounding=true",
       })
   void readsTheRightRowsOrNamesAnOptionThatDoes(ArgumentsAccessor arguments) {

@@ -22,6 +22,7 @@ final class BinaryRowDecoder implements RowDecoder {
   private final int dimensionCount;
   private final long firstRow;
   private final long endRow;
+  private final boolean rejectsRounding;
   private long nextRow;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
@@ -39,6 +40,7 @@ final class BinaryRowDecoder implements RowDecoder {
     firstRow = layout.findRow(split.getStart());
     endRow = layout.findRow(split.getEnd());
     nextRow = firstRow;
+    rejectsRounding = options.rejectsRounding() && array.typeCode().charAt(0) != 'f';
   }
 
   /** Describes the columns, from the first rows if the elements are wider than float32. */
@@ -170,8 +172,14 @@ final class BinaryRowDecoder implements RowDecoder {
       source.asFloatBuffer().get(target, start, count);
     } else {
       for (int index = 0; index < count; index++) {
-        target[start + index * stride] =
-            (float) convertElement(source, offset + index * elementBytes, kind, elementBytes);
+        double value = convertElement(source, offset + index * elementBytes, kind, elementBytes);
+        int element = start + index * stride;
+        target[element] = (float) value;
+        if (rejectsRounding && target[element] != value) {
+          throw split.createError(
+              RowDecoder.describeRoundedInteger(
+                  "index " + element % dimensionCount, target[element]));
+        }
       }
     }
     source.position(offset + count * elementBytes);

@@ -26,6 +26,10 @@ final class CoordinateColumn {
     values = leaves.getLast();
   }
 
+  ParquetColumn getValues() {
+    return values;
+  }
+
   private boolean isSparseRow() {
     return leaves.size() > 1 && leaves.get(SPARK_TYPE).getDouble() == 0;
   }

@@ -8,6 +8,7 @@ import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdSink;
 import io.stagger.formats.IdType;
 import io.stagger.formats.file.FileSplit;
+import io.stagger.formats.point.RowDecoder;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
 
 /** A cursor over the values of one primitive column, or over the elements of a list column. */
 final class ParquetColumn {
@@ -31,6 +33,7 @@ final class ParquetColumn {
   private Consumer<ValueBatch> batchReader = _ -> {};
   private int entryIndex;
   private int valueIndex;
+  private float roundedInteger;
 
   ParquetColumn(String name, ParquetLeaf leaf) {
     this.name = name;
@@ -91,12 +94,23 @@ final class ParquetColumn {
         valueIndex += length;
       } else {
         length = 1;
-        target[offset + Math.min(count, maxCount - 1)] = (float) getDouble();
+        double value = getDouble();
+        target[offset + Math.min(count, maxCount - 1)] = (float) value;
+        if (kind == Column.Kind.INTEGER && (float) value != value && !isNull()) {
+          roundedInteger = (float) value;
+        }
         valueIndex += isNull() ? 0 : 1;
       }
       count += length;
     } while (skipEntries(length));
     return count;
+  }
+
+  /** Returns an error message if {@link #readFloats} has rounded an integer. */
+  @Nullable String describeRoundedInteger() {
+    return roundedInteger == 0
+        ? null
+        : RowDecoder.describeRoundedInteger("'" + name + "'", roundedInteger);
   }
 
   /**

@@ -123,6 +123,11 @@ final class ParquetRowDecoder implements RowDecoder {
     for (int index = 0; index < columns.length; offset += lengths[index++]) {
       BadRowException defect = columns[index].readRow(target, offset, lengths[index]);
       firstDefect = firstDefect == null ? defect : firstDefect;
+      String rounding =
+          options.rejectsRounding() ? columns[index].getValues().describeRoundedInteger() : null;
+      if (rounding != null) {
+        throw split.createError(rounding);
+      }
     }
     if (firstDefect != null) {
       throw firstDefect;

@@ -33,10 +33,7 @@ public final class PointColumns {
       checkNoKeyColumn(head, coordinates, options);
     }
     List<Column> columns = coordinates.stream().map(head.columns()::get).toList();
-    int distorted =
-        options.allowsRounding() || options.sideInput() != null
-            ? -1
-            : Column.findDistortedColumn(columns);
+    int distorted = options.rejectsRounding() ? Column.findDistortedColumn(columns) : -1;
     if (distorted >= 0) {
       throw head.createError(
           ("float32 changes the values of column %s by up to %.3g, which distorts distances; subtract an offset from the column,"

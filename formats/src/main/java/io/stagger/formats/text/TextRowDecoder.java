@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes one point a line. A value is rounded to float64 and then to float32, as NumPy does. */
 final class TextRowDecoder implements RowDecoder {
+  private static final float MAX_CONSECUTIVE_INTEGER = 0x1p24f;
+
   private final int[] columns;
   private final RowCursor rows;
   private final @Nullable TextIdColumn idColumn;
+  private final boolean rejectsRounding;
   private long badRowCount;
 
   TextRowDecoder(OpenSplit split, IdType idType, ReadOptions options) {
+    rejectsRounding = options.rejectsRounding();
     TextLayout layout = new TextLayout(split, null, options);
     layout.checkFirstRow();
     FileHead head = layout.createHead();
@@ -72,9 +76,17 @@ final class TextRowDecoder implements RowDecoder {
 
   private void decodeRow(Fields fields, float[] target, int offset) {
     for (int dimension = 0; dimension < columns.length; dimension++) {
-      float value = (float) fields.parseDouble(columns[dimension]);
+      double parsed = fields.parseDouble(columns[dimension]);
+      float value = (float) parsed;
       if (!Float.isFinite(value)) {
         throw rows.createFieldError(columns[dimension], "a finite float32 number");
+      }
+      if (Math.abs(parsed) > MAX_CONSECUTIVE_INTEGER
+          && value != parsed
+          && rejectsRounding
+          && fields.parseInteger(columns[dimension])) {
+        throw rows.createError(
+            RowDecoder.describeRoundedInteger(Integer.toString(columns[dimension] + 1), value));
       }
       target[offset + dimension] = value;
     }

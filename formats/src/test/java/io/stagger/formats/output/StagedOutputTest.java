@@ -140,7 +140,12 @@ class StagedOutputTest {
       output.publish(createJobJson());
     }
 
-    assertThat(readEdges(findFile(directory.resolve("out/labels")), RowShape.EDGE, Map.of(), 100))
+    assertThat(
+            readEdges(
+                findFile(directory.resolve("out/labels")),
+                RowShape.EDGE,
+                Map.of("columns", "1-2"),
+                100))
         .containsExactly("2|1", "3|2", "0|1", "1|2");
     assertThat(directory.resolve("out/labels.npy")).exists();
   }

@@ -280,6 +280,15 @@ class ParquetCompatibilityTest {
         .hasMessageContaining("float32 changes the values of column 'a'");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"if(range = 99, 16777217, 5)", "[3, if(range = 99, 16777217, 5)]"})
+  void rejectsARoundedIntegerBelowTheFirstRows(String column) throws SQLException {
+    InputFile file = writeQuery("SELECT %s AS a FROM range(100)".formatted(column), "");
+    assertThatThrownBy(() -> readPoints(file, Map.of(), 100))
+        .hasMessageContaining("column 'a' has an integer that float32 rounds to 16777216");
+    assertThat(readPoints(file, Map.of("allow-rounding", "true"), 100)).hasSize(100);
+  }
+
   @Test
   void rejectsATruncatedFile() throws IOException {
     InputFile file = createFile("edges", Arrays.copyOf(readResource("spark-edges.parquet"), 300));

@@ -13,6 +13,8 @@ import io.stagger.formats.file.InputFile;
 import io.stagger.formats.npy.NpyHeader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -63,6 +65,19 @@ class PointReaderTest {
             .hasMessageContaining(name + ": the file is truncated");
       }
     }
+  }
+
+  @Test
+  void rejectsAnIntegerThatFloat32Rounds() throws IOException {
+    byte[] bytes = readResource("int64.npy");
+    ByteBuffer.wrap(bytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putLong(bytes.length - Long.BYTES, (1 << 24) + 1);
+    InputFile file = createFile("points.npy", bytes);
+    assertThatThrownBy(() -> readPoints(file, Map.of(), 9))
+        .hasMessageContaining("column index 1 has an integer that float32 rounds to 16777216");
+    assertThat(readPoints(file, Map.of("allow-rounding", "true"), 9))
+        .endsWith("[0.0, 1.6777216E7]");
   }
 
   @Test

@@ -70,7 +70,7 @@ class S3FileStoreTest {
     List<InputFile> parts = files.listFiles(location + "/*/part-*");
 
     assertThat(parts).hasSize(1);
-    assertThat(readEdges(parts.getFirst(), RowShape.EDGE, Map.of(), 400_000))
+    assertThat(readEdges(parts.getFirst(), RowShape.EDGE, Map.of("columns", "1-2"), 400_000))
         .isEqualTo(LongStream.range(0, 100_000).mapToObj(id -> id + "|" + id).toList());
   }
 
