@@ -1,5 +1,7 @@
 # Stealing slices before replication ends
 
+Pushes and the delay until the end of seeding were replaced in [point replication](point-replication.md).
+
 ## Problem
 
 A slice can move only to a holder of its partition, and a worker counted as one once it had synced the file and the directory. A `box` trace under
