@@ -70,6 +70,10 @@ public final class KatzCentrality implements FixedPointAlgorithm {
     public boolean isContraction() {
       return true;
     }
+
+    public boolean isLinear() {
+      return true;
+    }
   }
 
   private record Program(double alpha, int maxOutDegree) implements VertexProgram {

@@ -89,6 +89,17 @@ record PageRankJob(GraphSummary graph, double damping, double tolerance, int rou
     return true;
   }
 
+  @Override
+  public boolean isLinear() {
+    return true;
+  }
+
+  /** The rounding margin holds for non-negative ranks. */
+  @Override
+  public boolean isValidValue(double value) {
+    return value >= 0;
+  }
+
   /** Constant aggregates turn the problem into {@code y = cv + dPy}, and c only sets the scale. */
   @Override
   public boolean acceptsConstantAggregates() {

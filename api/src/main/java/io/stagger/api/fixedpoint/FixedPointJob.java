@@ -18,7 +18,7 @@ public interface FixedPointJob {
 
   /**
    * Returns the program of one partition. It should not retain {@code partition}, whose edges the
-   * runtime stores in a smaller form.
+   * runtime releases when memory is short.
    *
    * @param vertexValues each file of {@code id value} rows by local index. A vertex without a row
    *     has the value of {@link #findDefaultVertexValue}.
@@ -85,10 +85,20 @@ public interface FixedPointJob {
 
   /**
    * Returns whether every update shrinks the error by a constant factor, and {@link #measureChange}
-   * is the absolute difference. Later rounds then repair small errors, so the runtime quantizes and
-   * extrapolates contributions, and postpones small changes. Snapshots are always exact.
+   * is the absolute difference. Later rounds then repair small errors, so the runtime quantizes
+   * contributions. Snapshots are always exact.
    */
   default boolean isContraction() {
+    return false;
+  }
+
+  /**
+   * Returns whether the job is a contraction that solves a linear system: {@code map} and {@link
+   * #applyWeight} multiply, {@link #combine} adds, and {@code update} adds a term that depends on
+   * no value. The runtime then accelerates it, and discards each predicted value that is not {@link
+   * #isValidValue valid}.
+   */
+  default boolean isLinear() {
     return false;
   }
 

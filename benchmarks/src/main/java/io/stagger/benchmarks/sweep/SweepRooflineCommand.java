@@ -33,8 +33,8 @@ public final class SweepRooflineCommand implements Callable<Integer> {
   private static final int WARMUP_PASS_COUNT = 10;
   private static final int PASS_COUNT = 31;
 
-  /** PageRank's own state is one float64 for each vertex. */
-  private static final int PROGRAM_BYTES_PER_VERTEX = Double.BYTES;
+  /** The row offset, the value, its mapped form and PageRank's own state. */
+  private static final int BYTES_PER_VERTEX = Integer.BYTES + 3 * Double.BYTES;
 
   @Option(names = "--graph-shape", description = "web, sparse or random. Default: web.")
   GraphShape shape = GraphShape.WEB;
@@ -46,10 +46,11 @@ public final class SweepRooflineCommand implements Callable<Integer> {
   long seed = 1;
 
   /** One thread's partitions, and as many bytes for the sequential read as a sweep touches. */
-  private record Share(List<ActivePartition> partitions, long localEdgeCount, long[] memory) {
+  private record Share(
+      List<ActivePartition> partitions, double[] inbound, long localEdgeCount, long[] memory) {
     long sweepPartitions() {
-      double[] aggregates = {1, 0.2, 1};
-      return partitions.stream().mapToLong(partition -> partition.sweepEagerly(aggregates)).sum();
+      return (long)
+          partitions.stream().mapToDouble(partition -> partition.sweepVertices(inbound)).sum();
     }
 
     /** Compares two equal halves, which the JVM does with its widest vector loads. */
@@ -112,15 +113,18 @@ public final class SweepRooflineCommand implements Callable<Integer> {
     long byteCount = 0;
     for (int index = 0; index < PARTITIONS_PER_THREAD; index++) {
       GraphPartition edges = graph.createPartition(thread * PARTITIONS_PER_THREAD + index);
-      partitions.add(new ActivePartition(kernel, edges, Map.of()));
+      partitions.add(new ActivePartition(kernel, () -> edges, Map.of()));
+      partitions.getLast().getProgram().setAggregates(new double[] {1, 0.2, 1});
       localEdgeCount += edges.getLocalEdgeCount();
       byteCount +=
-          partitions.getLast().getSweepByteCount()
-              + (long) PROGRAM_BYTES_PER_VERTEX * edges.getVertexCount();
+          (long) Integer.BYTES * edges.getLocalEdgeCount()
+              + (long) BYTES_PER_VERTEX * edges.getVertexCount();
     }
     long[] memory = new long[Math.toIntExact(byteCount / Long.BYTES)];
     Arrays.fill(memory, 1);
-    return new Share(partitions, localEdgeCount, memory);
+    int maxVertexCount =
+        partitions.stream().mapToInt(partition -> partition.getValues().length).max().orElseThrow();
+    return new Share(partitions, new double[maxVertexCount], localEdgeCount, memory);
   }
 
   private static long countBytes(List<Share> shares) {

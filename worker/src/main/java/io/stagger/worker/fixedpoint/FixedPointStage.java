@@ -2,113 +2,137 @@ package io.stagger.worker.fixedpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Empty;
+import io.stagger.api.JobParameters;
 import io.stagger.api.fixedpoint.FixedPointAlgorithm;
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.fixedpoint.GraphSummary;
-import io.stagger.api.fixedpoint.GraphSummary.ValueStatistics;
 import io.stagger.api.graph.GraphMetadata;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
-import io.stagger.worker.fixedpoint.exchange.InboundStreams;
-import io.stagger.worker.fixedpoint.exchange.Publisher;
+import io.stagger.worker.fixedpoint.control.ControlTree;
+import io.stagger.worker.fixedpoint.control.Convergence;
+import io.stagger.worker.fixedpoint.control.Recovery;
+import io.stagger.worker.fixedpoint.control.Roles;
+import io.stagger.worker.fixedpoint.control.Step;
+import io.stagger.worker.fixedpoint.control.StepRoot;
+import io.stagger.worker.fixedpoint.exchange.Routes;
 import io.stagger.worker.fixedpoint.kernel.Kernel;
-import io.stagger.worker.fixedpoint.proto.Envelope;
-import io.stagger.worker.fixedpoint.proto.LoadPolicy;
-import io.stagger.worker.fixedpoint.proto.MemberProgress;
-import io.stagger.worker.fixedpoint.view.LagMonitor;
-import io.stagger.worker.fixedpoint.view.View;
-import io.stagger.worker.stage.PayloadFragments;
+import io.stagger.worker.fixedpoint.proto.PartitionValues;
+import io.stagger.worker.fixedpoint.proto.Report;
+import io.stagger.worker.fixedpoint.proto.Versions;
+import io.stagger.worker.runtime.OwnershipTable;
+import io.stagger.worker.runtime.RuntimeStage;
+import io.stagger.worker.runtime.WorkStealer;
+import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.stage.Placement;
-import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
-import java.nio.ByteBuffer;
+import io.stagger.worker.stage.TuningSwitches;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * One member of a fixed-point job. It follows the current {@link View}, and fences messages by
- * view. Reassignment, a pause and a crash are all handled as a change of view.
- */
-public final class FixedPointStage implements Stage {
+/** One worker of a fixed-point job. It creates the state machines and connects them. */
+public final class FixedPointStage extends RuntimeStage implements ControlTree.Listener {
+  /** A third round saved no time; see journal/fixed-point-groups.md. */
+  private static final int DEFAULT_GROUP_ROUNDS = 2;
 
-  private static final Logger LOG = LoggerFactory.getLogger(FixedPointStage.class);
-  private static final int MAX_FRAGMENT_BYTES = 8 << 20;
-  private static final int MAX_SETTLING_ROUNDS = 8;
+  private static final int DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 5000;
 
-  /**
-   * Bounds the wait for the inputs of a view's last round, which a fault can make endless. It is
-   * shorter than the silence after which a parent in the next view suspends this member.
-   */
-  private static final Duration LAST_ROUND_TIMEOUT = Duration.ofMillis(250);
-
-  private record Message(int sender, Envelope envelope, ByteBuffer payload) {}
-
-  private final StageContext context;
-  private final PayloadFragments fragments;
-  private final JobRuntime runtime;
-  private final PartitionLoader loader;
-  private final StandbyStates standby;
-  private final OwnedPartitions partitions;
-  private final LagMonitor monitor;
-
-  /** Messages of views that this member has not yet entered. */
-  private final List<Message> deferredMessages = new ArrayList<>();
-
-  private View view;
-
-  /** The policy of {@link #view}, or the one that will replace it. */
-  private LoadPolicy newestPolicy = LoadPolicy.getDefaultInstance();
-
-  private @Nullable ViewSession session;
+  private final FixedPointJob job;
+  private final OwnershipTable ownership;
+  private final ControlTree tree;
+  private final StreamLinks links;
+  private final ValueTransfers transfers;
+  private final PartitionWorkload workload;
+  private final WorkStealer stealer;
+  private final Recovery recovery;
+  private final StepRunner runner;
+  private final Duration checkpointInterval;
+  private Roles roles;
+  private @Nullable StepRoot root;
+  private @Nullable StepRoot snapshotRoot;
+  private long snapshotNanos;
 
   public FixedPointStage(StageContext context) {
-    this.context = context;
-    long startNanos = context.getEventLoop().nanoTime();
+    super(context);
     StageAssignment assignment = context.getAssignment();
     GraphSummary graph = summarizeGraph(assignment);
-    FixedPointJob job =
-        ((FixedPointAlgorithm) context.getAlgorithm()).createJob(context.getParameters(), graph);
-    Tuning tuning = Tuning.of(assignment, job);
+    job = ((FixedPointAlgorithm) context.getAlgorithm()).createJob(context.getParameters(), graph);
+    JobParameters switches = TuningSwitches.parse(assignment.getSpec());
+    int groupRounds =
+        TuningSwitches.parseCount(switches, "group-rounds", DEFAULT_GROUP_ROUNDS, 1, 64);
+    checkpointInterval =
+        Duration.ofMillis(
+            TuningSwitches.parseCount(
+                switches,
+                "checkpoint-interval-millis",
+                DEFAULT_CHECKPOINT_INTERVAL_MILLIS,
+                0,
+                Integer.MAX_VALUE));
+    boolean usesBarrier =
+        TuningSwitches.usesBarrier(assignment.getSpec()) || job.getFixedRoundCount() > 0;
+    boolean allowsMoves = !usesBarrier && TuningSwitches.allowsReassignment(assignment.getSpec());
+
+    int worker = topology.getLocalWorker();
     Kernel kernel = Kernel.create(job);
-    fragments =
-        new PayloadFragments(
-            context, Envelope.newBuilder().setFragment(true).build(), MAX_FRAGMENT_BYTES);
-    runtime =
-        new JobRuntime(
-            context,
-            graph.metadata(),
+    Routes routes =
+        new Routes(
+            topology,
+            graph.metadata().firstVertices(),
+            new IntArrayList(assignment.getInitialOwnersList()).toIntArray());
+    PartitionStore store =
+        new PartitionStore(
+            assignment,
+            context.getBlocks(),
+            context.getJobCache(),
+            executor,
             kernel,
-            tuning,
-            new BatchRunner(context),
-            new PendingSweeps(),
-            new Messenger(context, fragments),
-            new Convergence(job, tuning, assignment.getCheckpoint().getSummary(), startNanos),
-            new QuantizationStep(job),
-            createHop(kernel, tuning, tuning.grid()),
-            createHop(kernel, tuning, false));
-    loader = new PartitionLoader(context, runtime.kernel());
-    standby = new StandbyStates(runtime);
-    partitions = new OwnedPartitions(runtime, loader, standby);
-    view = createView(newestPolicy);
-    monitor = new LagMonitor(context, new MonitoredStage(), view);
+            new MemoryBudget(graph.metadata(), topology.getWorker(worker).getMemoryBytes()));
+    StepTasks tasks = new StepTasks(executor);
+    ownership = new OwnershipTable(topology, 1);
+    tree =
+        new ControlTree(
+            topology,
+            routes,
+            messenger.getChannel(Envelope.Channel.CONTROL),
+            Convergence.planFirstStep(
+                assignment.getCheckpoint().getSummary(), usesBarrier ? 1 : groupRounds),
+            this);
+    links =
+        new StreamLinks(
+            kernel,
+            routes,
+            tasks,
+            messenger.getChannel(Envelope.Channel.EXCHANGE),
+            assignment.getVertexValues().getEntriesCount()
+                    + assignment.getCheckpoint().getEntriesCount()
+                > 0);
+    transfers = new ValueTransfers(messenger.getChannel(Envelope.Channel.SNAPSHOT));
+    workload =
+        new PartitionWorkload(
+            topology, ownership, store, tree::getStep, this::continueStep, allowsMoves);
+    stealer =
+        new WorkStealer(context.getEventLoop(), topology, messenger, detector, ownership, workload);
+    recovery = new Recovery(topology, detector, ownership, tree, store::listHolders, allowsMoves);
+    runner =
+        new StepRunner(
+            job, worker, routes, tasks, links, store, transfers, workload, checkpointer, tree);
+    roles = tree.getStep().roles();
+    snapshotNanos = context.getEventLoop().nanoTime();
   }
 
   private static GraphSummary summarizeGraph(StageAssignment assignment) {
     JobSummary joinSummary = assignment.getVertexValues().getSummary();
-    Map<String, ValueStatistics> statistics = new HashMap<>();
+    Map<String, GraphSummary.ValueStatistics> statistics = new HashMap<>();
     for (ManifestEntry entry : assignment.getVertexValues().getEntriesList()) {
       statistics.computeIfAbsent(
           entry.getRole(),
           name ->
-              new ValueStatistics(
+              new GraphSummary.ValueStatistics(
                   joinSummary.getMetricsOrDefault(name + ".sum", 0),
                   joinSummary.getMetricsOrDefault(name + ".min", 0)));
     }
@@ -117,198 +141,78 @@ public final class FixedPointStage implements Stage {
         statistics);
   }
 
-  private Hop createHop(Kernel kernel, Tuning tuning, boolean toRelay) {
-    return new Hop(
-        new InboundStreams(kernel.getJob(), tuning.maxStaleness()),
-        new Publisher(
-            kernel,
-            JobRuntime.countStreamParts(context),
-            (receiver, version, payload) ->
-                runtime
-                    .messenger()
-                    .send(
-                        receiver,
-                        view.createEnvelope().setVersion(version.setToRelay(toRelay)),
-                        payload)));
-  }
-
-  private View createView(LoadPolicy policy) {
-    int memberCount = context.getAssignment().getMembersCount();
-    return new View(
-        context.getPlacement(), policy, context.getGroups(), memberCount, loader::listHolders);
-  }
-
   @Override
   public void start() {
-    enterView(newestPolicy);
-    if (runtime.tuning().reassignment()) {
-      monitor.start();
-    }
+    onStep(tree.getStep());
+    messenger.setReceiver(
+        Envelope.Channel.CONTROL, Empty.parser(), (_, _, payload) -> tree.onMessage(payload));
+    messenger.setReceiver(
+        Envelope.Channel.EXCHANGE,
+        Versions.parser(),
+        (sender, versions, payload) -> {
+          links.addMessage(sender, versions, payload);
+          continueStep();
+        });
+    messenger.setReceiver(
+        Envelope.Channel.SNAPSHOT,
+        PartitionValues.parser(),
+        (_, message, payload) -> {
+          transfers.onValues(message, payload);
+          continueStep();
+        });
+    stealer.start(stealer::requestWork);
+    detector.start(recovery);
+  }
+
+  private void continueStep() {
+    runner.continueStep();
   }
 
   @Override
-  public void onPlacementChanged(Placement previous, Placement current) {
-    if (runtime.getJob().getFixedRoundCount() > 0) {
+  protected void onWorkersLost(Placement previous, Placement current) {
+    if (job.getFixedRoundCount() > 0) {
       context.restartStage("a fixed round count needs every partition in the same round");
     } else {
-      enterView(newestPolicy);
+      ownership.applyPlacement(previous, current);
+      recovery.onWorkersLost();
     }
-  }
-
-  private void onPolicy(LoadPolicy policy) {
-    if (policy.getNumber() <= newestPolicy.getNumber()) {
-      return;
-    }
-    newestPolicy = policy;
-    if (session == null || policy.getLastRound() == 0) {
-      enterView(policy);
-      return;
-    }
-    Runnable entry =
-        () -> {
-          if (view.getPolicy().getNumber() < policy.getNumber()) {
-            enterView(policy);
-          }
-        };
-    context.getEventLoop().schedule(LAST_ROUND_TIMEOUT, entry);
-    session.endAtRound(policy.getLastRound(), entry);
-  }
-
-  private void enterView(LoadPolicy policy) {
-    View previous = view;
-    View next = createView(policy);
-    view = next;
-    // Flooding reaches every active member along the tree, and avoids paused ones along the grid.
-    if (policy.getNumber() > 0) {
-      for (int neighbor : next.listNeighbors(runtime.getMember())) {
-        runtime.messenger().send(neighbor, Envelope.newBuilder().setPolicy(policy));
-      }
-    }
-    runtime.convergence().advanceCounts(policy.getRounds(), policy.getGlobalRounds());
-    if (next.losesValuesOf(previous)) {
-      runtime.convergence().discardEstimates();
-    }
-    runtime.batches().cancelAll();
-    runtime.routeStreams(next);
-    monitor.enterView(next);
-    if (session != null) {
-      session.close();
-    }
-    session =
-        next.isActive(runtime.getMember())
-            ? new ViewSession(runtime, next, () -> partitions.sendStandbyCopies(next))
-            : null;
-    partitions.enterView(previous, next, owned -> requireNonNull(session).startRounds(owned));
-    List<Message> messages = List.copyOf(deferredMessages);
-    deferredMessages.clear();
-    messages.forEach(this::fenceMessage);
   }
 
   @Override
-  public void onMessage(int sender, byte[] header, ByteBuffer fragment)
-      throws InvalidProtocolBufferException {
-    Envelope envelope = Envelope.parseFrom(header);
-    monitor.recordContact(sender);
-    if (envelope.getFragment()) {
-      fragments.addFragment(sender, fragment);
-      return;
+  public void onStep(Step step) {
+    int worker = topology.getLocalWorker();
+    for (int partition : step.roles().listPartitions(worker)) {
+      if (roles.getOwner(partition) != worker) {
+        context.recordReassignment(partition, roles.getOwner(partition));
+      }
     }
-    ByteBuffer payload = fragments.assemblePayload(sender, fragment);
-    switch (envelope.getBodyCase()) {
-      case POLICY -> onPolicy(envelope.getPolicy());
-      case HANDOVER_HISTORY -> standby.onHistory(sender, payload);
-      case HANDOVER -> partitions.onHandover(sender, envelope.getHandover(), payload);
-      case STANDBY_COPY -> standby.onValues(sender, envelope.getStandbyCopy(), payload);
-      default -> fenceMessage(new Message(sender, envelope, payload));
+    roles = step.roles();
+    root =
+        roles.getRoot() == worker
+            ? new StepRoot(job, tree, executor, checkpointer, context, this::isCheckpointDue)
+            : null;
+    if (step.hasSnapshot()) {
+      snapshotNanos = context.getEventLoop().nanoTime();
+      snapshotRoot = root;
+    } else if (step.isRestart()) {
+      snapshotRoot = null;
     }
+    context.reportProgress(Convergence.describeProgress(job, step.directive().getProgress()));
+    workload.startStep();
+    context.reportSlowdown(workload.getSlowdown());
+    runner.startStep(step);
+    stealer.startRound((int) step.directive().getProgress().getExchanges());
+    stealer.reportLoad();
+    stealer.reportLag();
   }
 
-  /** Handles a message of the current view, and defers one of a later view. */
-  private void fenceMessage(Message message) {
-    Envelope envelope = message.envelope();
-    int epochLead = envelope.getPlacementEpoch() - view.getPlacementEpoch();
-    long policyLead = envelope.getPolicyNumber() - view.getPolicy().getNumber();
-    boolean earlierView = epochLead < 0 || policyLead < 0;
-    if (!earlierView && (epochLead > 0 || policyLead > 0)) {
-      deferredMessages.add(message);
-      return;
-    }
-    if (envelope.hasHandoverRequest()) {
-      partitions.onHandoverRequest(message.sender(), envelope.getHandoverRequest());
-      return;
-    }
-    if (envelope.hasVersion()) {
-      Hop hop = envelope.getVersion().getToRelay() ? runtime.relayHop() : runtime.partitionHop();
-      hop.inbound()
-          .addMessage(message.sender(), envelope.getVersion(), message.payload(), !earlierView);
-    }
-    if (earlierView || envelope.getVersion().getClosed()) {
-      return;
-    }
-    ViewSession current = requireNonNull(session);
-    switch (envelope.getBodyCase()) {
-      case VERSION -> current.onVersion(envelope.getVersion().getToRelay());
-      case DIRECTIVE -> current.onDirective(envelope.getDirective());
-      case REPORT -> current.onReport(envelope.getReport());
-      case HEARTBEAT -> monitor.onHeartbeat(envelope.getHeartbeat());
-      default -> throw new IllegalStateException("unexpected message " + envelope.getBodyCase());
-    }
+  private boolean isCheckpointDue() {
+    return (snapshotRoot == null || snapshotRoot.hasCommitOutcome())
+        && context.getEventLoop().nanoTime() - snapshotNanos >= checkpointInterval.toNanos();
   }
 
-  private final class MonitoredStage implements LagMonitor.Subject {
-    @Override
-    public MemberProgress getProgress() {
-      long roundNanos = runtime.convergence().getRoundNanos();
-      return MemberProgress.newBuilder()
-          .setMember(runtime.getMember())
-          .setLoadSpeed(loader.getSpeed())
-          .setSweepSpeed(runtime.batches().getSpeed())
-          // The first load takes about as long as a round.
-          .setRoundNanos(roundNanos > 0 ? roundNanos : loader.getBusyNanos())
-          .setSweeping(!runtime.sweeps().isEmpty())
-          .setBusyNanos(loader.getBusyNanos() + runtime.batches().getBusyNanos())
-          .addAllMissingPartitions(loader.listMissingPartitions())
-          .build();
-    }
-
-    @Override
-    public LagMonitor.Forecast getForecast() {
-      // Each view must last longer than the one before, so changes cannot starve the job.
-      long policyCount = view.getPolicy().getNumber() / context.getAssignment().getMembersCount();
-      ViewSession current = requireNonNull(session);
-      // Before the first round, a change interrupts nothing.
-      boolean settled =
-          view.getPolicy().getRounds() == 0
-              || current.getRound() >= Math.clamp(policyCount - 1, 1, MAX_SETTLING_ROUNDS);
-      return new LagMonitor.Forecast(
-          current.getRound(),
-          current.getChangeNanos(),
-          settled && !current.isGlobalRoundOpen() && newestPolicy.equals(view.getPolicy())
-              ? runtime.convergence().estimateRemainingWork()
-              : 0);
-    }
-
-    @Override
-    public long getStandbyAgeNanos() {
-      return context.getEventLoop().nanoTime() - runtime.convergence().getFreezeNanos();
-    }
-
-    @Override
-    public void issuePolicy(LoadPolicy.Builder policy) {
-      LOG.info(
-          "reassigning partitions of job {} in round {}: member capacities {}",
-          context.getAssignment().getJobId(),
-          runtime.convergence().getRoundCount(),
-          policy.getCapacitiesMap());
-      // The remainder names the issuer, so no two policies have the same number.
-      long memberCount = context.getAssignment().getMembersCount();
-      onPolicy(
-          policy
-              .setNumber(
-                  (newestPolicy.getNumber() / memberCount + 1) * memberCount + runtime.getMember())
-              .setRounds(runtime.convergence().getRoundCount())
-              .setGlobalRounds(runtime.convergence().getGlobalRoundCount())
-              .build());
-    }
+  @Override
+  public void onTotal(Report total) {
+    requireNonNull(total.getKind() == Report.Kind.BLOCKS ? snapshotRoot : root).onTotal(total);
   }
 }

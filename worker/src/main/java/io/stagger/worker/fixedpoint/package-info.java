@@ -1,5 +1,2 @@
-/**
- * Runs fixed-point jobs: rounds with bounded staleness, certified global rounds, reassignment and
- * confined recovery. Knows no algorithm. Uses its subpackages and the stage package.
- */
+/** Runs fixed-point jobs on the shared runtime. docs/fixed-point-runtime.md has the design. */
 package io.stagger.worker.fixedpoint;

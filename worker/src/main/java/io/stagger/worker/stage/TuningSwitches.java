@@ -16,6 +16,7 @@ public final class TuningSwitches {
           "eager-sweeps",
           "exchange",
           "grace-percent",
+          "group-rounds",
           "max-staleness",
           "min-slice-rows",
           "partitioner",

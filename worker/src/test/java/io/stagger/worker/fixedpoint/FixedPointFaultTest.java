@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.SyncMode;
+import io.stagger.worker.fixedpoint.proto.Directive;
 import io.stagger.worker.node.StageHarness;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,36 +21,32 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FixedPointFaultTest {
-  private static final int MEMBER_COUNT = 9;
+  private static final int WORKER_COUNT = 9;
 
   /** Returns a job that takes several virtual seconds. */
-  private static FixedPointFixture createFixture(long seed, String exchange) {
-    FixedPointFixture fixture = new FixedPointFixture(seed, MEMBER_COUNT);
-    fixture
-        .spec
-        .putTuning("exchange", exchange)
-        .putTuning("max-staleness", "4")
-        .putParameters("tolerance", "1e-10");
+  private static FixedPointFixture createFixture(long seed, String groupRounds) {
+    FixedPointFixture fixture = new FixedPointFixture(seed, WORKER_COUNT);
+    fixture.spec.putTuning("group-rounds", groupRounds).putParameters("tolerance", "1e-10");
     fixture.nanosPerWork = 10_000;
     return fixture;
   }
 
   @Test
   void recoversWhenOwnerDiesAfterPartialPublish() {
-    FixedPointFixture fixture = createFixture(1, "direct");
+    FixedPointFixture fixture = createFixture(1, "1");
     int owner = 4;
-    Set<Integer> suppliedMembers = new HashSet<>();
+    Set<Integer> suppliedWorkers = new HashSet<>();
     fixture.filter =
-        (sender, receiver, envelope) ->
+        (sender, receiver, message) ->
             sender != owner
-                || envelope.getVersion().getRound() < 6
-                || (receiver != owner
-                    && suppliedMembers.size() < 5
-                    && suppliedMembers.add(receiver));
+                || fixture.getDirective(message.versions().getStep()).getProgress().getExchanges()
+                    < 6
+                || receiver == owner
+                || (suppliedWorkers.size() < 3 && suppliedWorkers.add(receiver));
     fixture.startAttempt();
-    fixture.harness.runUntil(() -> suppliedMembers.size() == 5);
+    fixture.harness.runUntil(() -> suppliedWorkers.size() == 3);
     fixture.harness.getProcess(owner).kill();
-    // The five members run rounds on the version that the other three never get.
+    // Three of its four receivers have a version that the fourth never gets.
     fixture.harness.getSimulator().runFor(Duration.ofMillis(300));
     fixture.harness.declareLost(owner);
 
@@ -55,84 +54,89 @@ class FixedPointFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"direct, true", "direct, false", "grid, true", "grid, false"})
-  void recoversWhenMemberDiesDuringHandover(String exchange, boolean killsPreviousOwner) {
-    FixedPointFixture fixture = createFixture(2, exchange);
-    AtomicInteger killedMember = new AtomicInteger(-1);
+  @CsvSource({"1, true", "1, false", "2, true", "2, false"})
+  void recoversWhenWorkerDiesDuringHandover(String groupRounds, boolean killsPreviousOwner) {
+    FixedPointFixture fixture = createFixture(2, groupRounds);
+    AtomicInteger killedWorker = new AtomicInteger(-1);
     fixture.filter =
-        (sender, receiver, envelope) ->
-            !envelope.hasHandover()
-                || killedMember.compareAndSet(-1, killsPreviousOwner ? sender : receiver)
-                || sender != killedMember.get();
+        (sender, receiver, message) ->
+            !message.hasValues()
+                || killedWorker.compareAndSet(-1, killsPreviousOwner ? sender : receiver)
+                || sender != killedWorker.get();
     fixture.setSlowdown(3, 3);
     fixture.startAttempt();
-    fixture.harness.runUntil(() -> killedMember.get() >= 0);
-    fixture.harness.killMember(killedMember.get());
+    fixture.harness.runUntil(() -> killedWorker.get() >= 0);
+    fixture.harness.killMember(killedWorker.get());
 
     fixture.awaitCertifiedRanks();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3, 4})
-  void repeatsGlobalRoundWhenMemberDiesDuringIt(int member) {
-    FixedPointFixture fixture = new FixedPointFixture(3, MEMBER_COUNT);
-    fixture.spec.putTuning("exchange", "grid").putTuning("max-staleness", "4");
-    Set<Integer> frozenMembers = new HashSet<>();
+  void repeatsGlobalRoundWhenWorkerDiesDuringIt(int worker) {
+    FixedPointFixture fixture = new FixedPointFixture(3, WORKER_COUNT);
+    fixture.spec.putTuning("group-rounds", "2");
+    Set<Integer> frozenWorkers = new HashSet<>();
     fixture.filter =
-        (sender, _, envelope) -> {
-          if (envelope.getVersion().getFrozen()) {
-            frozenMembers.add(sender);
+        (sender, _, message) -> {
+          if (fixture.getDirective(message.versions().getStep()).getSnapshot()
+              != Directive.Snapshot.NONE) {
+            frozenWorkers.add(sender);
           }
           return true;
         };
     fixture.startAttempt();
-    fixture.harness.runUntil(() -> frozenMembers.contains(member));
-    fixture.harness.killMember(member);
+    fixture.harness.runUntil(() -> frozenWorkers.contains(worker));
+    fixture.harness.killMember(worker);
 
     assertThat(fixture.awaitCertifiedRanks().getSummary().getGlobalRounds()).isGreaterThan(1);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"direct", "grid"})
-  void movesPartitionsFromSlowMemberAndBackOnce(String exchange) {
-    FixedPointFixture fixture = createFixture(4, exchange);
+  @ValueSource(strings = {"1", "2"})
+  void movesPartitionsFromSlowWorkerAndBackOnce(String groupRounds) {
+    FixedPointFixture fixture = createFixture(4, groupRounds);
     fixture.setSlowdown(0, 3);
     fixture.startAttempt();
-    fixture.harness.runUntil(() -> fixture.getCapacity(0) < 1);
+    fixture.harness.runUntil(() -> fixture.countPartitions(0) < 3);
     fixture.setSlowdown(0, 1);
     fixture.harness.runUntil(() -> fixture.harness.getStatistics(0).getReassignedPartitions() > 3);
 
     fixture.awaitCertifiedRanks();
-    assertThat(fixture.policies).hasSize(2);
+    List<Integer> handovers = fixture.listHandovers();
+    assertThat(handovers).allMatch(partition -> Collections.frequency(handovers, partition) == 2);
   }
 
   @Test
-  void keepsOnePolicyWhileMemberStaysSlow() {
-    FixedPointFixture fixture = createFixture(5, "grid");
+  void movesEachPartitionOnceWhileWorkerStaysSlow() {
+    FixedPointFixture fixture = createFixture(5, "2");
     fixture.setSlowdown(5, 3);
     fixture.startAttempt();
 
     fixture.awaitCertifiedRanks();
-    assertThat(fixture.policies).hasSize(1);
-    assertThat(fixture.policies.firstEntry().getValue().getCapacitiesMap()).containsOnlyKeys(5);
+    assertThat(fixture.listHandovers())
+        .isNotEmpty()
+        .doesNotHaveDuplicates()
+        .allMatch(partition -> partition / 6 == 5);
+    assertThat(fixture.getPlan().getLaggingWorkersList()).containsExactly(5);
   }
 
-  /** Member 0 is the root, member 3 is a reducer, and every member is a relay. */
+  /** Worker 0 is the root, worker 3 is a reducer, and every worker is a relay. */
   @ParameterizedTest
   @ValueSource(ints = {0, 3, 4})
-  void finishesWithoutSilentMemberThatIsNeverDeclaredLost(int member) {
-    FixedPointFixture fixture = createFixture(6, "grid");
+  void finishesWithoutSilentWorkerThatIsNeverDeclaredLost(int worker) {
+    FixedPointFixture fixture = createFixture(6, "2");
     fixture.startAttempt();
     fixture.harness.getSimulator().runFor(Duration.ofMillis(700));
-    fixture.harness.getProcess(member).kill();
+    fixture.harness.getProcess(worker).kill();
 
     fixture.awaitCertifiedRanks();
-    assertThat(fixture.getCapacity(member)).isZero();
+    assertThat(fixture.countPartitions(worker)).isZero();
   }
 
   @Test
-  void restartsFromCheckpointWithFewerMembers() {
-    FixedPointFixture fixture = createFixture(7, "direct");
+  void restartsFromCheckpointWithFewerWorkers() {
+    FixedPointFixture fixture = createFixture(7, "1");
     fixture.startAttempt();
     fixture.harness.runUntil(() -> !fixture.harness.listCommits().isEmpty());
     Manifest checkpoint = fixture.harness.listCommits().getFirst().manifest();
@@ -156,42 +160,44 @@ class FixedPointFaultTest {
   @MethodSource("listSeeds")
   void certifiesRanksUnderRandomFaults(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    FixedPointFixture fixture = createFixture(seed, random.nextBoolean() ? "grid" : "direct");
+    boolean hasManyRounds = random.nextBoolean();
+    FixedPointFixture fixture = createFixture(seed, "2");
     fixture
         .spec
         .setSyncMode(seed % 5 == 0 ? SyncMode.SYNC_MODE_BARRIER : SyncMode.SYNC_MODE_PARTIAL)
-        .putTuning("max-staleness", Integer.toString(random.nextInt(5)))
+        .putTuning(
+            "group-rounds", Integer.toString(1 + random.nextInt(5) % (hasManyRounds ? 5 : 2)))
         .putTuning("checkpoint-interval-millis", Integer.toString(random.nextInt(1000)));
     StageHarness harness = fixture.harness;
     fixture.startAttempt();
     int crashStep = random.nextInt(12);
     for (int step = 0; step < 8; step++) {
       harness.getSimulator().runFor(Duration.ofMillis(random.nextInt(700)));
-      int member = random.nextInt(MEMBER_COUNT);
+      int worker = random.nextInt(WORKER_COUNT);
       Duration duration = Duration.ofMillis(random.nextInt(3000));
       if (step == crashStep) {
-        harness.getProcess(member).kill();
-        harness.getSimulator().schedule(duration, () -> harness.declareLost(member));
+        harness.getProcess(worker).kill();
+        harness.getSimulator().schedule(duration, () -> harness.declareLost(worker));
         continue;
       }
       switch (random.nextInt(3)) {
-        case 0 -> fixture.setSlowdown(member, random.nextInt(1, 11));
+        case 0 -> fixture.setSlowdown(worker, random.nextInt(1, 11));
         case 1 -> {
-          harness.getProcess(member).pause();
-          harness.getSimulator().schedule(duration, harness.getProcess(member)::resume);
+          harness.getProcess(worker).pause();
+          harness.getSimulator().schedule(duration, harness.getProcess(worker)::resume);
         }
-        default -> cutOutboundLinks(harness, member, duration);
+        default -> cutOutboundLinks(harness, worker, duration);
       }
     }
 
     fixture.awaitCertifiedRanks();
   }
 
-  private static void cutOutboundLinks(StageHarness harness, int member, Duration duration) {
-    for (int target = 0; target < MEMBER_COUNT; target++) {
+  private static void cutOutboundLinks(StageHarness harness, int worker, Duration duration) {
+    for (int target = 0; target < WORKER_COUNT; target++) {
       harness
           .getNetwork()
-          .cutLink(harness.getWorker(member).getHost(), harness.getWorker(target).getHost());
+          .cutLink(harness.getWorker(worker).getHost(), harness.getWorker(target).getHost());
     }
     harness.getSimulator().schedule(duration, harness.getNetwork()::healLinks);
   }

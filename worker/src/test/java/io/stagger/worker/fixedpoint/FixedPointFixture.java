@@ -15,9 +15,12 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
-import io.stagger.worker.fixedpoint.proto.Envelope;
-import io.stagger.worker.fixedpoint.proto.LoadPolicy;
+import io.stagger.worker.fixedpoint.proto.Control;
+import io.stagger.worker.fixedpoint.proto.Directive;
+import io.stagger.worker.fixedpoint.proto.Plan;
+import io.stagger.worker.fixedpoint.proto.Versions;
 import io.stagger.worker.node.StageHarness;
+import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
@@ -33,7 +36,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
 /** Runs a fixed-point job on a {@link TestGraph} in a {@link StageHarness}. */
@@ -42,33 +44,45 @@ final class FixedPointFixture {
 
   /** Sees each message before its receiver does, and returns whether to deliver it. */
   interface MessageFilter {
-    boolean test(int sender, int receiver, Envelope envelope);
+    boolean test(int sender, int receiver, Message message);
   }
+
+  /** A decoded message. The parts of other kinds are default instances. */
+  record Message(Versions versions, Control control, boolean hasValues) {}
 
   final StageHarness harness;
   final TestGraph graph;
   final StageAssignment.Builder assignment = StageAssignment.newBuilder();
   final JobSpec.Builder spec = assignment.getSpecBuilder().setAlgorithm("pagerank");
 
-  /** Every policy that a member has received, by number. */
-  final TreeMap<Long, LoadPolicy> policies = new TreeMap<>();
+  /** Every directive that a worker has received, by step. */
+  final TreeMap<Long, Directive> directives = new TreeMap<>();
 
   MessageFilter filter = (_, _, _) -> true;
-  ObjIntConsumer<Envelope> payloadObserver = (_, _) -> {};
   long nanosPerWork;
   private final Map<Integer, Integer> slowdowns = new TreeMap<>();
-  private final int memberCount;
+  private final int workerCount;
   private final GraphMetadata metadata;
 
-  FixedPointFixture(long seed, int memberCount) {
-    this(seed, memberCount, 1, TestGraph.generateWeb(seed, 2000), 6 * memberCount);
+  FixedPointFixture(long seed, int workerCount) {
+    this(seed, workerCount, 1, TestGraph.generateWeb(seed, 2000), 6 * workerCount);
   }
 
   FixedPointFixture(
-      long seed, int memberCount, int threadCount, TestGraph graph, int partitionCount) {
+      long seed, int workerCount, int threadCount, TestGraph graph, int partitionCount) {
+    this(seed, workerCount, threadCount, graph, partitionCount, 3L << 30);
+  }
+
+  FixedPointFixture(
+      long seed,
+      int workerCount,
+      int threadCount,
+      TestGraph graph,
+      int partitionCount,
+      long memoryBytes) {
     this.graph = graph;
-    this.memberCount = memberCount;
-    harness = new StageHarness(seed, memberCount, threadCount, 1);
+    this.workerCount = workerCount;
+    harness = new StageHarness(seed, workerCount, threadCount, 1, memoryBytes);
     metadata = graph.createMetadata(partitionCount);
     assignment
         .setKind(StageKind.STAGE_KIND_ITERATE)
@@ -85,8 +99,8 @@ final class FixedPointFixture {
     int partitionCount = metadata.getPartitionCount();
     return IntStream.range(0, partitionCount)
         .mapToObj(index -> {
-          int owner = index * memberCount / partitionCount;
-          int replica = (owner + 1 + index % (memberCount - 1)) % memberCount;
+          int owner = index * workerCount / partitionCount;
+          int replica = (owner + 1 + index % (workerCount - 1)) % workerCount;
           BlockRef block = harness.storeBlock(encoder.apply(index), owner, replica);
           return ManifestEntry.newBuilder()
               .setRole(role)
@@ -115,9 +129,9 @@ final class FixedPointFixture {
         .putMetrics(name + ".min", statistics.getMin());
   }
 
-  void setSlowdown(int member, int factor) {
-    slowdowns.put(member, factor);
-    harness.getProcess(member).setSlowdown(factor);
+  void setSlowdown(int worker, int factor) {
+    slowdowns.put(worker, factor);
+    harness.getProcess(worker).setSlowdown(factor);
   }
 
   void startAttempt() {
@@ -129,11 +143,33 @@ final class FixedPointFixture {
     return harness.awaitFinalCommit();
   }
 
-  /** Returns the capacity of {@code member} in the newest policy. */
-  float getCapacity(int member) {
-    return policies.isEmpty()
-        ? 1
-        : policies.lastEntry().getValue().getCapacitiesOrDefault(member, 1);
+  Directive getDirective(long step) {
+    return directives.getOrDefault(step, Directive.getDefaultInstance());
+  }
+
+  Plan getPlan() {
+    return directives.isEmpty()
+        ? Plan.getDefaultInstance()
+        : directives.lastEntry().getValue().getPlan();
+  }
+
+  /** Counts the partitions of {@code worker} in the newest plan. */
+  long countPartitions(int worker) {
+    int partitionCount = metadata.getPartitionCount();
+    return IntStream.range(0, partitionCount)
+        .map(index ->
+            getPlan().containsMoves(index)
+                ? getPlan().getMovesOrThrow(index).getOwner()
+                : index * workerCount / partitionCount)
+        .filter(owner -> owner == worker)
+        .count();
+  }
+
+  /** Lists the partition of every move for speed. */
+  List<Integer> listHandovers() {
+    return directives.values().stream()
+        .flatMap(directive -> directive.getHandoversMap().keySet().stream())
+        .toList();
   }
 
   /** Returns each partition's values, and asserts that the manifest has each exactly once. */
@@ -189,14 +225,20 @@ final class FixedPointFixture {
         .sum();
   }
 
-  /** Returns a context in which a task that returns its work takes time in proportion to it. */
+  /** Returns a context in which a sweep takes time in proportion to its edges and vertices. */
   private StageContext chargeForWork(StageContext context) {
     InvocationHandler handler =
         (_, method, arguments) -> {
           if (method.getName().equals("compute")) {
             @SuppressWarnings("unchecked")
             Consumer<Object> onResult = (Consumer<Object>) arguments[2];
-            arguments[2] = (Consumer<Object>) result -> delayResult(context, result, onResult);
+            arguments[2] =
+                (Consumer<Object>)
+                    result ->
+                        delayResult(
+                            context,
+                            arguments[0].equals("sweep") ? (int) result : 0,
+                            () -> onResult.accept(result));
           }
           return method.invoke(context, arguments);
         };
@@ -205,19 +247,22 @@ final class FixedPointFixture {
             getClass().getClassLoader(), new Class<?>[] {StageContext.class}, handler);
   }
 
-  private void delayResult(StageContext context, Object result, Consumer<Object> onResult) {
-    long work = result instanceof Long taskWork ? taskWork : 0;
+  private void delayResult(StageContext context, int partitionCount, Runnable action) {
+    long work =
+        (graph.sources().length + 6L * graph.vertexCount())
+            * partitionCount
+            / metadata.getPartitionCount();
     long nanos = work * nanosPerWork * slowdowns.getOrDefault(context.getMemberIndex(), 1);
-    context.getEventLoop().schedule(Duration.ofNanos(nanos), () -> onResult.accept(result));
+    context.getEventLoop().schedule(Duration.ofNanos(nanos), action);
   }
 
   private final class ObservedStage implements Stage {
     private final FixedPointStage stage;
-    private final int member;
+    private final int worker;
 
     ObservedStage(StageContext context) {
       stage = new FixedPointStage(chargeForWork(context));
-      member = context.getMemberIndex();
+      worker = context.getMemberIndex();
     }
 
     @Override
@@ -229,11 +274,19 @@ final class FixedPointFixture {
     public void onMessage(int sender, byte[] header, ByteBuffer payload)
         throws InvalidProtocolBufferException {
       Envelope envelope = Envelope.parseFrom(header);
-      if (envelope.hasPolicy()) {
-        policies.put(envelope.getPolicy().getNumber(), envelope.getPolicy());
+      Envelope.Channel channel = envelope.getChannel();
+      Control control =
+          channel == Envelope.Channel.CONTROL
+              ? Control.parseFrom(payload.duplicate())
+              : Control.getDefaultInstance();
+      Versions versions =
+          Versions.parseFrom(
+              channel == Envelope.Channel.EXCHANGE ? envelope.getBody() : ByteString.EMPTY);
+      if (control.hasDirective()) {
+        directives.put(control.getDirective().getStep(), control.getDirective());
       }
-      payloadObserver.accept(envelope, payload.remaining());
-      if (filter.test(sender, member, envelope)) {
+      if (filter.test(
+          sender, worker, new Message(versions, control, channel == Envelope.Channel.SNAPSHOT))) {
         stage.onMessage(sender, header, payload);
       }
     }

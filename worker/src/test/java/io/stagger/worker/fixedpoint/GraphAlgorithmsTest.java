@@ -6,6 +6,7 @@ import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.SyncMode;
+import io.stagger.worker.fixedpoint.proto.Plan;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,29 +24,29 @@ class GraphAlgorithmsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "SYNC_MODE_PARTIAL, direct, 7, 1, 2000, 40",
-    "SYNC_MODE_PARTIAL, grid, 11, 1, 2000, 40",
-    "SYNC_MODE_BARRIER, direct, 2, 4, 20000, 3",
-    "SYNC_MODE_BARRIER, grid, 11, 2, 2000, 40",
-    "SYNC_MODE_PARTIAL, grid, 11, 1, 3, 3",
-    "SYNC_MODE_PARTIAL, direct, 3, 1, 2, 1"
+    "SYNC_MODE_PARTIAL, 1, 7, 1, 2000, 40",
+    "SYNC_MODE_PARTIAL, 2, 11, 1, 2000, 40",
+    "SYNC_MODE_BARRIER, 1, 2, 4, 20000, 3",
+    "SYNC_MODE_BARRIER, 2, 11, 2, 2000, 40",
+    "SYNC_MODE_PARTIAL, 2, 11, 1, 3, 3",
+    "SYNC_MODE_PARTIAL, 1, 3, 1, 2, 1"
   })
   void certifiesRanksWithoutReassignment(
       SyncMode mode,
-      String exchange,
-      int memberCount,
+      String groupRounds,
+      int workerCount,
       int threadCount,
       int vertexCount,
       int partitionCount) {
     TestGraph graph = TestGraph.generateWeb(2, vertexCount);
     FixedPointFixture fixture =
-        new FixedPointFixture(2, memberCount, threadCount, graph, partitionCount);
-    fixture.spec.setSyncMode(mode).putTuning("exchange", exchange);
+        new FixedPointFixture(2, workerCount, threadCount, graph, partitionCount);
+    fixture.spec.setSyncMode(mode).putTuning("group-rounds", groupRounds);
     fixture.spec.putParameters("tolerance", "1e-10");
     fixture.startAttempt();
 
     assertThat(fixture.awaitCertifiedRanks().getSummary().getGlobalRounds()).isBetween(1L, 10L);
-    assertThat(fixture.policies).isEmpty();
+    assertThat(fixture.getPlan()).isEqualTo(Plan.getDefaultInstance());
   }
 
   @Test
@@ -82,10 +83,10 @@ class GraphAlgorithmsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"direct", "grid"})
-  void fixedRoundCountMatchesPowerIteration(String exchange) {
+  @ValueSource(strings = {"1", "2"})
+  void fixedRoundCountMatchesPowerIteration(String groupRounds) {
     FixedPointFixture fixture = createFixture(GRAPH, "pagerank");
-    fixture.spec.putParameters("rounds", "5").putTuning("exchange", exchange);
+    fixture.spec.putParameters("rounds", "5").putTuning("group-rounds", groupRounds);
     Manifest result = fixture.runToCompletion();
 
     double[] expected = GRAPH.computeRanks(GRAPH.createUniformVector(), 5);

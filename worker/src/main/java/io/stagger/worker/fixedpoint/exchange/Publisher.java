@@ -1,109 +1,97 @@
 package io.stagger.worker.fixedpoint.exchange;
 
 import io.stagger.worker.fixedpoint.kernel.Contributions;
-import io.stagger.worker.fixedpoint.kernel.Kernel;
-import io.stagger.worker.fixedpoint.proto.StreamVersion;
+import io.stagger.worker.fixedpoint.proto.Section;
+import io.stagger.worker.runtime.Messenger;
 import java.nio.ByteBuffer;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongToDoubleFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
-/**
- * All outbound streams of a member or of its relay. Methods run on the event loop, and return
- * phases that do the encoding. {@link #sendMessages} follows those phases.
- */
+/** The streams that leave a relay, or the partitions of one origin on one worker. */
 public final class Publisher {
-  /** Delivers one message of a stream, in the current view. */
-  @FunctionalInterface
-  public interface Sender {
-    void send(int receiver, StreamVersion.Builder version, ByteBuffer payload);
+  /** {@code slots} has the index in its stream of each target of each of {@code vectors}. */
+  record Sources(List<? extends Contributions> vectors, List<int[]> slots) {}
+
+  /** Sections for one worker, with their payloads in the same order. */
+  public record Batch(int receiver, List<Section> sections, ByteBuffer payload) {}
+
+  private final int node;
+  private final double identity;
+  private final Routes routes;
+  private final List<OutboundStream> streams;
+  private Sources sources = new Sources(List.of(), List.of());
+  private int coveredCount;
+
+  /** {@code node} is the relay, or any of the partitions. */
+  public Publisher(int node, Routes routes, double identity) {
+    this.node = node;
+    this.routes = routes;
+    this.identity = identity;
+    streams = routes.createStreams(node);
   }
 
-  private final Kernel kernel;
-  private final int partCount;
-  private final Sender sender;
-  private final SortedMap<Integer, OutboundStream> streams = new TreeMap<>();
-  private SortedMap<Integer, List<VertexRange>> ranges = new TreeMap<>();
-
-  /** A version of a stream has {@code partCount} parts, which threads encode in parallel. */
-  public Publisher(Kernel kernel, int partCount, Sender sender) {
-    this.partCount = partCount;
-    this.kernel = kernel;
-    this.sender = sender;
+  /** Sets the contributions to publish, which are those of {@code coveredCount} partitions. */
+  public void setSources(List<? extends Contributions> vectors, int coveredCount) {
+    this.coveredCount = coveredCount;
+    if (!vectors.equals(sources.vectors())) {
+      sources =
+          new Sources(
+              vectors,
+              vectors.stream().map(vector -> new int[vector.getTargets().length]).toList());
+      streams.forEach(OutboundStream::invalidateLayout);
+    }
   }
 
-  /** Keeps the streams to the receivers in {@code nextRanges}, and closes the others. */
-  public void enterView(SortedMap<Integer, List<VertexRange>> nextRanges) {
-    for (int receiver : ranges.keySet()) {
-      if (!nextRanges.containsKey(receiver)) {
-        streams.remove(receiver);
-        sender.send(receiver, StreamVersion.newBuilder().setClosed(true), ByteBuffer.allocate(0));
+  /**
+   * Returns the tasks that encode the next version of the streams.
+   *
+   * @param owners gives the worker of a node, or -1 for a node that reads the sources itself
+   * @param isExchange false to omit the streams to relays and the empty streams
+   */
+  public List<Supplier<Batch>> planVersion(
+      IntUnaryOperator owners, boolean isExchange, Precision precision, int threadCount) {
+    Map<Integer, List<OutboundStream>> streamsByReceiver = new TreeMap<>();
+    for (OutboundStream stream : streams) {
+      int receiver = owners.applyAsInt(stream.getDestination());
+      if (receiver < 0) {
+        stream.closeStream();
+      } else if (isExchange || !(routes.isRelay(stream.getDestination()) || stream.isEmpty())) {
+        streamsByReceiver.computeIfAbsent(receiver, _ -> new ArrayList<>()).add(stream);
       }
     }
-    ranges = nextRanges;
-    for (int receiver : ranges.keySet()) {
-      streams.computeIfAbsent(receiver, _ -> new OutboundStream(kernel));
+    List<Supplier<Batch>> tasks = new ArrayList<>();
+    streamsByReceiver.forEach((receiver, all) -> {
+      int batchSize =
+          Math.ceilDiv(all.size(), Math.ceilDiv(2 * threadCount - 1, streamsByReceiver.size()));
+      int batchCount = Math.ceilDiv(all.size(), batchSize);
+      for (int first = 0; first < batchCount; first++) {
+        List<OutboundStream> batch =
+            IntStream.iterate(first, index -> index < all.size(), index -> index + batchCount)
+                .mapToObj(all::get)
+                .toList();
+        tasks.add(() -> encodeBatch(receiver, batch, precision));
+      }
+    });
+    // Otherwise all senders would serve the same receiver last.
+    Collections.rotate(tasks, routes.getOrigin(node));
+    return tasks;
+  }
+
+  private Batch encodeBatch(int receiver, List<OutboundStream> batch, Precision precision) {
+    List<Section> sections = new ArrayList<>();
+    List<ByteBuffer> payloads = new ArrayList<>();
+    for (OutboundStream stream : batch) {
+      Section.Builder section =
+          Section.newBuilder().setOrigin(routes.getOrigin(node)).setCoveredCount(coveredCount);
+      payloads.add(stream.encodeVersion(sources, identity, receiver, precision, section));
+      sections.add(section.build());
     }
-  }
-
-  public boolean hasStreams() {
-    return !streams.isEmpty();
-  }
-
-  /** Returns the first phase of a view. It calls {@code sourceGroups} on compute threads. */
-  public Phase prepareLayout(Supplier<List<List<Contributions>>> sourceGroups) {
-    List<OutboundStream> current = List.copyOf(streams.values());
-    List<List<VertexRange>> currentRanges = List.copyOf(ranges.values());
-    return new Phase(
-        current.size(),
-        index -> current.get(index).encodeLayout(currentRanges.get(index), sourceGroups.get()));
-  }
-
-  /**
-   * The phase calls {@code step} on compute threads, with the number of values in all streams. A
-   * step of 0 gives an exact version.
-   */
-  public Phase prepareVersion(int round, LongToDoubleFunction step) {
-    List<OutboundStream> current = List.copyOf(streams.values());
-    return new Phase(
-        current.size() * partCount,
-        item ->
-            current
-                .get(item / partCount)
-                .encodeVersion(
-                    round, step.applyAsDouble(countTargets(current)), item % partCount, partCount));
-  }
-
-  /**
-   * Encodes the exact {@code sourceGroups} of a snapshot, which have the targets of the layout's.
-   */
-  public Phase prepareFrozen(Supplier<List<List<Contributions>>> sourceGroups) {
-    return Phase.of(
-        List.copyOf(streams.values()), stream -> stream.encodeFrozen(sourceGroups.get()));
-  }
-
-  /** Returns the number of values in all streams. Call while no batch runs. */
-  public long countTargets() {
-    return countTargets(streams.values());
-  }
-
-  private static long countTargets(Collection<OutboundStream> streams) {
-    long count = 0;
-    for (OutboundStream stream : streams) {
-      count += stream.getTargetCount();
-    }
-    return count;
-  }
-
-  /** Sends what the phases have encoded. */
-  public void sendMessages(Totals totals) {
-    StreamVersion common = totals.toVersion().build();
-    streams.forEach((receiver, stream) ->
-        stream.drainOutbox(message ->
-            sender.send(
-                receiver, common.toBuilder().mergeFrom(message.header()), message.payload())));
+    return new Batch(receiver, sections, Messenger.concatenateBuffers(payloads));
   }
 }

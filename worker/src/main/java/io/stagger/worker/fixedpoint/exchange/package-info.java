@@ -1,5 +1,2 @@
-/**
- * Streams of versioned contributions between members: combining, encoding and the staleness rule.
- * Uses the kernel and codec packages and sends nothing itself.
- */
+/** Latest-value streams of combined contributions, and their routes. Uses the kernel package. */
 package io.stagger.worker.fixedpoint.exchange;

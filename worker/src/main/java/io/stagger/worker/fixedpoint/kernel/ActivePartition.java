@@ -1,211 +1,127 @@
 package io.stagger.worker.fixedpoint.kernel;
 
 import io.stagger.api.fixedpoint.FixedPointJob;
-import io.stagger.api.graph.ColumnReader;
-import io.stagger.api.graph.ColumnWriter;
+import io.stagger.api.fixedpoint.VertexProgram;
 import io.stagger.api.graph.GraphPartition;
 import io.stagger.api.graph.VertexIds;
 import io.stagger.api.result.ResultPart;
-import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 
 /**
- * The edges and the mutable state of a partition on its owner. One thread at a time modifies it.
- * Other threads may read its values and outputs meanwhile, since any mix of old and new entries is
- * a valid state. Methods that return a long return their work, in units of the time for one edge.
+ * The mutable state of a partition on its owner, and its contributions to other partitions. One
+ * thread at a time modifies it. Other threads may read the contributions meanwhile, since any mix
+ * of old and new values is a valid state.
  */
-public final class ActivePartition {
+public final class ActivePartition implements Contributions {
+  /** Short calls let the JIT compiler replace the sweep without on-stack replacement. */
+  private static final int ROWS_PER_CALL = 256;
+
   private final Kernel kernel;
+  private final Supplier<GraphPartition> edges;
   private final int index;
   private final int firstVertex;
+  private final int edgeCount;
   private final VertexIds ids;
-  private final VertexState vertices;
-  private final BandSet localBands;
-  private final PartitionOutputs outputs;
-  private final AdaptiveSweeper sweeper;
+  private final int[] remoteTargets;
+  private final VertexProgram program;
+  private final double[] values;
+  private final double[] mapped;
 
-  private RangeCombiner inputs;
-  private double residual;
-
+  /** Starts with the job's initial values. {@code edges} may decode the partition at each call. */
   public ActivePartition(
-      Kernel kernel, GraphPartition partition, Map<String, double[]> vertexValues) {
+      Kernel kernel, Supplier<GraphPartition> edges, Map<String, double[]> vertexValues) {
+    GraphPartition partition = edges.get();
     FixedPointJob job = kernel.getJob();
-    int vertexCount = partition.getVertexCount();
-    int[] targets = partition.remoteTargets();
     this.kernel = kernel;
+    this.edges = edges;
     index = partition.index();
     firstVertex = partition.firstVertex();
+    edgeCount = partition.getEdgeCount();
     ids = partition.ids();
-    vertices =
-        new VertexState(
-            kernel,
-            job.createProgram(partition, ValueChecks.applyDefaults(job, ids, vertexValues)),
-            vertexCount);
-    localBands = BandSet.ofAll(new EdgeMatrix(partition, 0, vertexCount, job.usesWeights()));
-    EdgeMatrix remoteEdges =
-        new EdgeMatrix(partition, vertexCount, vertexCount + targets.length, job.usesWeights());
-    outputs = new PartitionOutputs(vertices, remoteEdges, targets, firstVertex);
-    sweeper = new AdaptiveSweeper(kernel, partition, vertices, localBands, outputs);
-    inputs = createCombiner(List.of());
+    remoteTargets = partition.remoteTargets();
+    program = job.createProgram(partition, ValueChecks.applyDefaults(job, ids, vertexValues));
+    values = new double[partition.getVertexCount()];
+    mapped = new double[values.length];
+    Arrays.setAll(values, program::getInitialValue);
+    mapValues();
   }
 
   public int getIndex() {
     return index;
   }
 
-  public VertexIds getIds() {
-    return ids;
+  public int getFirstVertex() {
+    return firstVertex;
   }
 
+  public GraphPartition getEdges() {
+    return edges.get();
+  }
+
+  public VertexProgram getProgram() {
+    return program;
+  }
+
+  /** Returns the values themselves. Call {@link #mapValues} after modifying them. */
   public double[] getValues() {
-    return vertices.values;
+    return values;
   }
 
-  /** Returns the contributions to other partitions, which {@link #refreshOutputs} overwrites. */
-  public Contributions getOutputs() {
-    return outputs.getContributions();
+  public void setValues(double[] newValues) {
+    System.arraycopy(newValues, 0, values, 0, values.length);
+    mapValues();
   }
 
-  /** Returns the aggregates of the values from which the outputs were computed. */
-  public double[] getAggregates() {
-    return outputs.getAggregates();
+  public void mapValues() {
+    kernel.mapValues(program, values, mapped);
   }
 
-  /** Returns the change in the first sweep of the last round, which estimates the residual. */
-  public double getResidual() {
-    return residual;
+  @Override
+  public int[] getTargets() {
+    return remoteTargets;
   }
 
-  /** Returns the last total change of the outputs without outliers, or at first their magnitude. */
-  public double getOutputChange() {
-    return outputs.getChange();
+  @Override
+  public void scatterRange(int from, int to, int[] slots, int slotBase, double[] output) {
+    kernel.scatterRemoteRows(edges.get(), mapped, from, to, slots, slotBase, output);
   }
 
-  /** Sets the vectors from which rounds read the contributions of other partitions. */
-  public void setInputs(List<Contributions> vectors) {
-    inputs = createCombiner(vectors);
-  }
-
-  /** Returns what the inputs now contribute to each vertex. */
-  public double[] combineInputs() {
-    sweeper.readInputs(inputs, /* tracksColdRows= */ false);
-    return vertices.inbound;
-  }
-
-  /** Replaces the inputs by a result of {@link #combineInputs}. */
-  public void setCombinedInputs(double[] combined) {
-    int[] targets = IntStream.range(firstVertex, firstVertex + vertices.values.length).toArray();
-    setInputs(List.of(new Contributions(targets, combined)));
-  }
-
-  private RangeCombiner createCombiner(List<Contributions> vectors) {
-    return new RangeCombiner(kernel, vectors, firstVertex, firstVertex + vertices.values.length);
-  }
-
-  public int getReductionDepth() {
-    return Math.max(
-        localBands.matrix().getReductionDepth(), outputs.getBands().matrix().getReductionDepth());
-  }
-
-  /** Returns the size of the edges and of the three vertex arrays that a sweep reads. */
-  public long getSweepByteCount() {
-    return localBands.matrix().getByteCount() + 3L * Double.BYTES * vertices.values.length;
-  }
-
-  private void setValues(double[] values) {
-    System.arraycopy(values, 0, vertices.values, 0, vertices.values.length);
-    vertices.mapValues();
-    outputs.markStale();
-  }
-
-  /** Returns what extrapolation has recorded of earlier rounds. */
-  public ByteBuffer encodeHistory() {
-    ColumnWriter writer = new ColumnWriter();
-    sweeper.getDrift().writeState(writer);
-    outputs.writeHistory(writer);
-    return writer.toBuffer();
-  }
-
-  /**
-   * Replaces the values, and computes their outputs.
-   *
-   * @param history what {@link #encodeHistory} returned for {@code values}, or an empty buffer
-   */
-  public long restoreState(double[] values, ByteBuffer history) {
-    setValues(values);
-    sweeper.forceFullRound();
-    long work = outputs.resetRows();
-    if (history.hasRemaining()) {
-      ColumnReader reader = new ColumnReader(history.duplicate());
-      sweeper.getDrift().readState(reader);
-      outputs.readHistory(reader);
+  /** Runs one Gauss-Seidel sweep with the other partitions' {@code inbound}. Returns its change. */
+  public double sweepVertices(double[] inbound) {
+    GraphPartition partition = edges.get();
+    double change = 0;
+    for (int from = 0; from < values.length; from += ROWS_PER_CALL) {
+      int to = Math.min(values.length, from + ROWS_PER_CALL);
+      change += kernel.sweepRows(partition, program, from, to, inbound, values, mapped);
     }
-    return work;
-  }
-
-  /** Reads the inputs, sweeps, and recomputes outputs. */
-  public long runRound(RoundSettings settings) {
-    vertices.program.setAggregates(settings.aggregates());
-    long work = sweeper.runRound(inputs, settings);
-    residual = sweeper.getResidual();
-    if (Double.isNaN(residual)) {
-      ValueChecks.checkValues(kernel.getJob(), ids, vertices.values);
+    if (Double.isNaN(change)) {
+      ValueChecks.checkValues(kernel.getJob(), ids, values);
     }
-    return work;
+    return change;
   }
 
-  /** Repeats the last round's sweep on the same inputs. */
-  public long sweepEagerly(double[] globalAggregates) {
-    vertices.program.setAggregates(globalAggregates);
-    vertices.sweepBands(localBands);
-    outputs.markStale();
-    return localBands.work();
+  /** Replaces {@code inbound} by one synchronous update of the values. Returns the residual. */
+  public double computeNextValues(double[] inbound) {
+    kernel.combineLocalRows(edges.get(), mapped, inbound);
+    return kernel.updateValues(program, values, inbound);
   }
 
-  /** Returns whether the last round found enough change for a further sweep to pay. */
-  public boolean needsEagerSweep() {
-    return sweeper.wasLastRoundFull() && residual > 0;
+  /** Returns the most calls of {@code combine} that one contribution passes through in its row. */
+  public int computeReductionDepth() {
+    int[] offsets = edges.get().rowOffsets();
+    int maxLength = 0;
+    for (int row = 1; row < offsets.length; row++) {
+      maxLength = Math.max(maxLength, offsets[row] - offsets[row - 1]);
+    }
+    return Math.min(edgeCount, Kernel.CHUNK_EDGES) + maxLength / Kernel.CHUNK_EDGES + 2;
   }
 
-  /** Updates every vertex from the previous values only. Leaves the outputs unchanged. */
-  public long runSynchronousRound(double[] globalAggregates) {
-    vertices.program.setAggregates(globalAggregates);
-    // Synchronous rounds keep no inbound contributions, so their array is free.
-    double[] next = vertices.inbound;
-    vertices.combineRows(localBands, next);
-    inputs.combineByVertex(next);
-    residual = kernel.updateValues(vertices.program, vertices.values, next);
-    setValues(next);
-    return localBands.work() + inputs.getFullWork();
-  }
-
-  /** Computes the outputs, unless a round or an earlier call has. */
-  public long initializeOutputs() {
-    return outputs.initializeRows();
-  }
-
-  /** Recomputes the outputs and the aggregates if the values have changed. */
-  public long refreshOutputs() {
-    return outputs.refreshRows();
-  }
-
-  /** The result may share the values, so encode it before they change. */
+  /** Returns a copy of the values as a part of the result. */
   public ResultPart toResultPart() {
     FixedPointJob job = kernel.getJob();
-    ValueChecks.checkValues(job, ids, vertices.values);
-    return new ResultPart.Table(job.getResultName(), ids, job.encodeResult(vertices.values));
-  }
-
-  /** Copies the state. {@code siblingOutputs} are the fresh outputs of this worker's partitions. */
-  public Snapshot takeSnapshot(List<Contributions> siblingOutputs) {
-    // If the snapshot misses the tolerance, the cause may be in the cold bands.
-    sweeper.forceFullRound();
-    double[] combined = new double[vertices.values.length];
-    // A separate set, because the pass overwrites the recorded changes.
-    vertices.combineRows(BandSet.ofAll(localBands.matrix()), combined);
-    createCombiner(siblingOutputs).combineByVertex(combined);
-    return new Snapshot(kernel, vertices, firstVertex, combined);
+    ValueChecks.checkValues(job, ids, values);
+    return new ResultPart.Table(job.getResultName(), ids, job.encodeResult(values.clone()));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.fixedpoint.VertexProgram;
+import io.stagger.api.graph.GraphPartition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
@@ -38,7 +39,10 @@ public abstract class Kernel {
         }
       };
 
-  private final ScratchArrays scratch = new ScratchArrays();
+  /** A longer row is combined in chunks of this many edges, which bounds its rounding error. */
+  static final int CHUNK_EDGES = 256;
+
+  static final int SHORT_ROW_EDGES = 16;
 
   Kernel() {}
 
@@ -55,34 +59,34 @@ public abstract class Kernel {
 
   public abstract FixedPointJob getJob();
 
-  public ScratchArrays getScratch() {
-    return scratch;
-  }
-
-  /**
-   * Combines {@code values[from + i]} into {@code output[indexes[indexFrom + i] - indexBase]} for
-   * each {@code i} below {@code count}.
-   */
+  /** Combines a range of {@code values} into {@code output}, as {@link Contributions} describes. */
   public abstract void scatterValues(
-      double[] values,
+      double[] values, int from, int to, int[] slots, int slotBase, double[] output);
+
+  /** As {@link #scatterValues}, for the rows of a range of remote targets. */
+  abstract void scatterRemoteRows(
+      GraphPartition edges,
+      double[] mapped,
       int from,
-      int count,
-      int[] indexes,
-      int indexFrom,
-      int indexBase,
+      int to,
+      int[] slots,
+      int slotBase,
       double[] output);
 
-  /** Sets {@code output[row]} to the combination of each row in a range of {@code set}. */
-  abstract void combineBands(BandSet set, int from, int to, double[] mapped, double[] output);
+  /** Combines the local in-edges of each vertex into {@code output}. */
+  abstract void combineLocalRows(GraphPartition edges, double[] mapped, double[] output);
 
-  /** Updates the vertices in a range of {@code set} in place, and returns their total change. */
-  abstract double sweepBands(BandSet set, int from, int to, VertexState vertices);
+  /** Updates a range of vertices in place, and returns their total change. */
+  abstract double sweepRows(
+      GraphPartition edges,
+      VertexProgram program,
+      int from,
+      int to,
+      double[] inbound,
+      double[] values,
+      double[] mapped);
 
-  /** Returns the total change from the start of {@code previous} to {@code next}. */
-  abstract double measureChanges(double[] previous, double[] next);
-
-  /** Recomputes the mapped form of every value. */
-  abstract void mapValues(VertexState vertices);
+  abstract void mapValues(VertexProgram program, double[] values, double[] mapped);
 
   /** Replaces each entry of {@code combined} by the vertex's next value. Returns the residual. */
   abstract double updateValues(VertexProgram program, double[] values, double[] combined);

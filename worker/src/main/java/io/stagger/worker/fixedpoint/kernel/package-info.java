@@ -1,2 +1,2 @@
-/** The in-memory form of a partition and the loops over it. Uses only the public API. */
+/** A partition's values and the loops over its edges. Uses only the public API. */
 package io.stagger.worker.fixedpoint.kernel;

@@ -3,6 +3,7 @@ package io.stagger.worker.graphimport.layout;
 import io.stagger.api.graph.GraphMetadata;
 import io.stagger.api.graph.GraphPartition;
 import io.stagger.api.graph.VertexIds;
+import io.stagger.worker.fixedpoint.MemoryBudget;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -51,13 +52,9 @@ public final class CutStatistics {
    */
   public static long estimateIterationBytes(
       GraphMetadata metadata, Map<String, Double> metrics, int workerCount) {
-    long vertexCount = metadata.getVertexCount();
     long remoteTargetCount = metrics.getOrDefault(REMOTE_TARGET_COUNT, 0.0).longValue();
-    return (metadata.weighted() ? 12 : 4) * metadata.edgeCount()
-        + 130 * vertexCount
-        + metrics.getOrDefault(TEXT_ID_BYTES, 0.0).longValue()
-        + 12 * remoteTargetCount
-        + 56 * Math.min(remoteTargetCount, vertexCount * workerCount);
+    return MemoryBudget.estimateBytes(metadata, remoteTargetCount, workerCount)
+        + metrics.getOrDefault(TEXT_ID_BYTES, 0.0).longValue();
   }
 
   /** Returns the offset of the first remote edge whose target is at least {@code vertex}. */

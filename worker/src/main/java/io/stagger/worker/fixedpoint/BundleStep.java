@@ -1,0 +1,309 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.api.result.ResultPart;
+import io.stagger.worker.fixedpoint.control.Reports;
+import io.stagger.worker.fixedpoint.control.Step;
+import io.stagger.worker.fixedpoint.exchange.Inbox;
+import io.stagger.worker.fixedpoint.exchange.Publisher;
+import io.stagger.worker.fixedpoint.exchange.Routes;
+import io.stagger.worker.fixedpoint.kernel.ActivePartition;
+import io.stagger.worker.fixedpoint.proto.Directive;
+import io.stagger.worker.fixedpoint.proto.Report;
+import io.stagger.worker.fixedpoint.proto.Versions;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One step of a <em>bundle</em>: the partitions of one origin on one worker, which are swept as one
+ * and share their streams. Each round publishes, waits for the bundle's own inputs, and sweeps.
+ * Only round 0, the exchange, reaches the other groups.
+ */
+final class BundleStep {
+  /** Gets the bundle's results. */
+  interface Listener {
+    void onReport(Report.Builder report);
+
+    /** {@code sweepNanos} is the mean time of a round for one partition. */
+    void onTotals(Report.Builder report, double sweepNanos);
+
+    /** Stores the frozen values of {@code partitions}, then runs {@code onDurable}. */
+    void onSnapshot(List<OwnedPartition> partitions, List<ResultPart> parts, Runnable onDurable);
+  }
+
+  private static final int SWEEPS_PER_ROUND = 2;
+  private static final ThreadLocal<double[]> INBOUND = ThreadLocal.withInitial(() -> new double[0]);
+
+  private final FixedPointJob job;
+  private final Step step;
+  private final Routes routes;
+  private final StepTasks tasks;
+  private final StreamLinks links;
+  private final Publisher publisher;
+  private final List<OwnedPartition> partitions;
+  private final Listener listener;
+  private final List<Inbox> groupInboxes;
+  private final List<Inbox> relayedInboxes;
+
+  /** For each partition, the streams from its group that have targets. */
+  private final long[] neighborCounts;
+
+  private final double[] firstChanges;
+  private double[] aggregates = new double[0];
+  private int round;
+  private boolean isWaiting;
+  private long sweepNanos;
+
+  BundleStep(
+      FixedPointJob job,
+      Step step,
+      Routes routes,
+      StepTasks tasks,
+      StreamLinks links,
+      Publisher publisher,
+      List<OwnedPartition> partitions,
+      Listener listener) {
+    this.job = job;
+    this.step = step;
+    this.routes = routes;
+    this.tasks = tasks;
+    this.links = links;
+    this.publisher = publisher;
+    this.partitions = partitions;
+    this.listener = listener;
+    groupInboxes =
+        partitions.stream().map(OwnedPartition::getIndex).map(links::getGroupInbox).toList();
+    relayedInboxes =
+        partitions.stream().map(OwnedPartition::getIndex).map(links::getRelayedInbox).toList();
+    neighborCounts = new long[partitions.size()];
+    firstChanges = new double[partitions.size()];
+  }
+
+  void start() {
+    List<ActivePartition> states = partitions.stream().map(OwnedPartition::getState).toList();
+    tasks.submitTask(
+        "publish",
+        () -> {
+          publisher.setSources(states, states.size());
+          return states.stream()
+              .map(state -> state.getProgram().aggregate(state.getValues()))
+              .reduce(job::reduceLocal)
+              .orElseThrow();
+        },
+        (ownAggregates, _) -> {
+          aggregates = ownAggregates;
+          publishRound(Versions.newBuilder().addAllAggregates(DoubleArrayList.wrap(aggregates)));
+        });
+  }
+
+  private void publishRound(Versions.Builder header) {
+    int first = partitions.getFirst().getIndex();
+    IntUnaryOperator owners =
+        node -> {
+          int owner = step.roles().getOwner(node);
+          boolean isSibling =
+              !routes.isRelay(node)
+                  && routes.getOrigin(node) == routes.getOrigin(first)
+                  && owner == step.roles().getOwner(first);
+          return isSibling ? -1 : owner;
+        };
+    links.publishVersion(
+        step,
+        publisher,
+        owners,
+        header.setRound(round).build(),
+        () -> {
+          isWaiting = true;
+          continueIfReady();
+        });
+  }
+
+  void continueIfReady() {
+    for (int index = 0; index < partitions.size(); index++) {
+      if (!isWaiting || !hasInputs(index)) {
+        return;
+      }
+    }
+    isWaiting = false;
+    if (round == 0) {
+      Stream<double[]> others =
+          Stream.concat(
+              groupInboxes.getFirst().streamAggregates(),
+              relayedInboxes.getFirst().streamAggregates());
+      aggregates = others.reduce(aggregates, job::reduceLocal);
+    }
+    List<Runnable> readers =
+        IntStream.range(0, partitions.size()).mapToObj(this::takeInputs).toList();
+    boolean needsResidual =
+        round == 0
+            && (step.hasSnapshot()
+                || step.directive().hasGatheredClass()
+                || job.getFixedRoundCount() > 0);
+    tasks.submitLoop(
+        "decode",
+        partitions.size(),
+        index -> readers.get(index).run(),
+        needsResidual ? _ -> computeResidual() : _ -> runSweep(0));
+  }
+
+  private boolean hasInputs(int index) {
+    Inbox inbox = groupInboxes.get(index);
+    return round == 0
+        ? partitions.size() + inbox.getCoveredCount() + relayedInboxes.get(index).getCoveredCount()
+            == routes.getPartitionCount()
+        : inbox.listVersions(round).size() == neighborCounts[index];
+  }
+
+  private Runnable takeInputs(int index) {
+    OwnedPartition partition = partitions.get(index);
+    Inbox inbox = groupInboxes.get(index);
+    boolean isExchange = round == 0;
+    if (isExchange) {
+      neighborCounts[index] =
+          inbox.listVersions(0).stream()
+              .filter(version -> version.section().getValueCount() > 0)
+              .count();
+    }
+    Runnable relayedDecoding = relayedInboxes.get(index).takeVersions(round);
+    Runnable groupDecoding = inbox.takeVersions(round);
+    return () -> {
+      if (isExchange) {
+        relayedDecoding.run();
+        partition.readRelayedInputs(relayedInboxes.get(index));
+      }
+      groupDecoding.run();
+      partition.readGroupInputs(inbox);
+    };
+  }
+
+  /** Applies one synchronous update to the exchanged values, which stay as they are meanwhile. */
+  private void computeResidual() {
+    List<Report.Builder> certificates = createReports(Report.Kind.CERTIFICATE);
+    List<Report.Builder> subgraphs = createReports(Report.Kind.GATHER);
+    ResultPart[] parts = new ResultPart[partitions.size()];
+    tasks.submitLoop(
+        step.hasSnapshot() ? "certify" : "residual",
+        parts.length,
+        index -> {
+          OwnedPartition partition = partitions.get(index);
+          ActivePartition state = partition.getState();
+          double[] nextValues = combineInbound(partition);
+          state
+              .getProgram()
+              .setAggregates(
+                  step.directive().hasGatheredClass() ? getSweepAggregates() : aggregates);
+          firstChanges[index] = state.computeNextValues(nextValues);
+          if (step.hasSnapshot()) {
+            parts[index] = state.toResultPart();
+            certificates
+                .get(index)
+                .setResidual(firstChanges[index])
+                .setReductionDepth(state.computeReductionDepth() + routes.getReductionDepth());
+          } else if (job.getFixedRoundCount() > 0) {
+            partition.storeNextValues(nextValues);
+          }
+          if (step.directive().hasGatheredClass()) {
+            subgraphs
+                .get(index)
+                .putSubgraphs(
+                    partition.getIndex(),
+                    partition.gatherSubgraph(step.directive().getGatheredClass(), nextValues));
+          }
+        },
+        _ -> {
+          if (step.directive().hasGatheredClass()) {
+            listener.onReport(sumReports(subgraphs));
+          }
+          if (step.hasSnapshot()) {
+            listener.onReport(sumReports(certificates));
+            storeSnapshot(List.of(parts));
+          } else if (job.getFixedRoundCount() > 0) {
+            tasks.submitLoop(
+                "sweep",
+                parts.length,
+                index -> partitions.get(index).applyNextValues(),
+                _ -> reportTotals());
+          } else {
+            runSweep(0);
+          }
+        });
+  }
+
+  /** Sweeps after a final snapshot are probably useless, so they must not delay its blocks. */
+  private void storeSnapshot(List<ResultPart> parts) {
+    boolean isFinal = step.directive().getSnapshot() == Directive.Snapshot.FINAL;
+    listener.onSnapshot(
+        partitions, parts, isFinal && job.getFixedRoundCount() == 0 ? () -> runSweep(0) : () -> {});
+    if (!isFinal) {
+      runSweep(0);
+    }
+  }
+
+  private void runSweep(int sweep) {
+    double[] sweepAggregates = getSweepAggregates();
+    boolean isFirst = round == 0 && sweep == 0;
+    tasks.submitLoop(
+        "sweep",
+        partitions.size(),
+        index -> {
+          OwnedPartition partition = partitions.get(index);
+          partition.getState().getProgram().setAggregates(sweepAggregates);
+          double change = partition.getState().sweepVertices(combineInbound(partition));
+          if (isFirst) {
+            firstChanges[index] = change;
+          }
+        },
+        nanos -> {
+          sweepNanos += nanos;
+          if (sweep + 1 < SWEEPS_PER_ROUND) {
+            runSweep(sweep + 1);
+          } else if (++round < step.directive().getRoundCount()) {
+            publishRound(Versions.newBuilder());
+          } else {
+            reportTotals();
+          }
+        });
+  }
+
+  private double[] getSweepAggregates() {
+    List<Double> constants = step.directive().getProgress().getConstantAggregatesList();
+    return constants.isEmpty() ? aggregates : new DoubleArrayList(constants).toDoubleArray();
+  }
+
+  private double[] combineInbound(OwnedPartition partition) {
+    double[] inbound = DoubleArrays.grow(INBOUND.get(), partition.getState().getValues().length, 0);
+    INBOUND.set(inbound);
+    partition.combineInbound(partitions, inbound);
+    return inbound;
+  }
+
+  private void reportTotals() {
+    List<Report.Builder> reports = createReports(Report.Kind.TOTALS);
+    tasks.submitLoop(
+        "accelerate",
+        partitions.size(),
+        index ->
+            partitions.get(index).recordStep(reports.get(index).setResidual(firstChanges[index])),
+        _ ->
+            listener.onTotals(
+                sumReports(reports),
+                (double) sweepNanos / step.directive().getRoundCount() / partitions.size()));
+  }
+
+  private List<Report.Builder> createReports(Report.Kind kind) {
+    return partitions.stream()
+        .map(_ -> Report.newBuilder().setStep(step.getId()).setKind(kind).setPartitionCount(1))
+        .toList();
+  }
+
+  private Report.Builder sumReports(List<Report.Builder> reports) {
+    return reports.stream()
+        .reduce((sum, report) -> Reports.addReport(sum, report.build()))
+        .orElseThrow()
+        .addAllAggregates(DoubleArrayList.wrap(aggregates));
+  }
+}

@@ -1,0 +1,131 @@
+package io.stagger.worker.fixedpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.worker.fixedpoint.acceleration.AndersonHistory;
+import io.stagger.worker.fixedpoint.acceleration.VertexActivity;
+import io.stagger.worker.fixedpoint.exchange.Inbox;
+import io.stagger.worker.fixedpoint.kernel.ActivePartition;
+import io.stagger.worker.fixedpoint.proto.Directive;
+import io.stagger.worker.fixedpoint.proto.Report;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A partition on its owner, with its inputs and what acceleration records of earlier steps. */
+final class OwnedPartition {
+  private final FixedPointJob job;
+  private final ActivePartition state;
+  private final @Nullable VertexActivity activity;
+  private final @Nullable AndersonHistory history;
+
+  /** The other groups' contribution to each vertex. */
+  private final double[] relayedInbound;
+
+  /** The contribution of all partitions outside the bundle. */
+  private final double[] externalInbound;
+
+  /** The values of the step's exchange. With a fixed round count, their update. */
+  private final double[] stepValues;
+
+  OwnedPartition(FixedPointJob job, ActivePartition state, boolean hasReservation) {
+    this.job = job;
+    this.state = state;
+    boolean isAccelerated = job.isLinear() && job.getFixedRoundCount() == 0;
+    activity = isAccelerated ? new VertexActivity(state) : null;
+    history = isAccelerated && hasReservation ? new AndersonHistory() : null;
+    relayedInbound = new double[state.getValues().length];
+    externalInbound = new double[relayedInbound.length];
+    stepValues = new double[relayedInbound.length];
+  }
+
+  ActivePartition getState() {
+    return state;
+  }
+
+  int getIndex() {
+    return state.getIndex();
+  }
+
+  /** Begins a step with the decoded streams of the other groups. */
+  void readRelayedInputs(Inbox inbox) {
+    Arrays.fill(relayedInbound, job.getIdentity());
+    inbox.combineStreams(state.getFirstVertex(), relayedInbound);
+    System.arraycopy(state.getValues(), 0, stepValues, 0, stepValues.length);
+  }
+
+  void readGroupInputs(Inbox inbox) {
+    System.arraycopy(relayedInbound, 0, externalInbound, 0, relayedInbound.length);
+    inbox.combineStreams(state.getFirstVertex(), externalInbound);
+  }
+
+  /** Sets the start of {@code inbound} to the contributions of all other partitions. */
+  void combineInbound(List<OwnedPartition> bundle, double[] inbound) {
+    System.arraycopy(externalInbound, 0, inbound, 0, externalInbound.length);
+    int first = state.getFirstVertex();
+    for (OwnedPartition sibling : bundle) {
+      ActivePartition source = sibling.state;
+      source.scatterRange(
+          source.countTargetsBelow(first),
+          source.countTargetsBelow(first + externalInbound.length),
+          source.getTargets(),
+          first,
+          inbound);
+    }
+  }
+
+  void storeNextValues(double[] nextValues) {
+    System.arraycopy(nextValues, 0, stepValues, 0, stepValues.length);
+  }
+
+  void applyNextValues() {
+    state.setValues(stepValues);
+  }
+
+  ByteString gatherSubgraph(int minClass, double[] nextValues) {
+    return requireNonNull(activity).gatherSubgraph(job, minClass, nextValues);
+  }
+
+  /** Ends a step, and adds what the root needs to accelerate the next one to {@code report}. */
+  void recordStep(Report.Builder report) {
+    if (activity != null) {
+      report.addAllClassTotals(FloatArrayList.wrap(activity.recordStep(stepValues)));
+    }
+    if (history != null) {
+      report.addAllGram(DoubleArrayList.wrap(history.recordStep(stepValues, state.getValues())));
+    }
+  }
+
+  /** Replaces the result of the last step by the values with which {@code directive} starts. */
+  void applyAcceleration(Directive directive) {
+    double[] values = state.getValues();
+    boolean hasCorrections = directive.containsCorrections(getIndex());
+    if (directive.getWeightsCount() > 0 || hasCorrections) {
+      System.arraycopy(values, 0, stepValues, 0, values.length);
+      if (directive.getWeightsCount() > 0) {
+        requireNonNull(history).mixResults(directive.getWeightsList(), stepValues);
+      }
+      if (hasCorrections) {
+        requireNonNull(activity)
+            .applyCorrections(directive.getCorrectionsOrThrow(getIndex()), stepValues);
+      }
+      copyValidValues(stepValues, values);
+      state.mapValues();
+    }
+    if (history != null && (directive.getClearsHistory() || !directive.hasBaseStep())) {
+      history.clearEntries();
+    }
+  }
+
+  private void copyValidValues(double[] source, double[] target) {
+    for (int vertex = 0; vertex < target.length; vertex++) {
+      if (job.isValidValue(source[vertex]) && Double.isFinite(source[vertex])) {
+        target[vertex] = source[vertex];
+      }
+    }
+  }
+}

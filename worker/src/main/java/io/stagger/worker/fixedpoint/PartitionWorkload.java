@@ -1,0 +1,191 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.worker.fixedpoint.control.Roles;
+import io.stagger.worker.fixedpoint.control.Step;
+import io.stagger.worker.fixedpoint.proto.Directive;
+import io.stagger.worker.fixedpoint.proto.Move;
+import io.stagger.worker.fixedpoint.proto.Report;
+import io.stagger.worker.runtime.OwnershipTable;
+import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.runtime.Workload;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Presents partitions to the work stealer. A stolen partition keeps running on its victim while the
+ * thief loads it. The thief then claims it in a report, and it moves with the next directive.
+ */
+final class PartitionWorkload implements Workload {
+  /** The stealer's round is so many rounds long that the age of a load report does not matter. */
+  private static final int HORIZON_ROUNDS = 1000;
+
+  private final Topology topology;
+  private final OwnershipTable ownership;
+  private final PartitionStore store;
+  private final Supplier<Step> step;
+  private final Runnable onLoaded;
+  private final boolean allowsMoves;
+  private final int worker;
+  private final int[] heldPartitions;
+
+  /** The time of a round for one partition, in units of the median worker's. */
+  private double slowdown = 1;
+
+  private double lastSweepNanos;
+  private int lastPartitionCount;
+
+  PartitionWorkload(
+      Topology topology,
+      OwnershipTable ownership,
+      PartitionStore store,
+      Supplier<Step> step,
+      Runnable onLoaded,
+      boolean allowsMoves) {
+    this.topology = topology;
+    this.ownership = ownership;
+    this.store = store;
+    this.step = step;
+    this.onLoaded = onLoaded;
+    this.allowsMoves = allowsMoves;
+    worker = topology.getLocalWorker();
+    heldPartitions = store.listHeldPartitions();
+  }
+
+  /** Compares this worker's last step with the median that the new step's directive has. */
+  void startStep() {
+    Directive directive = step.get().directive();
+    directive
+        .getPlan()
+        .getMovesMap()
+        .forEach(
+            (partition, move) -> ownership.mergeEntry(partition, move.getOwner(), move.getEpoch()));
+    if (lastPartitionCount > 0 && directive.getMedianSweepNanos() > 0) {
+      slowdown = lastSweepNanos / directive.getMedianSweepNanos();
+    }
+    lastPartitionCount = 0;
+  }
+
+  double getSlowdown() {
+    return slowdown;
+  }
+
+  boolean isClaimed(int partition) {
+    return ownership.isOwned(partition);
+  }
+
+  /** Adds a bundle's speed, and this worker's claims, to the bundle's {@code totals}. */
+  void reportLoad(Report.Builder totals, double sweepNanos) {
+    if (!allowsMoves) {
+      return;
+    }
+    if (totals.getPartitionCount() > lastPartitionCount) {
+      lastPartitionCount = totals.getPartitionCount();
+      lastSweepNanos = sweepNanos;
+    }
+    totals
+        .addLoadsBuilder()
+        .setWorker(worker)
+        .setPartitionCount(totals.getPartitionCount())
+        .setSweepNanos((float) sweepNanos);
+    for (int partition : heldPartitions) {
+      if (isClaimed(partition)
+          && !isRunningHere(partition)
+          && store.findLoaded(partition) != null) {
+        totals.putClaims(
+            partition,
+            Move.newBuilder().setOwner(worker).setEpoch(ownership.getEpoch(partition)).build());
+      }
+    }
+  }
+
+  private boolean isRunningHere(int partition) {
+    return step.get().roles().getOwner(partition) == worker;
+  }
+
+  private long countClaimedPartitions() {
+    return IntStream.concat(
+            IntStream.of(heldPartitions), IntStream.of(step.get().roles().listPartitions(worker)))
+        .distinct()
+        .filter(this::isClaimed)
+        .count();
+  }
+
+  @Override
+  public long estimateRemainingNanos() {
+    return (long)
+        ((double) countClaimedPartitions()
+            * getNanosPerWork()
+            / topology.getWorker(worker).getThreadCount());
+  }
+
+  @Override
+  public double getNanosPerWork() {
+    return HORIZON_ROUNDS * slowdown * step.get().directive().getMedianSweepNanos();
+  }
+
+  /** A moved partition also needs streams of its own, unless it returns to its home. */
+  @Override
+  public double estimateMovedNanosPerWork() {
+    boolean mayReturn = streamStealableUnits().anyMatch(unit -> ownership.getHome(unit) == worker);
+    return (mayReturn ? 1 : 1.5) * getNanosPerWork();
+  }
+
+  /** Import gives all partitions equal work. */
+  @Override
+  public double getWork(int unit) {
+    return 1;
+  }
+
+  @Override
+  public double getAcceptableWork() {
+    return (double) store.countAcceptablePartitions();
+  }
+
+  @Override
+  public long getMinGainNanos() {
+    return (long) (HORIZON_ROUNDS * step.get().directive().getMedianSweepNanos());
+  }
+
+  /** Partitions leave lagging workers and return to the others. Any worker may run one. */
+  @Override
+  public IntStream streamStealableUnits() {
+    Roles roles = step.get().roles();
+    if (roles.isLagging(worker) && countClaimedPartitions() > 0) {
+      return IntStream.empty();
+    }
+    return IntStream.of(heldPartitions)
+        .filter(partition -> !isClaimed(partition))
+        .filter(partition ->
+            ownership.getHome(partition) == worker
+                || roles.isLagging(ownership.getOwner(partition)))
+        .filter(store::isLocal);
+  }
+
+  /** One partition stays, so that this worker can measure its speed. */
+  @Override
+  public IntStream streamMovableUnits() {
+    return IntStream.of(step.get().roles().listPartitions(worker))
+        .filter(this::isClaimed)
+        .boxed()
+        .sorted(Comparator.comparing(partition -> ownership.getHome(partition) != worker))
+        .skip(1)
+        .mapToInt(partition -> partition);
+  }
+
+  @Override
+  public void releaseUnits(int[] units, Consumer<List<ByteBuffer>> onStates) {
+    onStates.accept(Collections.nCopies(units.length, ByteBuffer.allocate(0)));
+  }
+
+  @Override
+  public void acceptUnits(int previousOwner, int round, int[] units, List<ByteBuffer> states) {
+    for (int partition : units) {
+      store.loadPartition(partition, onLoaded);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.api.graph.VertexIds;
+import io.stagger.api.result.ResultCodec;
+import io.stagger.api.result.ResultPart;
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.worker.runtime.Checkpointer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Stores the frozen values of some partitions as result blocks. */
+final class SnapshotBlocks {
+  /** Lets the threads of a large worker encode, and several holders store, at the same time. */
+  private static final long TARGET_BLOCK_BYTES = 8 << 20;
+
+  private SnapshotBlocks() {}
+
+  /** {@code parts} has the values of {@code partitions}, of which there is at least one. */
+  static void writeBlocks(
+      Checkpointer checkpointer,
+      long sequence,
+      List<Integer> partitions,
+      List<ResultPart> parts,
+      Consumer<List<ManifestEntry>> onDurable) {
+    List<ManifestEntry> entries = new ArrayList<>();
+    for (int from = 0, to = 0; from < parts.size(); from = to) {
+      long byteCount = countBytes(parts.get(to++));
+      while (to < parts.size() && byteCount + countBytes(parts.get(to)) <= TARGET_BLOCK_BYTES) {
+        byteCount += countBytes(parts.get(to++));
+      }
+      List<ResultPart> blockParts = parts.subList(from, to);
+      ManifestEntry.Builder entry =
+          ManifestEntry.newBuilder()
+              .setRole(ResultCodec.ROLE)
+              .addAllPartitions(partitions.subList(from, to));
+      checkpointer.writeBlock(
+          sequence,
+          () -> ResultCodec.encode(blockParts),
+          block -> {
+            entries.add(entry.setBlock(block).build());
+            if (entries.stream().mapToInt(ManifestEntry::getPartitionsCount).sum()
+                == partitions.size()) {
+              onDurable.accept(entries);
+            }
+          });
+    }
+  }
+
+  private static long countBytes(ResultPart part) {
+    return 2 * part.values().content().byteSize()
+        + (((ResultPart.Table) part).ids() instanceof VertexIds.Text text ? text.utf8().length : 0);
+  }
+}

@@ -1,0 +1,166 @@
+package io.stagger.worker.fixedpoint.acceleration;
+
+import com.google.protobuf.ByteString;
+import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.api.graph.GraphPartition;
+import io.stagger.worker.fixedpoint.kernel.ActivePartition;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.OptionalInt;
+
+/**
+ * Finds a partition's slowly converging vertices for a gathered solve. A vertex's <em>activity</em>
+ * is a decaying sum of its changes, its <em>size</em> is what gathering it costs, and its
+ * <em>class</em> is the binary exponent of their ratio.
+ */
+public final class VertexActivity {
+  /** A change circulates in a cycle, so one quiet step does not show that a vertex converged. */
+  private static final float DECAY = 0.25f;
+
+  /** The size of a vertex without its out-edges, each of which adds 1. */
+  private static final int VERTEX_SIZE = 4;
+
+  private static final int CLASS_COUNT = 256;
+
+  private final ActivePartition partition;
+  private final int[] outDegrees;
+  private final float[] activities;
+  private int[] gatheredVertices = new int[0];
+  private double[] gatheredValues = new double[0];
+
+  public VertexActivity(ActivePartition partition) {
+    this.partition = partition;
+    outDegrees = partition.getEdges().outDegrees();
+    activities = new float[outDegrees.length];
+  }
+
+  /** Records a step that began at {@code start}. Returns the activity and size of each class. */
+  public float[] recordStep(double[] start) {
+    double[] values = partition.getValues();
+    float[] classTotals = new float[2 * CLASS_COUNT];
+    for (int vertex = 0; vertex < activities.length; vertex++) {
+      activities[vertex] =
+          DECAY * activities[vertex] + (float) Math.abs(values[vertex] - start[vertex]);
+      int index = 2 * getClassIndex(vertex);
+      classTotals[index] += activities[vertex];
+      classTotals[index + 1] += (float) (outDegrees[vertex] + VERTEX_SIZE);
+    }
+    return classTotals;
+  }
+
+  /**
+   * Returns the least class from which the vertices have at most {@code maxSizeShare} of the size,
+   * unless they have less than {@code minActivityShare} of the activity.
+   */
+  public static OptionalInt chooseMinClass(
+      List<Float> classTotals, double maxSizeShare, double minActivityShare) {
+    double remainingActivity = 0;
+    double remainingSize = 0;
+    for (int index = 0; index < classTotals.size(); index += 2) {
+      remainingActivity += minActivityShare * classTotals.get(index);
+      remainingSize += maxSizeShare * classTotals.get(index + 1);
+    }
+    int minClass = classTotals.size() / 2;
+    while (minClass > 1 && classTotals.get(2 * minClass - 1) <= remainingSize) {
+      minClass--;
+      remainingActivity -= classTotals.get(2 * minClass);
+      remainingSize -= classTotals.get(2 * minClass + 1);
+    }
+    return remainingActivity < 0 ? OptionalInt.of(minClass) : OptionalInt.empty();
+  }
+
+  private int getClassIndex(int vertex) {
+    return Math.getExponent(activities[vertex] / (float) (outDegrees[vertex] + VERTEX_SIZE))
+        + Float.MAX_EXPONENT;
+  }
+
+  /**
+   * Encodes the vertices from {@code minClass} on for {@link GatheredSystem}, with their out-edges.
+   *
+   * @param nextValues one synchronous update of the values
+   */
+  public ByteString gatherSubgraph(FixedPointJob job, int minClass, double[] nextValues) {
+    int[] ordinals = selectVertices(minClass);
+    double[] values = partition.getValues();
+    gatheredValues = new double[gatheredVertices.length];
+    int[] globalIndexes = new int[gatheredVertices.length];
+    float[] residuals = new float[gatheredVertices.length];
+    float[] factors = new float[gatheredVertices.length];
+    for (int index = 0; index < gatheredVertices.length; index++) {
+      int vertex = gatheredVertices[index];
+      gatheredValues[index] = values[vertex];
+      globalIndexes[index] = partition.getFirstVertex() + vertex;
+      residuals[index] = (float) (nextValues[vertex] - values[vertex]);
+      factors[index] = (float) partition.getProgram().map(vertex, 1);
+    }
+    GraphPartition graph = partition.getEdges();
+    int[] edges = selectEdges(graph.sources(), ordinals);
+    int[] sources = new int[edges.length];
+    int[] targets = new int[edges.length];
+    double[] allWeights = job.usesWeights() ? graph.weights() : null;
+    float[] weights = new float[allWeights == null ? 0 : edges.length];
+    for (int index = 0, row = 0; index < edges.length; index++) {
+      row = findRow(graph.rowOffsets(), row, edges[index]);
+      sources[index] = ordinals[graph.sources()[edges[index]]];
+      targets[index] =
+          row < values.length
+              ? graph.firstVertex() + row
+              : graph.remoteTargets()[row - values.length];
+      if (allWeights != null) {
+        weights[index] = (float) allWeights[edges[index]];
+      }
+    }
+    return new Subgraph(globalIndexes, residuals, factors, sources, targets, weights).encode();
+  }
+
+  /** Returns each vertex's index among the gathered ones, or -1. */
+  private int[] selectVertices(int minClass) {
+    IntArrayList selected = new IntArrayList();
+    int[] ordinals = new int[activities.length];
+    for (int vertex = 0; vertex < ordinals.length; vertex++) {
+      ordinals[vertex] = -1;
+      if (getClassIndex(vertex) >= minClass) {
+        ordinals[vertex] = selected.size();
+        selected.add(vertex);
+      }
+    }
+    gatheredVertices = selected.toIntArray();
+    return ordinals;
+  }
+
+  private static int[] selectEdges(int[] sources, int[] ordinals) {
+    IntArrayList selected = new IntArrayList();
+    for (int edge = findEdge(sources, 0, ordinals);
+        edge < sources.length;
+        edge = findEdge(sources, edge + 1, ordinals)) {
+      selected.add(edge);
+    }
+    return selected.toIntArray();
+  }
+
+  private static int findEdge(int[] sources, int from, int[] ordinals) {
+    for (int edge = from; edge < sources.length; edge++) {
+      if (ordinals[sources[edge]] >= 0) {
+        return edge;
+      }
+    }
+    return sources.length;
+  }
+
+  private static int findRow(int[] rowOffsets, int firstRow, int edge) {
+    int row = firstRow;
+    while (rowOffsets[row + 1] <= edge) {
+      row++;
+    }
+    return row;
+  }
+
+  /** Sets the gathered vertices of {@code output} to their solution. */
+  public void applyCorrections(ByteString corrections, double[] output) {
+    ByteBuffer input = corrections.asReadOnlyByteBuffer();
+    for (int index = 0; index < gatheredVertices.length; index++) {
+      output[gatheredVertices[index]] = gatheredValues[index] + input.getFloat();
+    }
+  }
+}

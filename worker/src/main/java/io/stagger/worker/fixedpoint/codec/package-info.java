@@ -1,2 +1,0 @@
-/** The wire encodings of vectors of values. Uses the kernel package. */
-package io.stagger.worker.fixedpoint.codec;

@@ -1,0 +1,179 @@
+package io.stagger.worker.fixedpoint.control;
+
+import io.stagger.api.fixedpoint.Certificate;
+import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.api.fixedpoint.RoundTotals;
+import io.stagger.transport.proto.JobSummary;
+import io.stagger.transport.proto.StageProgress;
+import io.stagger.worker.fixedpoint.acceleration.AndersonHistory;
+import io.stagger.worker.fixedpoint.acceleration.VertexActivity;
+import io.stagger.worker.fixedpoint.proto.Backoff;
+import io.stagger.worker.fixedpoint.proto.Directive;
+import io.stagger.worker.fixedpoint.proto.Progress;
+import io.stagger.worker.fixedpoint.proto.ProgressOrBuilder;
+import io.stagger.worker.fixedpoint.proto.Report;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import java.util.OptionalDouble;
+
+/** Decides from a step's totals what the next step does. All of its state is in the directives. */
+public final class Convergence {
+  private static final String ERROR_BOUND = "errorBound";
+  private static final String EXCHANGES = "crossGroupExchanges";
+  private static final String GATHERED_SOLVES = "gatheredSolves";
+
+  /** A gathered solve takes at most this share of the graph's size. */
+  private static final double MAX_GATHERED_SIZE = 0.01;
+
+  /** It runs when those vertices have at least this share of the activity. */
+  private static final double MIN_GATHERED_ACTIVITY = 0.5;
+
+  /** The least number of exchanges from one gathered solve to the next. */
+  private static final int GATHER_INTERVAL = 4;
+
+  /** A snapshot that misses the tolerance costs more than a surplus step. */
+  private static final double PREDICTION_MARGIN = 1.4;
+
+  private static final int MAX_BACKOFF_EXPONENT = 6;
+
+  private Convergence() {}
+
+  /** Returns the directive of an attempt's first step. {@code checkpoint} may be empty. */
+  public static Directive planFirstStep(JobSummary checkpoint, int roundCount) {
+    long solveCount = (long) checkpoint.getMetricsOrDefault(GATHERED_SOLVES, 0);
+    Progress.Builder progress =
+        Progress.newBuilder()
+            .setRounds(checkpoint.getRounds())
+            .setGlobalRounds(checkpoint.getGlobalRounds())
+            .setGatheredSolves(solveCount)
+            .setExchanges((long) checkpoint.getMetricsOrDefault(EXCHANGES, 0) - solveCount + 1);
+    if (checkpoint.containsMetrics(ERROR_BOUND)) {
+      progress.setErrorBound(checkpoint.getMetricsOrThrow(ERROR_BOUND));
+    }
+    return Directive.newBuilder().setRoundCount(roundCount).setProgress(progress).build();
+  }
+
+  /** Drops the estimate, because a restart may reset partitions to older values. */
+  static Directive.Builder planRestart(Directive current) {
+    Progress progress = current.getProgress();
+    return Directive.newBuilder()
+        .setRoundCount(current.getRoundCount())
+        .setProgress(
+            progress.toBuilder().setExchanges(progress.getExchanges() + 1).clearEstimate());
+  }
+
+  /** Returns the directive that follows {@code current}, without its step, plan and corrections. */
+  static Directive.Builder planNextStep(
+      FixedPointJob job,
+      Directive current,
+      Report totals,
+      OptionalDouble errorBound,
+      boolean isCheckpointDue) {
+    Progress previous = current.getProgress();
+    Directive.Builder next =
+        Directive.newBuilder().setRoundCount(current.getRoundCount()).setProgress(previous);
+    Progress.Builder progress = next.getProgressBuilder();
+    double estimate = computeCertificate(job, totals).errorBound();
+    boolean hasDecreased = previous.hasEstimate() && estimate < previous.getEstimate();
+    double rate = hasDecreased ? estimate / previous.getEstimate() : 1;
+    long exchange = previous.getExchanges() + 1;
+    progress
+        .setRounds(previous.getRounds() + current.getRoundCount())
+        .setExchanges(exchange)
+        .setEstimate(estimate)
+        .setFirstEstimate(Math.max(previous.getFirstEstimate(), estimate))
+        .setRate(previous.hasEstimate() ? Math.sqrt(rate * previous.getRate()) : 1);
+    errorBound.ifPresent(progress::setErrorBound);
+    if (job.acceptsConstantAggregates() && previous.getConstantAggregatesCount() == 0) {
+      progress.addAllConstantAggregates(totals.getAggregatesList());
+    }
+    if (current.getSnapshot() == Directive.Snapshot.FINAL) {
+      recordFailure(progress.getSnapshotBackoffBuilder(), exchange);
+    }
+    if (previous.hasEstimate() && !hasDecreased) {
+      // Plain steps always converge, and get an ever larger share if accelerated ones do not.
+      recordFailure(progress.getAccelerationBackoffBuilder(), exchange);
+    }
+    // The estimate is that of the values with which the current step began.
+    boolean isFinal =
+        job.getFixedRoundCount() > 0
+            ? progress.getRounds() == job.getFixedRoundCount()
+            : PREDICTION_MARGIN * estimate * Math.max(rate, progress.getRate())
+                    <= job.getTolerance()
+                && exchange >= progress.getSnapshotBackoff().getNextExchange();
+    if (isFinal
+        || (isCheckpointDue && job.getFixedRoundCount() == 0 && !isNearEnd(job, progress))) {
+      next.setSnapshot(isFinal ? Directive.Snapshot.FINAL : Directive.Snapshot.CHECKPOINT);
+      progress.setGlobalRounds(progress.getGlobalRounds() + 1);
+    }
+    if (exchange < progress.getAccelerationBackoff().getNextExchange()) {
+      return next.setClearsHistory(true);
+    }
+    next.addAllWeights(AndersonHistory.computeWeights(totals.getGramList()));
+    // A snapshot's residual has other aggregates than the sweeps that a solve must agree with.
+    if (next.getSnapshot() == Directive.Snapshot.NONE
+        && exchange >= previous.getNextGatherExchange()) {
+      VertexActivity.chooseMinClass(
+              totals.getClassTotalsList(), MAX_GATHERED_SIZE, MIN_GATHERED_ACTIVITY)
+          .ifPresent(minClass -> {
+            next.setGatheredClass(minClass);
+            progress
+                .setGatheredSolves(progress.getGatheredSolves() + 1)
+                .setNextGatherExchange(exchange + GATHER_INTERVAL);
+          });
+    }
+    return next;
+  }
+
+  /** Returns whether the step after the next is expected to be the last. */
+  static boolean isNearEnd(FixedPointJob job, ProgressOrBuilder progress) {
+    return progress.getEstimate() * progress.getRate() * progress.getRate() <= job.getTolerance();
+  }
+
+  private static void recordFailure(Backoff.Builder backoff, long exchange) {
+    backoff
+        .setNextExchange(
+            exchange + (1L << Math.min(backoff.getFailureCount(), MAX_BACKOFF_EXPONENT)) - 1)
+        .setFailureCount(backoff.getFailureCount() + 1);
+  }
+
+  static Certificate computeCertificate(FixedPointJob job, Report total) {
+    double[] aggregates = new DoubleArrayList(total.getAggregatesList()).toDoubleArray();
+    return job.reduceGlobal(
+        new RoundTotals(total.getResidual(), aggregates, total.getReductionDepth()));
+  }
+
+  static JobSummary.Builder createSummary(ProgressOrBuilder progress) {
+    JobSummary.Builder summary =
+        JobSummary.newBuilder()
+            .setRounds(progress.getRounds())
+            .setGlobalRounds(progress.getGlobalRounds())
+            .putMetrics(
+                EXCHANGES, (double) (progress.getExchanges() + progress.getGatheredSolves()))
+            .putMetrics(GATHERED_SOLVES, (double) progress.getGatheredSolves());
+    return progress.hasErrorBound()
+        ? summary.putMetrics(ERROR_BOUND, progress.getErrorBound())
+        : summary;
+  }
+
+  public static StageProgress describeProgress(FixedPointJob job, Progress progress) {
+    JobSummary.Builder summary = createSummary(progress);
+    double fraction = 0;
+    if (progress.hasEstimate() && Double.isFinite(progress.getEstimate())) {
+      summary.putMetrics("errorEstimate", progress.getEstimate());
+      // A job with tolerance 0 counts changed vertices, so it ends soon after that count is 1.
+      double goal = job.getTolerance() > 0 ? job.getTolerance() : 1;
+      double first = progress.getFirstEstimate();
+      fraction =
+          progress.getEstimate() <= goal
+              ? 1
+              : Math.log(first / progress.getEstimate()) / Math.log(first / goal);
+    }
+    if (job.getFixedRoundCount() > 0) {
+      fraction = (double) progress.getRounds() / job.getFixedRoundCount();
+    }
+    return StageProgress.newBuilder()
+        .setFraction(fraction > 0 ? Math.min(fraction, 1) : 0)
+        .setSummary(summary)
+        .build();
+  }
+}

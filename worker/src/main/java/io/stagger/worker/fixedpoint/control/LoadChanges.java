@@ -1,0 +1,61 @@
+package io.stagger.worker.fixedpoint.control;
+
+import io.stagger.worker.fixedpoint.proto.Directive;
+import io.stagger.worker.fixedpoint.proto.Load;
+import io.stagger.worker.fixedpoint.proto.Plan;
+import io.stagger.worker.fixedpoint.proto.Report;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+
+/** Puts the lagging workers and the thieves' claims of a step's totals into the next directive. */
+final class LoadChanges {
+  /** A worker lags from this slowdown on, until it is back below the square root of it. */
+  private static final double LAG_SLOWDOWN = 2;
+
+  /** A shorter delay of a round is within the noise of the scheduler, and repays no move. */
+  private static final Duration MIN_DELAY = Duration.ofMillis(10);
+
+  private LoadChanges() {}
+
+  static void applyTotals(Roles roles, Report totals, Directive.Builder next) {
+    if (totals.getLoadsCount() == 0) {
+      return;
+    }
+    // A worker's largest bundle has the most reliable time.
+    Map<Integer, Load> loads = new TreeMap<>();
+    totals
+        .getLoadsList()
+        .forEach(load ->
+            loads.merge(
+                load.getWorker(),
+                load,
+                BinaryOperator.maxBy(Comparator.comparingInt(Load::getPartitionCount))));
+    double medianNanos =
+        loads.values().stream()
+            .mapToDouble(Load::getSweepNanos)
+            .sorted()
+            .toArray()[(loads.size() - 1) / 2];
+    Plan.Builder plan = next.setMedianSweepNanos(medianNanos).getPlanBuilder();
+    Set<Integer> laggingWorkers = new TreeSet<>(plan.getLaggingWorkersList());
+    loads.forEach((worker, load) -> {
+      double delayNanos = (load.getSweepNanos() - medianNanos) * load.getPartitionCount();
+      if (load.getSweepNanos() > LAG_SLOWDOWN * medianNanos && delayNanos > MIN_DELAY.toNanos()) {
+        laggingWorkers.add(worker);
+      } else if (load.getSweepNanos() < Math.sqrt(LAG_SLOWDOWN) * medianNanos) {
+        laggingWorkers.remove(worker);
+      }
+    });
+    plan.clearLaggingWorkers().addAllLaggingWorkers(laggingWorkers);
+    totals
+        .getClaimsMap()
+        .forEach((partition, move) -> {
+          plan.putMoves(partition, move);
+          next.putHandovers(partition, roles.getOwner(partition));
+        });
+  }
+}

@@ -1,0 +1,125 @@
+package io.stagger.worker.fixedpoint.control;
+
+import io.stagger.worker.fixedpoint.exchange.Routes;
+import io.stagger.worker.fixedpoint.proto.Move;
+import io.stagger.worker.fixedpoint.proto.Plan;
+import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.stage.Placement;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The owners, relays, reducers and root that follow from a placement and a plan. */
+public final class Roles {
+  private final Topology topology;
+  private final Routes routes;
+  private final Placement placement;
+  private final BitSet laggingWorkers = new BitSet();
+  private final int[] owners;
+  private final int[] partitionCounts;
+
+  /** For each group, its workers that can take a role. */
+  private final int[][] usableWorkers;
+
+  private final int root;
+  private final int reducedPartitionCount;
+  private final Map<Integer, int[]> partitionsByWorker = new HashMap<>();
+
+  public Roles(Topology topology, Routes routes, Plan plan) {
+    this.topology = topology;
+    this.routes = routes;
+    placement = topology.getPlacement();
+    plan.getLaggingWorkersList().forEach(laggingWorkers::set);
+    owners = new int[placement.getPartitionCount()];
+    Arrays.setAll(owners, placement::getOwner);
+    for (Map.Entry<Integer, Move> move : plan.getMovesMap().entrySet()) {
+      if (placement.isLive(move.getValue().getOwner())) {
+        owners[move.getKey()] = move.getValue().getOwner();
+      }
+    }
+    partitionCounts = new int[topology.getWorkerCount()];
+    for (int owner : owners) {
+      partitionCounts[owner]++;
+    }
+    usableWorkers = new int[topology.getGroupCount()][];
+    Arrays.setAll(
+        usableWorkers,
+        group -> IntStream.of(topology.listGroupWorkers(group)).filter(this::isUsable).toArray());
+    root =
+        IntStream.range(0, partitionCounts.length)
+            .filter(this::isUsable)
+            .findFirst()
+            .orElse(owners[0]);
+    reducedPartitionCount =
+        IntStream.range(0, partitionCounts.length)
+            .filter(worker -> getReducer(worker) == topology.getLocalWorker())
+            .map(worker -> partitionCounts[worker])
+            .sum();
+  }
+
+  private boolean isUsable(int worker) {
+    return placement.isLive(worker) && !isLagging(worker);
+  }
+
+  public boolean isLagging(int worker) {
+    return laggingWorkers.get(worker);
+  }
+
+  public int getRoot() {
+    return root;
+  }
+
+  /** Returns the worker that runs a partition or a relay. */
+  public int getOwner(int node) {
+    if (!routes.isRelay(node)) {
+      return owners[node];
+    }
+    int origin = routes.getOrigin(node);
+    return isUsable(origin) ? origin : chooseWorker(topology.getGroup(origin), node);
+  }
+
+  /** Returns the worker that sums the reports of the group of {@code worker}. */
+  int getReducer(int worker) {
+    return chooseWorker(topology.getGroup(worker), 0);
+  }
+
+  private int chooseWorker(int group, int ordinal) {
+    int[] candidates = usableWorkers[group];
+    return candidates.length == 0 ? root : candidates[ordinal % candidates.length];
+  }
+
+  /** Returns the worker from which {@code worker} gets directives. The root is its own parent. */
+  int getParent(int worker) {
+    return getReducer(worker) == worker ? root : getReducer(worker);
+  }
+
+  int[] listChildren(int worker) {
+    return getReducer(worker) != worker
+        ? new int[0]
+        : IntStream.range(0, partitionCounts.length)
+            .filter(
+                child -> child != worker && placement.isLive(child) && getParent(child) == worker)
+            .toArray();
+  }
+
+  /** Returns whether a step can wait for {@code worker}. */
+  boolean isNeeded(int worker) {
+    return isUsable(worker) || partitionCounts[worker] > 0;
+  }
+
+  /** Returns the number of partitions whose owners report to this worker. */
+  int countReducedPartitions() {
+    return reducedPartitionCount;
+  }
+
+  public int[] listPartitions(int worker) {
+    return partitionsByWorker.computeIfAbsent(
+        worker,
+        _ ->
+            IntStream.range(0, owners.length)
+                .filter(partition -> owners[partition] == worker)
+                .toArray());
+  }
+}

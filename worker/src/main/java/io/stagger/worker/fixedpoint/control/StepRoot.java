@@ -1,0 +1,168 @@
+package io.stagger.worker.fixedpoint.control;
+
+import com.google.protobuf.ByteString;
+import io.stagger.api.StaggerException;
+import io.stagger.api.fixedpoint.Certificate;
+import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.transport.proto.JobSummary;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.worker.fixedpoint.acceleration.GatheredSystem;
+import io.stagger.worker.fixedpoint.proto.Directive;
+import io.stagger.worker.fixedpoint.proto.Report;
+import io.stagger.worker.runtime.Checkpointer;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.stage.StageControl;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The root's part of one step: it solves, certifies, commits, and issues the next directive. */
+public final class StepRoot {
+  private static final Logger LOG = LoggerFactory.getLogger(StepRoot.class);
+
+  private final FixedPointJob job;
+  private final Step step;
+  private final ControlTree tree;
+  private final TaskExecutor executor;
+  private final Checkpointer checkpointer;
+  private final StageControl control;
+  private final BooleanSupplier isCheckpointDue;
+  private final Map<Report.Kind, Report> totals = new EnumMap<>(Report.Kind.class);
+  private @Nullable Map<Integer, ByteString> corrections;
+  private @Nullable Certificate certificate;
+  private boolean hasCommitOutcome;
+
+  public StepRoot(
+      FixedPointJob job,
+      ControlTree tree,
+      TaskExecutor executor,
+      Checkpointer checkpointer,
+      StageControl control,
+      BooleanSupplier isCheckpointDue) {
+    this.job = job;
+    this.tree = tree;
+    this.executor = executor;
+    this.checkpointer = checkpointer;
+    this.control = control;
+    this.isCheckpointDue = isCheckpointDue;
+    step = tree.getStep();
+    corrections = step.directive().hasGatheredClass() ? null : Map.of();
+  }
+
+  public boolean hasCommitOutcome() {
+    return hasCommitOutcome;
+  }
+
+  public void onTotal(Report total) {
+    totals.put(total.getKind(), total);
+    switch (total.getKind()) {
+      case TOTALS -> issueIfComplete();
+      case BLOCKS -> commitIfComplete();
+      case CERTIFICATE -> {
+        certificate = checkCertificate(Convergence.computeCertificate(job, total));
+        commitIfComplete();
+        issueIfComplete();
+      }
+      case GATHER ->
+          executor.submitTask(
+              TaskExecutor.Priority.NORMAL,
+              "solve",
+              () -> GatheredSystem.solveSubgraphs(total.getSubgraphsMap()),
+              solution -> {
+                corrections = solution;
+                issueIfComplete();
+              });
+      case UNRECOGNIZED ->
+          throw new IllegalStateException("unknown report kind " + total.getKindValue());
+    }
+  }
+
+  private static Certificate checkCertificate(Certificate certificate) {
+    if (Double.isNaN(certificate.errorBound()) || !Double.isFinite(certificate.resultScale())) {
+      throw StaggerException.invalidInput(
+          "reduceGlobal returned errorBound %s and resultScale %s, expected numbers"
+              .formatted(certificate.errorBound(), certificate.resultScale()));
+    }
+    return certificate;
+  }
+
+  private boolean hasConverged() {
+    return certificate != null
+        && (job.getFixedRoundCount() > 0 || certificate.errorBound() <= job.getTolerance());
+  }
+
+  private boolean isCurrent() {
+    return tree.getStep().getId() == step.getId();
+  }
+
+  private void commitIfComplete() {
+    Report blocks = totals.get(Report.Kind.BLOCKS);
+    Report residuals = totals.get(Report.Kind.CERTIFICATE);
+    if (blocks == null || residuals == null || certificate == null) {
+      return;
+    }
+    JobSummary.Builder summary =
+        Convergence.createSummary(
+                step.directive().getProgress().toBuilder().setErrorBound(certificate.errorBound()))
+            .putMetrics("exchangeBytes", (double) residuals.getExchangeBytes())
+            .putMetrics("certificateBytes", (double) residuals.getCertificateBytes());
+    Manifest manifest =
+        Manifest.newBuilder()
+            .setSequence(step.getId())
+            .setPartitionCount(blocks.getPartitionCount())
+            .addAllEntries(blocks.getEntriesList())
+            .setResultScale(certificate.resultScale())
+            .setSummary(summary)
+            .build();
+    checkpointer.commitRound(
+        manifest,
+        hasConverged(),
+        isCommitted -> {
+          hasCommitOutcome = true;
+          if (isCommitted || !hasConverged() || !isCurrent()) {
+            return;
+          }
+          if (job.getFixedRoundCount() > 0) {
+            control.restartStage("the result of a fixed round count lost a holder");
+          } else {
+            tree.issueRestart(step.directive().getPlan());
+          }
+        });
+  }
+
+  private void issueIfComplete() {
+    Report total = totals.get(Report.Kind.TOTALS);
+    if (total == null
+        || corrections == null
+        || (step.hasSnapshot() && certificate == null)
+        || hasConverged()
+        || !isCurrent()) {
+      return;
+    }
+    OptionalDouble errorBound =
+        certificate == null ? OptionalDouble.empty() : OptionalDouble.of(certificate.errorBound());
+    Directive.Builder next =
+        Convergence.planNextStep(
+            job, step.directive(), total, errorBound, isCheckpointDue.getAsBoolean());
+    next.setPlan(step.directive().getPlan()).putAllCorrections(corrections);
+    if (!Convergence.isNearEnd(job, next.getProgress())) {
+      LoadChanges.applyTotals(step.roles(), total, next);
+    }
+    if (!corrections.isEmpty() || next.getHandoversCount() > 0) {
+      next.setClearsHistory(true);
+    }
+    LOG.info(
+        "exchange {}: estimate {}, bound {}, {} correction bytes, {} moves, lagging workers {}",
+        step.directive().getProgress().getExchanges(),
+        next.getProgress().getEstimate(),
+        errorBound,
+        corrections.values().stream().mapToLong(ByteString::size).sum(),
+        next.getHandoversCount(),
+        next.getPlan().getLaggingWorkersList());
+    tree.issueDirective(next);
+  }
+}
