@@ -35,7 +35,9 @@ final class BundleStep {
     void onSnapshot(List<OwnedPartition> partitions, List<ResultPart> parts, Runnable onDurable);
   }
 
-  private static final int SWEEPS_PER_ROUND = 2;
+  /** Later rounds get only the group's changes, for which one sweep suffices. */
+  private static final int SWEEPS_AFTER_EXCHANGE = 2;
+
   private static final ThreadLocal<double[]> INBOUND = ThreadLocal.withInitial(() -> new double[0]);
 
   private final FixedPointJob job;
@@ -259,7 +261,7 @@ final class BundleStep {
         },
         nanos -> {
           sweepNanos += nanos;
-          if (sweep + 1 < SWEEPS_PER_ROUND) {
+          if (round == 0 && sweep + 1 < SWEEPS_AFTER_EXCHANGE) {
             runSweep(sweep + 1);
           } else if (++round < step.directive().getRoundCount()) {
             publishRound(Versions.newBuilder());

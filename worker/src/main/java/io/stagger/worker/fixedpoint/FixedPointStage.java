@@ -37,10 +37,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker of a fixed-point job. It creates the state machines and connects them. */
 public final class FixedPointStage extends RuntimeStage implements ControlTree.Listener {
-  /** A third round saved no time; see journal/fixed-point-groups.md. */
+  /** A third round saved no exchange; see journal/fixed-point-groups.md. */
   private static final int DEFAULT_GROUP_ROUNDS = 2;
 
-  private static final int DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 5000;
+  private static final int DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 15_000;
 
   private final FixedPointJob job;
   private final OwnershipTable ownership;
@@ -114,7 +114,13 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
     transfers = new ValueTransfers(messenger.getChannel(Envelope.Channel.SNAPSHOT));
     workload =
         new PartitionWorkload(
-            topology, ownership, store, tree::getStep, this::continueStep, allowsMoves);
+            context.getEventLoop(),
+            topology,
+            ownership,
+            store,
+            tree::getStep,
+            this::continueStep,
+            allowsMoves);
     stealer =
         new WorkStealer(context.getEventLoop(), topology, messenger, detector, ownership, workload);
     recovery = new Recovery(topology, detector, ownership, tree, store::listHolders, allowsMoves);

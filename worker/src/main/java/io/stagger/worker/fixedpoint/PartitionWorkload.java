@@ -1,5 +1,6 @@
 package io.stagger.worker.fixedpoint;
 
+import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.fixedpoint.control.Roles;
 import io.stagger.worker.fixedpoint.control.Step;
 import io.stagger.worker.fixedpoint.proto.Directive;
@@ -21,9 +22,14 @@ import java.util.stream.IntStream;
  * thief loads it. The thief then claims it in a report, and it moves with the next directive.
  */
 final class PartitionWorkload implements Workload {
+  /** Healthy machines differ by up to this factor, so only the time beyond it is a delay. */
+  private static final double LAG_SLOWDOWN = 2;
+
   /** The stealer's round is so many rounds long that the age of a load report does not matter. */
   private static final int HORIZON_ROUNDS = 1000;
 
+  private final EventLoop loop;
+  private final long startNanos;
   private final Topology topology;
   private final OwnershipTable ownership;
   private final PartitionStore store;
@@ -39,13 +45,22 @@ final class PartitionWorkload implements Workload {
   private double lastSweepNanos;
   private int lastPartitionCount;
 
+  /** What this worker has added to the steps since it became slow. */
+  private double delayNanos;
+
+  /** The first step's time without its sweeps. A move repeats that set-up in whole groups. */
+  private double setupNanos;
+
   PartitionWorkload(
+      EventLoop loop,
       Topology topology,
       OwnershipTable ownership,
       PartitionStore store,
       Supplier<Step> step,
       Runnable onLoaded,
       boolean allowsMoves) {
+    this.loop = loop;
+    startNanos = loop.nanoTime();
     this.topology = topology;
     this.ownership = ownership;
     this.store = store;
@@ -66,6 +81,10 @@ final class PartitionWorkload implements Workload {
             (partition, move) -> ownership.mergeEntry(partition, move.getOwner(), move.getEpoch()));
     if (lastPartitionCount > 0 && directive.getMedianSweepNanos() > 0) {
       slowdown = lastSweepNanos / directive.getMedianSweepNanos();
+      delayNanos =
+          slowdown > LAG_SLOWDOWN
+              ? delayNanos + computeDelayNanos(lastSweepNanos, lastPartitionCount)
+              : 0;
     }
     lastPartitionCount = 0;
   }
@@ -87,8 +106,14 @@ final class PartitionWorkload implements Workload {
       lastPartitionCount = totals.getPartitionCount();
       lastSweepNanos = sweepNanos;
     }
+    if (setupNanos == 0) {
+      setupNanos =
+          (double) (loop.nanoTime() - startNanos)
+              - computeStepNanos(sweepNanos, totals.getPartitionCount());
+    }
     totals
         .addLoadsBuilder()
+        .setIsLagging(isLagging(sweepNanos, totals.getPartitionCount()))
         .setWorker(worker)
         .setPartitionCount(totals.getPartitionCount())
         .setSweepNanos((float) sweepNanos);
@@ -101,6 +126,27 @@ final class PartitionWorkload implements Workload {
             Move.newBuilder().setOwner(worker).setEpoch(ownership.getEpoch(partition)).build());
       }
     }
+  }
+
+  /** A lag begins once the delay has cost as much as a move, and ends at nearly normal speed. */
+  private boolean isLagging(double sweepNanos, int partitionCount) {
+    double medianNanos = step.get().directive().getMedianSweepNanos();
+    return step.get().roles().isLagging(worker)
+        ? sweepNanos > Math.sqrt(LAG_SLOWDOWN) * medianNanos
+        : medianNanos > 0
+            && delayNanos + computeDelayNanos(sweepNanos, partitionCount) > Math.max(0, setupNanos);
+  }
+
+  private double computeDelayNanos(double sweepNanos, int partitionCount) {
+    return computeStepNanos(
+        sweepNanos - LAG_SLOWDOWN * step.get().directive().getMedianSweepNanos(), partitionCount);
+  }
+
+  private double computeStepNanos(double sweepNanos, int partitionCount) {
+    return sweepNanos
+        * partitionCount
+        * step.get().directive().getRoundCount()
+        / topology.getWorker(worker).getThreadCount();
   }
 
   private boolean isRunningHere(int partition) {

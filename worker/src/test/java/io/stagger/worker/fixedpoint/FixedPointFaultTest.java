@@ -137,6 +137,7 @@ class FixedPointFaultTest {
   @Test
   void restartsFromCheckpointWithFewerWorkers() {
     FixedPointFixture fixture = createFixture(7, "1");
+    fixture.spec.putTuning("checkpoint-interval-millis", "1000");
     fixture.startAttempt();
     fixture.harness.runUntil(() -> !fixture.harness.listCommits().isEmpty());
     Manifest checkpoint = fixture.harness.listCommits().getFirst().manifest();

@@ -16,7 +16,7 @@ import java.util.TreeMap;
  */
 public final class GatheredSystem {
   /** The share of its residual that a tree may leave. The other vertices' errors exceed it. */
-  private static final double RESIDUAL_SHARE = 2e-3;
+  private static final double RESIDUAL_SHARE = 1e-2;
 
   private static final int MAX_PASS_COUNT = 200;
 

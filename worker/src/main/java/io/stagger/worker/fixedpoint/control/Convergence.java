@@ -111,6 +111,7 @@ public final class Convergence {
     next.addAllWeights(AndersonHistory.computeWeights(totals.getGramList()));
     // A snapshot's residual has other aggregates than the sweeps that a solve must agree with.
     if (next.getSnapshot() == Directive.Snapshot.NONE
+        && !isNearEnd(job, progress)
         && exchange >= previous.getNextGatherExchange()) {
       VertexActivity.chooseMinClass(
               totals.getClassTotalsList(), MAX_GATHERED_SIZE, MIN_GATHERED_ACTIVITY)

@@ -4,7 +4,6 @@ import io.stagger.worker.fixedpoint.proto.Directive;
 import io.stagger.worker.fixedpoint.proto.Load;
 import io.stagger.worker.fixedpoint.proto.Plan;
 import io.stagger.worker.fixedpoint.proto.Report;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
@@ -14,12 +13,6 @@ import java.util.function.BinaryOperator;
 
 /** Puts the lagging workers and the thieves' claims of a step's totals into the next directive. */
 final class LoadChanges {
-  /** A worker lags from this slowdown on, until it is back below the square root of it. */
-  private static final double LAG_SLOWDOWN = 2;
-
-  /** A shorter delay of a round is within the noise of the scheduler, and repays no move. */
-  private static final Duration MIN_DELAY = Duration.ofMillis(10);
-
   private LoadChanges() {}
 
   static void applyTotals(Roles roles, Report totals, Directive.Builder next) {
@@ -42,14 +35,10 @@ final class LoadChanges {
             .toArray()[(loads.size() - 1) / 2];
     Plan.Builder plan = next.setMedianSweepNanos(medianNanos).getPlanBuilder();
     Set<Integer> laggingWorkers = new TreeSet<>(plan.getLaggingWorkersList());
-    loads.forEach((worker, load) -> {
-      double delayNanos = (load.getSweepNanos() - medianNanos) * load.getPartitionCount();
-      if (load.getSweepNanos() > LAG_SLOWDOWN * medianNanos && delayNanos > MIN_DELAY.toNanos()) {
-        laggingWorkers.add(worker);
-      } else if (load.getSweepNanos() < Math.sqrt(LAG_SLOWDOWN) * medianNanos) {
-        laggingWorkers.remove(worker);
-      }
-    });
+    laggingWorkers.removeAll(loads.keySet());
+    loads.values().stream()
+        .filter(Load::getIsLagging)
+        .forEach(load -> laggingWorkers.add(load.getWorker()));
     plan.clearLaggingWorkers().addAllLaggingWorkers(laggingWorkers);
     totals
         .getClaimsMap()

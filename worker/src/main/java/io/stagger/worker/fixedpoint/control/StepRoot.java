@@ -155,7 +155,7 @@ public final class StepRoot {
     if (!corrections.isEmpty() || next.getHandoversCount() > 0) {
       next.setClearsHistory(true);
     }
-    LOG.info(
+    LOG.debug(
         "exchange {}: estimate {}, bound {}, {} correction bytes, {} moves, lagging workers {}",
         step.directive().getProgress().getExchanges(),
         next.getProgress().getEstimate(),
