@@ -8,6 +8,7 @@ import io.stagger.algorithms.kmeans.search.SearchContext;
 import io.stagger.api.exact.ExactSumFormat;
 import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
+import java.util.function.LongFunction;
 
 /** What all mappers and models of one job share on one worker. Thread-safe. */
 final class JobContext {
@@ -40,11 +41,14 @@ final class JobContext {
   private final CacheBudget budget;
 
   JobContext(
-      KMeansSettings settings, PointDataset dataset, Multiplier multiplier, CacheBudget budget) {
+      KMeansSettings settings,
+      PointDataset dataset,
+      Multiplier multiplier,
+      LongFunction<CacheBudget> budgetFactory) {
     this.settings = settings;
     this.dataset = dataset;
     this.multiplier = multiplier;
-    this.budget = budget;
+
     ExponentRange pointRange =
         settings.metric() == Metric.COSINE ? computeUnitRange(dataset) : dataset.exponentRange();
     ExponentRange range = pointRange;
@@ -57,9 +61,13 @@ final class JobContext {
     }
     scale = Math.scalb(1f, Math.min(Float.MAX_EXPONENT, SCALED_MAX_EXPONENT - range.maxExponent()));
     estimator = new DistanceEstimator(dataset.dimensionCount(), scale);
+    clusterFormat = new ExactSumFormat(dataset.dimensionCount(), pointRange, dataset.pointCount());
+    budget =
+        budgetFactory.apply(
+            MemoryEstimate.computeModelBytes(
+                settings.clusterCount(), dataset.dimensionCount(), clusterFormat));
     search = createSearchContext(settings.clusterCount());
     seedingSearch = createSearchContext(settings.clusterCount());
-    clusterFormat = new ExactSumFormat(dataset.dimensionCount(), pointRange, dataset.pointCount());
     inertiaFormat =
         new ExactSumFormat(
             1,

@@ -30,6 +30,6 @@ public final class KMeans implements ExactRoundAlgorithm {
         KMeansSettings.parse(parameters, dataset),
         dataset,
         Multiplier.createFastest(dataset.dimensionCount()),
-        CacheBudget.createForJob());
+        CacheBudget::createForJob);
   }
 }

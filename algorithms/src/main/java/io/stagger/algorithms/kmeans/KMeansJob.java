@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 
 /** The sequence of rounds of one job: seeding, Lloyd's updates, and the final labelling. */
 final class KMeansJob implements ExactRoundJob<KMeansModel> {
@@ -30,16 +31,20 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
   private final int clusterCount;
   private final int dimensionCount;
 
+  /** {@code budgetFactory} takes the bytes of model memory. */
   KMeansJob(
-      KMeansSettings settings, PointDataset dataset, Multiplier multiplier, CacheBudget budget) {
-    context = new JobContext(settings, dataset, multiplier, budget);
+      KMeansSettings settings,
+      PointDataset dataset,
+      Multiplier multiplier,
+      LongFunction<CacheBudget> budgetFactory) {
+    context = new JobContext(settings, dataset, multiplier, budgetFactory);
     clusterCount = settings.clusterCount();
     dimensionCount = dataset.dimensionCount();
   }
 
   @Override
   public long estimateModelMemoryBytes() {
-    return MemoryEstimate.computeModelBytes(context);
+    return MemoryEstimate.computeModelBytes(clusterCount, dimensionCount, context.clusterFormat);
   }
 
   @Override

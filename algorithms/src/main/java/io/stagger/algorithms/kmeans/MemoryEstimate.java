@@ -5,6 +5,7 @@ import static io.stagger.api.exact.ExactRoundJob.MAX_TABLE_COUNT;
 
 import io.stagger.algorithms.kmeans.kernel.Panel;
 import io.stagger.algorithms.kmeans.search.SearchContext;
+import io.stagger.api.exact.ExactSumFormat;
 
 /** Upper bounds on the heap that a job needs on one worker. See journal/model-memory.md. */
 final class MemoryEstimate {
@@ -27,13 +28,12 @@ final class MemoryEstimate {
 
   private MemoryEstimate() {}
 
-  static long computeModelBytes(JobContext context) {
+  static long computeModelBytes(int clusterCount, int dimensionCount, ExactSumFormat sumFormat) {
     long bytesPerValue =
         (MAX_MODEL_COUNT + OTHER_COPY_COUNT) * Float.BYTES
             + SearchContext.MAX_INDEX_COUNT * INDEX_BYTES_PER_VALUE;
-    long sumBytes = (long) MAX_TABLE_COUNT * context.clusterFormat.getRowLength() * Long.BYTES;
-    return context.settings.clusterCount()
-        * (bytesPerValue * context.dataset.dimensionCount() + sumBytes + BYTES_PER_CLUSTER);
+    long sumBytes = (long) MAX_TABLE_COUNT * sumFormat.getRowLength() * Long.BYTES;
+    return clusterCount * (bytesPerValue * dimensionCount + sumBytes + BYTES_PER_CLUSTER);
   }
 
   /** Counts five copies of a panel, and the digits and a panel of scores of each centroid. */

@@ -115,6 +115,6 @@ class PartitionSearchTest {
             centroidCount,
             new DistanceEstimator(length, 1),
             usesFloat ? Multiplier.createFloat(length) : Multiplier.createFastest(length),
-            new CacheBudget(maxBytes)));
+            new CacheBudget(maxBytes, 0)));
   }
 }

@@ -40,20 +40,22 @@ final class RandomizedRunner {
                 settings,
                 fixture.getDataset(),
                 Multiplier.createFastest(dimensionCount),
-                createBudget()),
+                _ -> createBudget()),
             new KMeansJob(
                 settings,
                 fixture.getDataset(),
                 Multiplier.createFloat(dimensionCount),
-                createBudget()));
+                _ -> createBudget()));
     mappers = new ArrayList<>(partitions.stream().map(jobs.getFirst()::createMapper).toList());
     owners = new int[partitions.size()];
     models = jobs.stream().map(KMeansJob::createInitialModel).toList();
   }
 
-  /** A small budget admits only some of the caches. */
+  /** Admits everything, or panels without remainders, or only some of the caches. */
   private CacheBudget createBudget() {
-    return new CacheBudget(random.nextInt(3) == 0 ? random.nextInt(100_000) : Long.MAX_VALUE);
+    long freeBytes = random.nextInt(3) == 0 ? random.nextInt(100_000) : 1L << 30;
+    long pointBytes = random.nextInt(3) == 0 ? 1L << 40 : 0;
+    return new CacheBudget(freeBytes + pointBytes, pointBytes);
   }
 
   List<ResultPart> runToCompletion() {

@@ -43,7 +43,7 @@ public final class EncodedCentroids {
     norms = new float[factors.length];
     residuals = new float[factors.length];
     squaredNorms = new float[factors.length];
-    Panel panel = new Panel(multiplier);
+    Panel panel = new Panel(multiplier, multiplier.isCoarse());
     for (int first = 0; first < count; first += WIDTH) {
       for (int column = 0; column < WIDTH; column++) {
         encoder.setColumn(

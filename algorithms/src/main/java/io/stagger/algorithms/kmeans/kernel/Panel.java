@@ -22,23 +22,16 @@ public final class Panel {
   float maxNorm;
   float maxResidual;
 
-  /** The encoded difference between the vectors and this panel, if the encoding is coarse. */
+  /** The encoded difference between the vectors and this panel. Only coarse encodings have one. */
   final @Nullable Panel remainder;
 
-  public Panel(Multiplier multiplier) {
-    this(multiplier, multiplier.isCoarse() ? new Panel(multiplier, null) : null);
-  }
-
-  private Panel(Multiplier multiplier, @Nullable Panel remainder) {
+  public Panel(Multiplier multiplier, boolean hasRemainder) {
     words = new int[multiplier.getWordCount() * WIDTH];
-    this.remainder = remainder;
+    remainder = hasRemainder ? new Panel(multiplier, false) : null;
   }
 
-  public static long estimateBytes(Multiplier multiplier) {
-    return (multiplier.getWordCount() + 5L)
-        * Integer.BYTES
-        * WIDTH
-        * (multiplier.isCoarse() ? 2 : 1);
+  public static long estimateBytes(Multiplier multiplier, boolean hasRemainder) {
+    return (multiplier.getWordCount() + 5L) * Integer.BYTES * WIDTH * (hasRemainder ? 2 : 1);
   }
 
   public float getMaxNorm() {

@@ -144,15 +144,18 @@ final class VectorInt8Multiplier implements Multiplier {
       int fromIndex,
       int rowCount,
       long targetAddress) {
-    for (long offset = 0; offset < rowBytes; offset += 2L * VECTOR_BYTES) {
-      long target = targetAddress + offset;
-      for (int index = fromIndex; index < fromIndex + rowCount; index++, target += rowBytes) {
-        long source = (sourceAddress + offset + selected[index] * rowBytes) & ADDRESS_MASK;
+    long target = targetAddress;
+    for (int index = fromIndex; index < fromIndex + rowCount; index++) {
+      long distance = sourceAddress + selected[index] * rowBytes - target;
+      long endAddress = target + rowBytes;
+      do {
+        long source = (target + distance) & ADDRESS_MASK;
         IntVector.fromMemorySegment(INTS, MEMORY, source, ORDER)
             .intoMemorySegment(MEMORY, target & ADDRESS_MASK, ORDER);
         IntVector.fromMemorySegment(INTS, MEMORY, source + VECTOR_BYTES, ORDER)
             .intoMemorySegment(MEMORY, (target & ADDRESS_MASK) + VECTOR_BYTES, ORDER);
-      }
+        target += 2L * VECTOR_BYTES;
+      } while (target != endAddress);
     }
   }
 }

@@ -24,28 +24,36 @@ public final class CacheBudget {
   private static final AtomicLong PROCESS_BYTES = new AtomicLong();
 
   private final AtomicLong usedBytes;
-  private final LongSupplier maxBytes;
+  private final long maxBytes;
+  private final LongSupplier nativeBytes;
   private final AtomicBoolean mayCollectGarbage;
 
-  public CacheBudget(long maxBytes) {
-    this(new AtomicLong(), () -> maxBytes, false);
+  /** Creates a budget of {@code maxBytes}, of which points take {@code pointBytes}. */
+  public CacheBudget(long maxBytes, long pointBytes) {
+    this(new AtomicLong(), maxBytes, () -> pointBytes, false);
   }
 
-  private CacheBudget(AtomicLong usedBytes, LongSupplier maxBytes, boolean mayCollectGarbage) {
+  private CacheBudget(
+      AtomicLong usedBytes, long maxBytes, LongSupplier nativeBytes, boolean mayCollectGarbage) {
     this.usedBytes = usedBytes;
     this.maxBytes = maxBytes;
+    this.nativeBytes = nativeBytes;
     this.mayCollectGarbage = new AtomicBoolean(mayCollectGarbage);
   }
 
   /**
    * Returns a job's view of the budget of this process. A worker's heap limit is all of its memory,
-   * so caches and native memory, which holds the points, together get three quarters of it.
+   * so caches, {@code modelBytes} and native memory, which holds the points, share it with some
+   * room for garbage.
    */
-  public static CacheBudget createForJob() {
-    return new CacheBudget(
-        PROCESS_BYTES,
-        () -> Runtime.getRuntime().maxMemory() / 4 * 3 - NATIVE_MEMORY.getMemoryUsed(),
-        true);
+  public static CacheBudget createForJob(long modelBytes) {
+    long maxBytes = Runtime.getRuntime().maxMemory() / 5 * 4 - modelBytes;
+    return new CacheBudget(PROCESS_BYTES, maxBytes, NATIVE_MEMORY::getMemoryUsed, true);
+  }
+
+  /** Returns whether caches may be as large as the points. */
+  boolean isAmple() {
+    return nativeBytes.getAsLong() <= maxBytes / 2;
   }
 
   /**
@@ -53,7 +61,7 @@ public final class CacheBudget {
    * is empty if the budget is exhausted.
    */
   <T> SoftReference<T> admitCache(T cache, long byteCount) {
-    if (usedBytes.addAndGet(byteCount) <= maxBytes.getAsLong()) {
+    if (usedBytes.addAndGet(byteCount) <= maxBytes - nativeBytes.getAsLong()) {
       CLEANER.register(cache, () -> usedBytes.addAndGet(-byteCount));
       return new SoftReference<>(cache);
     }

@@ -115,6 +115,7 @@ public final class PartitionSearch {
     private final SearchScratch scratch;
     private final EncodedCentroids encoding;
     private final int centroidCount;
+    private final boolean encodesRemainders;
 
     // Without a cache, all panels share the one element of these arrays.
     private @Nullable Panel[] panels = new Panel[1];
@@ -128,6 +129,7 @@ public final class PartitionSearch {
     Pass(CentroidIndex index, SearchScratch scratch) {
       this.index = index;
       this.scratch = scratch;
+      encodesRemainders = multiplier.isCoarse() && context.budget.isAmple();
       centroidCount = index.centroids.getCount();
       encoding = index.getEncoding(multiplier, scratch.encoder());
     }
@@ -182,7 +184,7 @@ public final class PartitionSearch {
       Panel[] cached = cachedPanels.get();
       hasPanels = cached != null;
       if (cached == null) {
-        long byteCount = panelCount * Panel.estimateBytes(multiplier);
+        long byteCount = panelCount * Panel.estimateBytes(multiplier, encodesRemainders);
         cachedPanels = context.budget.admitCache(new Panel[panelCount], byteCount);
         cached = cachedPanels.get();
       }
@@ -227,7 +229,7 @@ public final class PartitionSearch {
     private Panel loadPanel(int panelIndex) {
       Panel panel = panels[panelIndex % panels.length];
       if (panel == null) {
-        panel = new Panel(multiplier);
+        panel = new Panel(multiplier, encodesRemainders);
         panels[panelIndex % panels.length] = panel;
       }
       if (!hasPanels) {

@@ -33,7 +33,7 @@ class ScoreBatchTest {
     }
 
     for (Multiplier multiplier : multipliers) {
-      Panel panel = new Panel(multiplier);
+      Panel panel = new Panel(multiplier, false);
       ScoreBatch batch = screenAllPairs(points, centroids, multiplier, panel);
       for (int column = 0; column < WIDTH; column++) {
         double minScore = Double.POSITIVE_INFINITY;
