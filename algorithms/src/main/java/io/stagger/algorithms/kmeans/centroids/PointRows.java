@@ -15,6 +15,10 @@ import java.nio.FloatBuffer;
  */
 public final class PointRows {
   private static final int CACHE_LINE_BYTES = 64;
+
+  /** Mapped rows that are nearer to each other are faster to read in sequence. */
+  private static final int MIN_SPARSE_ROW_DISTANCE = 12;
+
   private static final int MAX_VIEW_BYTES = 1 << 30;
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
@@ -70,6 +74,15 @@ public final class PointRows {
    */
   public void prefetchRows(int[] rows, int count) {
     int rowBytes = storedBytes.capacity() / partition.rowCount();
+    MemorySegment values = partition.getStoredValues();
+    if (values.isMapped()
+        && count > 0
+        && rows[count - 1] - rows[0] >= (count - 1) * MIN_SPARSE_ROW_DISTANCE) {
+      // A page fault would also read megabytes around each row.
+      for (int index = 0; index < count; index++) {
+        values.asSlice((long) rows[index] * rowBytes, rowBytes).load();
+      }
+    }
     int sum = 0;
     for (int offset = 0; offset < rowBytes; offset += CACHE_LINE_BYTES) {
       for (int index = 0; index < count; index++) {
