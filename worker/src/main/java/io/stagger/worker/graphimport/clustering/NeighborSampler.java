@@ -13,6 +13,7 @@ import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -46,9 +47,6 @@ final class NeighborSampler {
   private final IndexedGraph graph;
   private final IdDirectory directory;
 
-  /** A slow thread samples only its share of its edges, so that the others need not wait. */
-  private final List<RowChunk> chunks;
-
   private final ShuffleThread thread;
   private final byte[] sourceLevels = new byte[EdgeBatch.CAPACITY];
   private final byte[] targetLevels = new byte[EdgeBatch.CAPACITY];
@@ -57,14 +55,25 @@ final class NeighborSampler {
     this.graph = graph;
     directory = graph.directory();
     thread = graph.getThread();
+  }
+
+  /** A slow thread samples only its share of its edges, so that the others need not wait. */
+  private List<RowChunk> listSampledChunks() {
     double share = thread.getShuffle().getThreadSpeed(thread.getIndex());
-    chunks = graph.edges().subList(0, (int) Math.ceil(share * graph.edges().size()));
+    return IntStream.range(0, graph.edges().size())
+        .filter(index -> (index * share) % 1 < share)
+        .mapToObj(graph.edges()::get)
+        .toList();
   }
 
   /** Samples the neighbors of the owned vertices that {@code isSampled} accepts. Collective. */
   CompletableFuture<NeighborSample> sampleNeighbors(IntPredicate isSampled) {
     return thread
-        .compute("count degrees", this::countDegrees)
+        .compute(
+            "tile edges",
+            Executors.callable(
+                () -> new EdgeTiler(graph.threadDegrees().length).tileEdges(graph.edges())))
+        .thenCompose(_ -> thread.compute("count degrees", this::countDegrees))
         .thenCompose(directory.subscription()::pushSums)
         .thenCompose(degrees -> exchangeNeighbors(degrees, isSampled));
   }
@@ -83,7 +92,7 @@ final class NeighborSampler {
 
   private int[] countDegrees() {
     int[] counts = graph.threadDegrees().clone();
-    for (RowChunk chunk : chunks) {
+    for (RowChunk chunk : listSampledChunks()) {
       IndexArrays.countIndexes(chunk.targets(), counts);
     }
     return counts;
@@ -117,7 +126,7 @@ final class NeighborSampler {
     RangeLookup owners = new RangeLookup(directory.firstIndexes());
     int[] buffer = RowChunk.allocateSourceBuffer();
     int[] pairs = new int[4 * buffer.length];
-    for (RowChunk chunk : chunks) {
+    for (RowChunk chunk : listSampledChunks()) {
       int count = selectPairs(chunk.expandSources(buffer), chunk.targets(), levels, pairs);
       IndexArrays.gatherRange(graph.idOrder().threadIndexes(), pairs, 0, count, pairs);
       routePairs(pairs, count, owners, outbox);
