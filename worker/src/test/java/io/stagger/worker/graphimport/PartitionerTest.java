@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +76,18 @@ class PartitionerTest {
 
     assertThat(warm.propagationRoundCount).isPositive();
     assertThat(warm.edgeCutFraction).isLessThan(1.1 * cold.edgeCutFraction);
+  }
+
+  @Test
+  void clustersWhenTasksOfOneWorkerEndOutOfOrder() throws IOException {
+    Path input = directory.resolve("edges");
+    new GraphGenerator(GraphShape.HASHED, 100_000, 5).writeShard(input, 2, 0, 1);
+    ImportFixture fixture = new ImportFixture(input, 2, 5);
+    SplittableRandom random = new SplittableRandom(1);
+    fixture.harness.setTaskDuration(name ->
+        Duration.ofMillis(name.equals("receive values") && random.nextInt(3) == 0 ? 300 : 1));
+
+    assertThat(fixture.readEdgeLines(fixture.importGraph())).hasSize(100_000);
   }
 
   private void writeWarmStart(List<String> ids) throws IOException {

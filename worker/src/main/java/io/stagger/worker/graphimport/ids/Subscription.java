@@ -93,10 +93,12 @@ public final class Subscription {
               }
               return values;
             });
-    return thread.computeAfter(
-        thread.computeAllToAll("subscribe", () -> subscription.encodeKeys(firstIndexes, keys)),
-        "add subscribers",
-        subscription::addSubscribers);
+    return thread
+        .computeAfter(
+            thread.computeAllToAll("subscribe", () -> subscription.encodeKeys(firstIndexes, keys)),
+            "add subscribers",
+            subscription::addSubscribers)
+        .thenCombine(subscription.mirroredValues, (result, _) -> result);
   }
 
   private List<Packet> encodeKeys(int[] firstIndexes, long[] distinctKeys) {
