@@ -13,7 +13,6 @@ import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -47,6 +46,9 @@ final class NeighborSampler {
   private final IndexedGraph graph;
   private final IdDirectory directory;
 
+  /** A slow thread samples only its share of its edges, so that the others need not wait. */
+  private final List<RowChunk> chunks;
+
   private final ShuffleThread thread;
   private final byte[] sourceLevels = new byte[EdgeBatch.CAPACITY];
   private final byte[] targetLevels = new byte[EdgeBatch.CAPACITY];
@@ -55,25 +57,14 @@ final class NeighborSampler {
     this.graph = graph;
     directory = graph.directory();
     thread = graph.getThread();
-  }
-
-  /** A slow thread samples only its share of its edges, so that the others need not wait. */
-  private List<RowChunk> listSampledChunks() {
     double share = thread.getShuffle().getThreadSpeed(thread.getIndex());
-    return IntStream.range(0, graph.edges().size())
-        .filter(index -> (index * share) % 1 < share)
-        .mapToObj(graph.edges()::get)
-        .toList();
+    chunks = graph.edges().subList(0, (int) Math.ceil(share * graph.edges().size()));
   }
 
   /** Samples the neighbors of the owned vertices that {@code isSampled} accepts. Collective. */
   CompletableFuture<NeighborSample> sampleNeighbors(IntPredicate isSampled) {
     return thread
-        .compute(
-            "tile edges",
-            Executors.callable(
-                () -> new EdgeTiler(graph.threadDegrees().length).tileEdges(graph.edges())))
-        .thenCompose(_ -> thread.compute("count degrees", this::countDegrees))
+        .compute("count degrees", this::countDegrees)
         .thenCompose(directory.subscription()::pushSums)
         .thenCompose(degrees -> exchangeNeighbors(degrees, isSampled));
   }
@@ -92,7 +83,7 @@ final class NeighborSampler {
 
   private int[] countDegrees() {
     int[] counts = graph.threadDegrees().clone();
-    for (RowChunk chunk : listSampledChunks()) {
+    for (RowChunk chunk : chunks) {
       IndexArrays.countIndexes(chunk.targets(), counts);
     }
     return counts;
@@ -126,7 +117,7 @@ final class NeighborSampler {
     RangeLookup owners = new RangeLookup(directory.firstIndexes());
     int[] buffer = RowChunk.allocateSourceBuffer();
     int[] pairs = new int[4 * buffer.length];
-    for (RowChunk chunk : listSampledChunks()) {
+    for (RowChunk chunk : chunks) {
       int count = selectPairs(chunk.expandSources(buffer), chunk.targets(), levels, pairs);
       IndexArrays.gatherRange(graph.idOrder().threadIndexes(), pairs, 0, count, pairs);
       routePairs(pairs, count, owners, outbox);
