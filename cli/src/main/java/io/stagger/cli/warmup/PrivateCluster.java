@@ -62,6 +62,8 @@ final class PrivateCluster implements AutoCloseable {
     }
     StaggerClient client = coordinator.createClient();
     client.waitForWorkers(WORKER_COUNT, START_TIMEOUT);
+    // The real node must keep its core. The event loops start all pool threads, which inherit this.
+    ThreadPriorities.lowerPriorities(WarmUp.THREAD_PREFIX);
     return client;
   }
 

@@ -9,11 +9,14 @@ import io.stagger.client.model.JobStatus;
 import io.stagger.files.FileOperations;
 import io.stagger.generator.graph.GraphShape;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -34,16 +37,23 @@ public final class WarmUp {
           new SyntheticJob.KMeans(100_000, 128, 2000),
           new SyntheticJob.PageRank(GraphShape.WEB, 2_000_000));
 
-  /** A coordinator's work does not depend on the size of the input. */
-  static final List<SyntheticJob> COORDINATOR_JOBS =
+  /**
+   * A coordinator's work does not depend on the input, and its JVM lacks the Vector API for
+   * k-means.
+   */
+  private static final List<SyntheticJob> COORDINATOR_JOBS =
       List.of(
-          new SyntheticJob.PageRank(GraphShape.WEB, 10_000), new SyntheticJob.KMeans(1000, 8, 10));
+          new SyntheticJob.PageRank(GraphShape.WEB, 10_000),
+          new SyntheticJob.PageRank(GraphShape.HASHED, 10_000));
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
   /** Leaves the cores to the start of the cluster, and to a job that follows it at once. */
   private static final Duration START_DELAY = Duration.ofSeconds(10);
+
+  /** No job starts after this, so that slow machines are idle in time too. */
+  private static final Duration TIME_LIMIT = Duration.ofSeconds(70);
 
   /** Lets cancelled tasks end: an interrupt could fail an initializer that real jobs need too. */
   private static final Duration DRAIN_DELAY = Duration.ofSeconds(3);
@@ -61,6 +71,8 @@ public final class WarmUp {
   public void startOnWorker(long poolBytes) {
     startAfterDelay(() -> ResidentMemory.trimPoolUnderPressure(poolBytes));
     startAfterDelay(() -> {
+      // Real connections resolve names on virtual threads; the private cluster has no names.
+      Thread.startVirtualThread(new FutureTask<>(() -> InetAddress.getAllByName("localhost")));
       ResidentMemory.touchNativePool(poolBytes, () -> cancelled);
       ResidentMemory.touchHeap(() -> cancelled);
       runNights(WORKER_JOBS, NIGHT_COUNT);
@@ -128,7 +140,10 @@ public final class WarmUp {
     FileOperations.createPrivateDirectories(directory);
     try (var cluster = new PrivateCluster()) {
       StaggerClient client = cluster.startNodes(directory, this::reportFailure);
-      for (int index = 0; index < nightCount * jobs.size(); index++) {
+      Instant endTime = Instant.now().plus(TIME_LIMIT);
+      for (int index = 0;
+          index < nightCount * jobs.size() && Instant.now().isBefore(endTime);
+          index++) {
         SyntheticJob job = jobs.get(index % jobs.size());
         Path input = directory.resolve("input-" + index % jobs.size());
         for (int part = 0;

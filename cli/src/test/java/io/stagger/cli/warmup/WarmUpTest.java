@@ -2,6 +2,7 @@ package io.stagger.cli.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.generator.graph.GraphShape;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class WarmUpTest {
+  private static final List<SyntheticJob> JOBS =
+      List.of(
+          new SyntheticJob.PageRank(GraphShape.HASHED, 10_000),
+          new SyntheticJob.KMeans(1000, 8, 10));
+
   @TempDir Path parent;
 
   @Test
@@ -20,7 +26,7 @@ class WarmUpTest {
     Path directory = parent.resolve("warm-up");
     Files.createDirectories(directory.resolve("credentials"));
     Files.writeString(directory.resolve("credentials/node.key"), "truncated");
-    assertThat(new WarmUp(directory).runNights(WarmUp.COORDINATOR_JOBS, 2)).isEqualTo(4);
+    assertThat(new WarmUp(directory).runNights(JOBS, 2)).isEqualTo(4);
     assertThat(directory).doesNotExist();
   }
 
@@ -28,8 +34,7 @@ class WarmUpTest {
   void endsItsThreadsAndDeletesItsFilesWhenCancelled() throws InterruptedException {
     Path directory = parent.resolve("warm-up");
     var warmUp = new WarmUp(directory);
-    var jobCount =
-        CompletableFuture.supplyAsync(() -> warmUp.runNights(WarmUp.COORDINATOR_JOBS, 100_000));
+    var jobCount = CompletableFuture.supplyAsync(() -> warmUp.runNights(JOBS, 100_000));
     while (!Files.exists(directory.resolve("input-1"))) {
       Thread.sleep(10);
     }
