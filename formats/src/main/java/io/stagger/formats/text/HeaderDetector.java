@@ -118,16 +118,17 @@ record HeaderDetector(
 
   /** pandas names columns 0, 1, 2 and so on, which is also a common first row. */
   private Verdict classifyNumbers(int[] columns, boolean followsComment) {
-    double firstNumber = first.parseDouble(columns[0]);
+    double[] numbers = IntStream.of(columns).mapToDouble(first::parseDouble).toArray();
     for (int index = 0; index < columns.length; index++) {
       if (!first.parseInteger(columns[index])
-          || first.parseDouble(columns[index]) != firstNumber + index) {
+          || (index > 0 && numbers[index] <= numbers[index - 1])) {
         return Verdict.DATA;
       }
     }
     long realColumnCount =
         IntStream.of(columns).filter(column -> isColumnOf(Column.Kind.REAL, column)).count();
-    if (firstNumber != 0) {
+    if (numbers[0] != 0 || numbers[numbers.length - 1] != numbers.length - 1) {
+      // Increasing integers above floating-point columns may be names, such as years.
       return shape == null
               && columns.length > 2
               && others.size() > 2
@@ -195,10 +196,11 @@ record HeaderDetector(
         && others.stream().allMatch(row -> Numbers.classifyField(row, column) == kind);
   }
 
-  /** A text that another row repeats is an id. */
+  /** A text that another row repeats is an id, unless it is a usual column name. */
   private boolean recursIn(List<Fields> rows) {
     return IntStream.of(listTextColumns())
         .mapToObj(first::getText)
+        .filter(ID_COLUMN_NAME.asMatchPredicate().negate())
         .anyMatch(listOtherTexts(rows)::contains);
   }
 

@@ -140,6 +140,7 @@ class PointReaderTest {
         "id,x/1,0.5|column 'id' does not look like a coordinate",
         "0,1/0.5,0.25|--header",
         "0/0.5/0.25|--header",
+        "450,550,650/0.1,0.2,0.3/0.4,0.5,0.6/0.7,0.8,0.9|--header",
         "0,1/1,2/2,3|--header"
       })
   void rejectsBadText(String lines, String expectedMessage) {

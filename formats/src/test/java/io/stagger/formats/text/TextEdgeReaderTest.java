@@ -123,6 +123,13 @@ class TextEdgeReaderTest {
   }
 
   @Test
+  void rejectsAHeaderWhoseUsualNameIsAlsoAnId() {
+    assertThatThrownBy(() -> readText("user,follows\nann,bob\nuser,ann\n", RowShape.EDGE))
+        .hasMessageContaining("--header");
+    assertThat(readText("user,ann\nann,bob\n", RowShape.EDGE)).hasSize(2);
+  }
+
+  @Test
   void rejectsAnUnknownFirstRowThatMayBeAHeader() {
     InputFile file = createFile("origin,link\na.io,b.io\n");
 
