@@ -51,7 +51,7 @@ The machine was busy with other work during all of these runs.
 Refusing every inexact value above 2^24 would refuse sound data at a large scale. Comparing a column's rounding error with its own spread would refuse
 a constant with noise in its last bit, and would accept a hash. The rule compares with the other columns: an error above 1% of the widest spread (timestamps),
 or above both 1 and the narrowest spread (hashes). It sees 32 rows, so it costs nothing per row and misses values that grow later.
-So every row is also checked for an integer (by its type, or its spelling in text) that float32 rounds. Such values are mostly hashes or timestamps;
+So every row is also checked for an integer (also in a float64 below 2^53, but not in text with an exponent) that float32 rounds. Such values are mostly hashes or timestamps;
 a column of large counts is the price, and needs `--allow-rounding`. The float32 paths are unchanged.
 
 ## Options for the other files

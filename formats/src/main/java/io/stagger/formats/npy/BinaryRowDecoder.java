@@ -40,7 +40,7 @@ final class BinaryRowDecoder implements RowDecoder {
     firstRow = layout.findRow(split.getStart());
     endRow = layout.findRow(split.getEnd());
     nextRow = firstRow;
-    rejectsRounding = options.rejectsRounding() && array.typeCode().charAt(0) != 'f';
+    rejectsRounding = options.rejectsRounding();
   }
 
   /** Describes the columns, from the first rows if the elements are wider than float32. */
@@ -175,7 +175,8 @@ final class BinaryRowDecoder implements RowDecoder {
         double value = convertElement(source, offset + index * elementBytes, kind, elementBytes);
         int element = start + index * stride;
         target[element] = (float) value;
-        if (rejectsRounding && target[element] != value) {
+        if (rejectsRounding
+            && (kind == 'f' ? RowDecoder.isRoundedInteger(value) : target[element] != value)) {
           throw split.createError(
               RowDecoder.describeRoundedInteger(
                   "index " + element % dimensionCount, target[element]));

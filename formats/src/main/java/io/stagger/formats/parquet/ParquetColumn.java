@@ -96,7 +96,9 @@ final class ParquetColumn {
         length = 1;
         double value = getDouble();
         target[offset + Math.min(count, maxCount - 1)] = (float) value;
-        if (kind == Column.Kind.INTEGER && (float) value != value && !isNull()) {
+        if (kind == Column.Kind.INTEGER
+            ? (float) value != value && !isNull()
+            : RowDecoder.isRoundedInteger(value)) {
           roundedInteger = (float) value;
         }
         valueIndex += isNull() ? 0 : 1;
@@ -135,6 +137,9 @@ final class ParquetColumn {
       long bits = batch.numbers[valueIndex + index];
       target[offset + index] =
           isDouble ? (float) Double.longBitsToDouble(bits) : Float.intBitsToFloat((int) bits);
+      if (isDouble && RowDecoder.isRoundedInteger(Double.longBitsToDouble(bits))) {
+        roundedInteger = target[offset + index];
+      }
     }
   }
 

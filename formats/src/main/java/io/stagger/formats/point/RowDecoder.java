@@ -32,6 +32,17 @@ public interface RowDecoder {
   }
 
   /**
+   * Returns whether the float64 {@code value} is an integer that float32 rounds. From 2^53, all
+   * float64 values are integers, so they do not count.
+   */
+  static boolean isRoundedInteger(double value) {
+    return Math.abs(value) > 0x1p24
+        && Math.abs(value) < 0x1p53
+        && value == Math.rint(value)
+        && (float) value != value;
+  }
+
+  /**
    * Returns the error message for an integer in {@code column} that float32 rounds to {@code
    * rounded}.
    */

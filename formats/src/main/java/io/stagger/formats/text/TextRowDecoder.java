@@ -9,11 +9,13 @@ import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.point.PointColumns;
 import io.stagger.formats.point.RowDecoder;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one point a line. A value is rounded to float64 and then to float32, as NumPy does. */
 final class TextRowDecoder implements RowDecoder {
-  private static final float MAX_CONSECUTIVE_INTEGER = 0x1p24f;
+
+  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+(\\.0*)?");
 
   private final int[] columns;
   private final RowCursor rows;
@@ -81,10 +83,10 @@ final class TextRowDecoder implements RowDecoder {
       if (!Float.isFinite(value)) {
         throw rows.createFieldError(columns[dimension], "a finite float32 number");
       }
-      if (Math.abs(parsed) > MAX_CONSECUTIVE_INTEGER
+      if (Math.abs(parsed) > 0x1p24
           && value != parsed
           && rejectsRounding
-          && fields.parseInteger(columns[dimension])) {
+          && INTEGER.matcher(fields.getText(columns[dimension])).matches()) {
         throw rows.createError(
             RowDecoder.describeRoundedInteger(Integer.toString(columns[dimension] + 1), value));
       }

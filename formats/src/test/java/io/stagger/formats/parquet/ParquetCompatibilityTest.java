@@ -281,7 +281,12 @@ class ParquetCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"if(range = 99, 16777217, 5)", "[3, if(range = 99, 16777217, 5)]"})
+  @ValueSource(
+      strings = {
+        "if(range = 99, 16777217, 5)",
+        "[3, if(range = 99, 16777217, 5)]",
+        "[3, if(range = 99, 16777217, 5)]::DOUBLE[]"
+      })
   void rejectsARoundedIntegerBelowTheFirstRows(String column) throws SQLException {
     InputFile file = writeQuery("SELECT %s AS a FROM range(100)".formatted(column), "");
     assertThatThrownBy(() -> readPoints(file, Map.of(), 100))

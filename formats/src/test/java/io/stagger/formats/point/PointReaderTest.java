@@ -67,12 +67,12 @@ class PointReaderTest {
     }
   }
 
-  @Test
-  void rejectsAnIntegerThatFloat32Rounds() throws IOException {
-    byte[] bytes = readResource("int64.npy");
-    ByteBuffer.wrap(bytes)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .putLong(bytes.length - Long.BYTES, (1 << 24) + 1);
+  @ParameterizedTest
+  @ValueSource(strings = {"int64.npy", "float64.npy"})
+  void rejectsAnIntegerThatFloat32Rounds(String name) throws IOException {
+    byte[] bytes = readResource(name);
+    long bits = name.startsWith("int") ? 16_777_217 : Double.doubleToLongBits(16_777_217);
+    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putLong(bytes.length - Long.BYTES, bits);
     InputFile file = createFile("points.npy", bytes);
     assertThatThrownBy(() -> readPoints(file, Map.of(), 9))
         .hasMessageContaining("column index 1 has an integer that float32 rounds to 16777216");
