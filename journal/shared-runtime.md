@@ -51,6 +51,24 @@ Wrong guess: that the tail came from the threshold. In 11 of 17 late rounds, the
 It read and verified the 20 MB replica only after the grant. Since a96dfaa it loads a lagging victim's partition first, and asks for slices afterward.
 Loading every replica on arrival was rejected without a run, because it doubles the page cache of a job that streams its points.
 
+With that change, a faster kernel and faster replication together (a8f86e0), iteration took 41.7 and 40.0 s. Its own gain was not isolated; no late round
+of the second run ended with such a gap.
+
+## What remains
+
+The thresholds were tried again at 041db78, on 48 machines. Iterate seconds of jobs 2 to 7:
+
+| Job | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|--:|--:|--:|--:|--:|--:|
+| Default | 45.4 | | 45.7 | | | 41.5 |
+| A minimum lag of 3%, and a slow worker ends early | | 43.9 | | 41.4 | | |
+| A minimum lag of 3% | | | | | 41.8 | |
+
+Of job 7's 41.5 s, maps take 23.2, rebuilds 2.7, the tail 10.8 and the reduce 2.6. So three designs (balancing to single slices, late stealing, and
+late stealing with speculation) all wait or rebuild for far more than the target of 15%. About half of the tail falls in the first rounds, beside replication,
+when nothing can be stolen. A late round of 600 ms has a tail of 100 to 200 ms. Its last worker has mostly received the total 40 to 100 ms late, and a
+stolen slice costs about five times its owner's time, so stealing recovers little of a small lag.
+
 ## Rejected on estimates
 
 | Design | Why it was not built |
