@@ -37,7 +37,7 @@ public final class PointColumns {
     if (distorted >= 0) {
       throw head.createError(
           ("float32 changes the values of column %s by up to %.3g, which distorts distances; subtract an offset from the column,"
-                  + " omit it with --columns, or pass --allow-rounding")
+                  + " remove it (--columns, in text and Parquet), or pass --allow-rounding")
               .formatted(
                   head.describeColumn(coordinates.get(distorted)),
                   columns.get(distorted).roundingError()));
