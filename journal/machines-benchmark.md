@@ -18,7 +18,8 @@ Only the last was built.
 ## Choices
 
 - Digests are taken after a night, not between its jobs. A pause would hide the first job's background replication from the second.
-- References run last, so that they warm no JVM before a timed night.
+- References run after a cluster's nights, so that they warm no JVM before them. At first there was one, at the end of the plan. Three of 230 machines
+  were then lost in 15 minutes, and a lost shard changes the answer, so each set of machines now has its own.
 - The benchmark's own JVM shares the worker's core. It runs with C1 alone, and during a job it only sends the straggler signals.
 - CPU time is reported by thread. That column showed the compilers' and the collector's share of a first night (`warm-up.md`).
 

@@ -21,11 +21,16 @@ record JobRun(
     int nightIndex,
     String night,
     PlannedJob job,
+    List<Integer> shards,
     double seconds,
     @Nullable JobStatus status,
     long rowCount,
     ResultDigest digest,
     List<WorkerUsage> workers) {
+
+  Computation getComputation() {
+    return new Computation(job, shards);
+  }
 
   /** Returns the figures of a complete job by their column names, and none for a failed one. */
   Map<String, Double> listFigures() {

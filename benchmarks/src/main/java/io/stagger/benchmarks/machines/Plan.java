@@ -121,7 +121,7 @@ final class Plan {
   @Option(names = "--new-references", description = "Ignore the stored digests of reference runs.")
   boolean ignoresStoredReferences;
 
-  /** Lists the builds in the order of their runs. The last one computes the references. */
+  /** Lists the builds in the order of their runs. */
   List<Build> listBuilds() {
     Build current = Build.getCurrent();
     List<Build> builds = new ArrayList<>(List.of(current));

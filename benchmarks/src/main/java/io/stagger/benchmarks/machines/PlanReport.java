@@ -2,6 +2,7 @@ package io.stagger.benchmarks.machines;
 
 import io.stagger.benchmarks.nightly.Samples;
 import io.stagger.cli.console.TextFormat;
+import io.stagger.client.model.Sync;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,19 +19,24 @@ final class PlanReport {
   private record Timing(String row, int repeat, int nightIndex, String build, double seconds) {}
 
   private final List<JobRun> runs = new ArrayList<>();
-  private final Map<PlannedJob, ResultDigest> references = new HashMap<>();
+  private final Map<Computation, ResultDigest> references = new HashMap<>();
 
   void addRun(JobRun run) {
     runs.add(run);
   }
 
-  void setReference(PlannedJob job, ResultDigest digest) {
-    references.put(job, digest);
+  void setReference(Computation computation, ResultDigest digest) {
+    references.put(computation, digest);
   }
 
-  Optional<ResultDigest> findDigest(String build, PlannedJob job) {
+  boolean hasReference(Computation computation) {
+    return references.containsKey(computation);
+  }
+
+  Optional<ResultDigest> findBarrierDigest(Computation computation) {
     return runs.stream()
-        .filter(run -> run.build().equals(build) && run.job().equals(job) && run.status() != null)
+        .filter(run -> run.getComputation().equals(computation))
+        .filter(run -> run.status() != null && run.status().sync() == Sync.BARRIER)
         .map(JobRun::digest)
         .findFirst();
   }
@@ -82,7 +88,7 @@ final class PlanReport {
   }
 
   private Optional<String> findProblem(JobRun run) {
-    ResultDigest expected = references.get(run.job());
+    ResultDigest expected = references.get(run.getComputation());
     if (run.status() == null) {
       return Optional.of("FAILED");
     }

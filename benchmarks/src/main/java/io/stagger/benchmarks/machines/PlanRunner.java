@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -36,35 +35,40 @@ record PlanRunner(
     }
     for (int repeat = 1; repeat <= plan.repeatCount; repeat++) {
       for (Build build : plan.listBuilds()) {
-        startCluster(build);
+        List<Integer> shards = startCluster(build);
         for (int nightIndex = 0; nightIndex < plan.nights.size(); nightIndex++) {
-          runNight(build, repeat, nightIndex);
+          runNight(build, shards, repeat, nightIndex);
+        }
+        for (PlannedJob job : plan.jobs) {
+          loadReference(build, new Computation(job, shards));
         }
       }
-    }
-    for (PlannedJob job : plan.jobs) {
-      loadReference(job);
     }
     barrier.awaitMachines();
   }
 
-  private void startCluster(Build build) throws IOException, InterruptedException {
+  /** Returns the indexes of the shards whose machines are left. */
+  private List<Integer> startCluster(Build build) throws IOException, InterruptedException {
     barrier.awaitMachines();
     machine.deleteNodes();
     barrier.awaitMachines();
     machine.startNodes(build);
-    int workerCount =
-        Collections.frequency(
-            barrier.gatherValues(machine.getWorkerIndex() >= 0, Boolean.class), true);
+    List<Integer> shards =
+        barrier.gatherValues(machine.getWorkerIndex(), Integer.class).stream()
+            .filter(index -> index >= 0)
+            .sorted()
+            .toList();
+    int workerCount = shards.size();
     if (machine.runsClient()) {
       machine.createClient().waitForWorkers(workerCount, START_TIMEOUT);
       System.out.printf(
           "%s: %d of %d workers are up%n", build.label(), workerCount, machine.getWorkerCount());
       Thread.sleep(plan.idleDuration);
     }
+    return shards;
   }
 
-  private void runNight(Build build, int repeat, int nightIndex)
+  private void runNight(Build build, List<Integer> shards, int repeat, int nightIndex)
       throws IOException, InterruptedException {
     Night night = plan.nights.get(nightIndex);
     String prefix = "%s-r%d-n%d-".formatted(build.label(), repeat, nightIndex + 1);
@@ -100,6 +104,7 @@ record PlanRunner(
               nightIndex,
               label,
               job,
+              shards,
               outcomes.get(index).seconds(),
               outcomes.get(index).status(),
               inputs.getRowCount(job),
@@ -118,17 +123,25 @@ record PlanRunner(
   }
 
   /**
-   * Gives the report the expected digest: that of the baseline's k-means, or else of a barrier run.
-   * The first machine stores it beside the input.
+   * Gives the report the expected digest, which the first machine stores beside the input. If there
+   * is none yet, it comes from a barrier run.
    */
-  private void loadReference(PlannedJob job) throws IOException, InterruptedException {
-    Path file = Path.of(inputs.getDirectory(job) + String.join("", listParameters(job)) + ".json");
-    if (plan.ignoresStoredReferences) {
+  private void loadReference(Build build, Computation computation)
+      throws IOException, InterruptedException {
+    PlannedJob job = computation.job();
+    Path file =
+        Path.of(
+            "%s%s-%08x.json"
+                .formatted(
+                    inputs.getDirectory(job),
+                    String.join("", listParameters(job)),
+                    computation.shards().hashCode()));
+    if (plan.ignoresStoredReferences && !report.hasReference(computation)) {
       Files.deleteIfExists(file);
     }
-    Optional<ResultDigest> baselineDigest = report.findDigest(Plan.BASELINE_LABEL, job);
-    if (!job.readsGraph() && baselineDigest.isPresent()) {
-      Files.writeString(file, Json.format(baselineDigest.get()));
+    Optional<ResultDigest> barrierDigest = report.findBarrierDigest(computation);
+    if (!job.readsGraph() && barrierDigest.isPresent() && !Files.exists(file)) {
+      Files.writeString(file, Json.format(barrierDigest.get()));
     }
     Outcome outcome = Outcome.NONE;
     if (!Files.exists(file)) {
@@ -136,7 +149,7 @@ record PlanRunner(
           job.readsGraph()
               ? List.of("--sync=barrier", "--tolerance=1e-8")
               : List.of("--sync=barrier");
-      outcome = runJob("reference-" + job.getLabel(), plan.listBuilds().getLast(), job, options);
+      outcome = runJob("reference-" + job.getLabel(), build, job, options);
     }
     barrier.awaitMachines();
     ResultDigest digest = gatherDigest(job);
@@ -144,7 +157,7 @@ record PlanRunner(
       Files.writeString(file, Json.format(digest));
     }
     if (Files.exists(file)) {
-      report.setReference(job, Json.parse(Files.readAllBytes(file), ResultDigest.class));
+      report.setReference(computation, Json.parse(Files.readAllBytes(file), ResultDigest.class));
     }
   }
 

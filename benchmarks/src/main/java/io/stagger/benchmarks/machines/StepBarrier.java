@@ -110,8 +110,8 @@ final class StepBarrier implements AutoCloseable {
   private void addConnection(Socket socket) throws IOException {
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
-    socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 30);
-    socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 5);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 15);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 3);
     var reader = new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8);
     connections.add(new Connection(socket, new BufferedReader(reader)));
   }
