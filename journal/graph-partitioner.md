@@ -84,3 +84,35 @@ Hashed ids gave 0.206 on real workers and 0.219 on simulated ones: at most 1.06 
 
 With `--local` on 16 cores, that graph took 5.53 s (5.45-5.93) in host order and 10.63 s (10.62-10.93) hashed, of
 which import was 2.38 s and 6.85 s. Each is three verified runs of `bin/benchmark --workload peer --points 0`.
+
+## Fewer rounds and votes
+
+Clustering was over half of a hashed import on separate machines. This is the cut on 24 simulated workers, one run each, with hashed ids and shuffled
+lines: 30 million web edges, 6 million sparse edges, and cnr-2000. The cut of cnr-2000 shows no trend.
+
+| Sampled neighbors | Rounds | Merging | web | sparse | cnr-2000 |
+|---|---|---|--:|--:|--:|
+| 8 + sqrt(degree) | until 64% agree: 5 or 6 | 2 levels, 2 pointer jumps, 65,536 votes a cluster | 0.210 | 0.217 | 0.334 |
+| 4 + 0.5 sqrt(degree) | 7 to 9 | the same | 0.239 | 0.243 | 0.270 |
+| 2 + 0.75 sqrt(degree) | 7 to 10 | | 0.258 | 0.276 | 0.302 |
+| 3 + 0.3 sqrt(degree) | 7 to 10 | | 0.400 | 0.323 | 0.307 |
+| 4 + 0.5 sqrt(degree) | 4 | | 0.337 | 0.275 | 0.287 |
+| 8 + 0.4 sqrt(degree) | 4 | | 0.268 | 0.222 | 0.266 |
+| 8 + sqrt(degree) | 3 | | 0.248 | 0.229 | 0.253 |
+| | 4 | | 0.224 | 0.215 | 0.268 |
+| | 4 | 512 votes | 0.217 | 0.209 | 0.272 |
+| | 4 | 1 jump, 2,048 votes | 0.228 | 0.222 | 0.304 |
+| | 4 | 1 level, 2,048 votes | 0.231 | 0.215 | 0.319 |
+
+Wrong guess: that a smaller sample would save time. It needs more rounds for a worse cut. Since 6ef1ddb there are 4 rounds on the full sample, and 2
+levels with 1 jump and 512 votes. On 12 million edges of another seed, that cuts 0.229 on 24 workers and 0.504 on 600, against 0.217 and 0.436 in crawl order.
+
+Clustering still pays with iteration in partition groups. At 03ac3c5, on 39 warm one-core machines under `rotating` with 146 million hashed edges, three
+alternating, verified runs of each gave:
+
+| Order | Command s | Import s | Iterate s | Cross-group exchanges | Bytes an edge |
+|---|---|---|---|--:|--:|
+| Clusters | 17.2 (16.5-17.8) | 9.5 (9.4-9.6) | 5.1 (4.1-5.4) | 17-18 | 28 |
+| Id ranges | 30.7 (26.8-35.5) | 6.3 (5.9-6.9) | 22.1 (18.5-26.2) | 37 | 51-57 |
+
+The cluster's first two jobs, both with clusters, took 42.9 and 23.6 s.

@@ -1,0 +1,32 @@
+# Reusing yesterday's partitioning
+
+## Problem
+
+At 637f048, `--warm-start` made PageRank slower: 13.5 s against 11.7 s on 38 million hashed edges. The join cost more than the ranks saved,
+and clustering ran again.
+
+## Options
+
+| Source of the order | Verdict |
+|---|---|
+| Yesterday's stored dataset | Not built: it would have to be kept, and named by the user |
+| A partition file beside the ranks | Not built: a new format, with every id a second time |
+| The order of the rank rows | Chosen (6b08bde): a result already lists its vertices partition by partition |
+
+Import reads the rows too, and sends each id's position to its owner. One vertex in 64, and every new one, samples its neighbors. That
+positions the new vertices and tests the order, so a sorted or unrelated file falls back to clustering. With 5% of the ids replaced,
+a test holds the cut within 1.1 times that of clustering.
+
+## Result
+
+Hashed ids with 2% of the links changed, on one loaded host. Total seconds of alternating runs, in their order:
+
+| Cluster | Cold | Warm | Rounds | Import MB |
+|---|---|---|---|---|
+| 4 workers of 1 thread, 30 million edges, 388db50 | 7.16, 5.56, 5.88 | 5.67, 4.85, 5.00 | 45-49 to 31 | 311 to 238 |
+| 3 workers of 5 threads, 12 million edges, 03ac3c5, ranks in Parquet | 2.50, 2.69, 2.47, 2.20 | 2.98, 2.30, 1.85, 1.39 | 24 to 22-24 | 110 to 92 |
+
+The last warm result was verified. A warm start takes about 0.85 times as long, where the aim was 0.5. It was not timed on separate machines.
+The ids are still exchanged and the edges shuffled, and the ranks are still joined in a stage of their own, after the dataset is durable.
+
+Old vertices keep their positions, so the cut may grow over many nights. That was not measured.
