@@ -111,3 +111,19 @@ does not fit in memory. A map on unchanged centroids multiplies under a tenth of
 | Mapped points, both digits, single rows loaded without read-ahead, `MinHeapFreeRatio=20` | 224 |
 
 In the first, the heap grew until 0.4 GiB of page cache was left. Each page fault read 8 MiB around its row, so the few changed rows of a round read the whole file.
+The third took under a second for a late round, but its first 62 s went to writing the blocks. Neither result was compared with a reference. The next job on the third cluster
+lost a worker to the kernel's out-of-memory killer. With the [memory guard and a lower limit on resident points](point-streaming.md), two
+consecutive jobs of three rounds completed, in 109 and 96 s.
+
+## New JVMs
+
+`--local` on 16 vCPUs of an overloaded host, with k = 2,000. The labels equalled those of 637f048.
+
+| Input | Now | 637f048 | scikit-learn's Lloyd |
+|---|---|---|---|
+| 100,000 points, seconds | 4.0, 4.9, 5.3 | 5.6, 5.0, 4.6 | 6.9, 9.3, 8.5 |
+| 2 million points, seconds | 22.8 | 26.9 | Stopped, since the load made it meaningless |
+| ... CPU seconds of compute threads; of C2, in another run | 106; 27 | 172; 21 | |
+
+A warm JVM needs about 70 CPU seconds for those 2 million points. The rest is presumably Vector API code that runs before C2 has compiled it.
+The kernel no longer warms itself up during seeding; idle workers do that, but `--local` has none.
