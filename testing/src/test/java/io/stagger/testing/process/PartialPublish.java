@@ -9,12 +9,11 @@ import io.stagger.testing.process.WorkerDebugger.Call;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
- * Kills member 0 after members 1 to 5 have each started a task after receiving its output, which
- * the other members never get. To hold that state until the kill, its later calls that send to
- * those members return without effect.
+ * Kills member 0 after three of its four peers in the grid have each started a task after receiving
+ * its output, which the fourth never gets. To hold that state until the kill, its later calls that
+ * send to the fourth return without effect.
  *
  * <p>It needs breakpoints in {@code send} and {@code compute}. One at each delivery would make a
  * member handle heartbeats more slowly than its children send them.
@@ -22,7 +21,10 @@ import java.util.stream.IntStream;
 final class PartialPublish implements WorkerDebugger.Condition {
   static final int WORKER_COUNT = 8;
 
-  private static final int LAST_FED_MEMBER = 5;
+  /** Members 1 and 2 are in the group of member 0, and 3 and 6 are in its column. */
+  private static final List<Integer> FED_MEMBERS = List.of(1, 3, 6);
+
+  private static final int UNFED_MEMBER = 2;
 
   /** The ordinal of the first lost payload on a link. Earlier ones include the stage's set-up. */
   private static final int FIRST_LOST_PAYLOAD = 6;
@@ -68,7 +70,7 @@ final class PartialPublish implements WorkerDebugger.Condition {
 
   boolean isPartlyPublished() {
     return firstLossTime != null
-        && IntStream.rangeClosed(1, LAST_FED_MEMBER)
+        && FED_MEMBERS.stream()
             .allMatch(fed ->
                 sentPayloadCounts[fed] >= FIRST_LOST_PAYLOAD
                     && receivedMessageCountsAtTaskStart[fed] >= requiredMessageCounts[fed]);
@@ -84,7 +86,7 @@ final class PartialPublish implements WorkerDebugger.Condition {
         requiredMessageCounts[receiver] = sentMessageCounts[receiver];
       }
     }
-    if (receiver > LAST_FED_MEMBER && sentPayloadCounts[receiver] >= FIRST_LOST_PAYLOAD) {
+    if (receiver == UNFED_MEMBER && sentPayloadCounts[receiver] >= FIRST_LOST_PAYLOAD) {
       if (firstLossTime == null) {
         firstLossTime = Instant.now();
       }

@@ -15,12 +15,12 @@ class PartialPublishTest extends ClusterFixture {
   }
 
   @Test
-  void pageRankRecoversWhenWorkerDiesAfterFeedingFiveWorkers() throws Exception {
+  void pageRankRecoversWhenWorkerDiesAfterFeedingSomeOfItsPeers() throws Exception {
     killWorkerAfterPartialPublish(Workload.PAGERANK_WEB);
   }
 
   @Test
-  void kMeansRecoversWhenWorkerDiesAfterFeedingFiveWorkers() throws Exception {
+  void kMeansRecoversWhenWorkerDiesAfterFeedingSomeOfItsPeers() throws Exception {
     killWorkerAfterPartialPublish(Workload.KMEANS_INIT);
   }
 
