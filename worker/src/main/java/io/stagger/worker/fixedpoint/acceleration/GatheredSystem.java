@@ -16,9 +16,12 @@ import java.util.TreeMap;
  */
 public final class GatheredSystem {
   /** The share of its residual that a tree may leave. The other vertices' errors exceed it. */
-  private static final double RESIDUAL_SHARE = 1e-2;
+  private static final double RESIDUAL_SHARE = 2e-3;
 
-  private static final int MAX_PASS_COUNT = 200;
+  /** The squared cosine from which two passes count as terms of a geometric series. */
+private static final double MIN_ALIGNMENT = 0.99;
+
+private static final int MAX_PASS_COUNT = 200;
 
   private final int[] edgeOffsets;
   private final int[] edgeTargets;
@@ -26,10 +29,14 @@ public final class GatheredSystem {
   private final float[] residuals;
   private final float[] corrections;
 
+/** What each vertex pushed in the last pass. */
+private final float[] pushes;
+
   private GatheredSystem(List<Subgraph> parts) {
     int vertexCount = parts.stream().mapToInt(part -> part.vertices().length).sum();
     residuals = new float[vertexCount];
     corrections = new float[vertexCount];
+pushes = new float[vertexCount];
     Int2IntOpenHashMap ordinals = new Int2IntOpenHashMap(vertexCount);
     ordinals.defaultReturnValue(-1);
     for (Subgraph part : parts) {
@@ -132,19 +139,40 @@ public final class GatheredSystem {
     }
   }
 
-  /** Returns the total magnitude that was pushed. */
+  /** Runs one pass, and the rest of a geometric series at once. Returns the pass's magnitude. */
   private double pushResiduals(int[] postorder, int from, int to) {
-    double total = 0;
+    double square = 0;
+    double product = 0;
+    double previousSquare = 0;
     for (int index = to - 1; index >= from; index--) {
       int vertex = postorder[index];
-      float residual = residuals[vertex];
-      residuals[vertex] = 0;
-      corrections[vertex] += residual;
-      total += Math.abs(residual);
-      for (int edge = edgeOffsets[vertex]; edge != edgeOffsets[vertex + 1]; edge++) {
-        residuals[edgeTargets[edge]] += edgeFactors[edge] * residual;
-      }
+      double residual = residuals[vertex];
+      double previous = pushes[vertex];
+      square += residual * residual;
+      product += residual * previous;
+      previousSquare += previous * previous;
+      pushes[vertex] = residuals[vertex];
+      pushAmount(vertex, residuals[vertex]);
     }
-    return total;
+    if (square < previousSquare && product * product > MIN_ALIGNMENT * square * previousSquare) {
+      repeatPushes(postorder, from, to, (float) (product / (previousSquare - product)));
+    }
+    return Math.sqrt(square);
+  }
+
+  private void repeatPushes(int[] postorder, int from, int to, float factor) {
+    for (int index = from; index < to; index++) {
+      pushAmount(postorder[index], factor * pushes[postorder[index]]);
+      pushes[postorder[index]] = 0;
+    }
+  }
+
+  /** Keeps the residuals consistent with the corrections, whatever {@code amount} is. */
+  private void pushAmount(int vertex, float amount) {
+    residuals[vertex] -= amount;
+    corrections[vertex] += amount;
+    for (int edge = edgeOffsets[vertex], end = edgeOffsets[vertex + 1]; edge != end; edge++) {
+      residuals[edgeTargets[edge]] += edgeFactors[edge] * amount;
+    }
   }
 }
