@@ -6,7 +6,6 @@ import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.SyncMode;
-import io.stagger.worker.fixedpoint.proto.Plan;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,7 +45,8 @@ class GraphAlgorithmsTest {
     fixture.startAttempt();
 
     assertThat(fixture.awaitCertifiedRanks().getSummary().getGlobalRounds()).isBetween(1L, 10L);
-    assertThat(fixture.getPlan()).isEqualTo(Plan.getDefaultInstance());
+    assertThat(fixture.getPlan().getMovesMap()).isEmpty();
+    assertThat(fixture.getPlan().getLaggingWorkersList()).isEmpty();
   }
 
   @Test

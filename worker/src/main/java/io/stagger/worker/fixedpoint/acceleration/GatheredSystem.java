@@ -19,9 +19,9 @@ public final class GatheredSystem {
   private static final double RESIDUAL_SHARE = 2e-3;
 
   /** The squared cosine from which two passes count as terms of a geometric series. */
-private static final double MIN_ALIGNMENT = 0.99;
+  private static final double MIN_ALIGNMENT = 0.95;
 
-private static final int MAX_PASS_COUNT = 200;
+  private static final int MAX_PASS_COUNT = 200;
 
   private final int[] edgeOffsets;
   private final int[] edgeTargets;
@@ -29,14 +29,14 @@ private static final int MAX_PASS_COUNT = 200;
   private final float[] residuals;
   private final float[] corrections;
 
-/** What each vertex pushed in the last pass. */
-private final float[] pushes;
+  /** What each vertex pushed in the last pass. */
+  private final float[] pushes;
 
   private GatheredSystem(List<Subgraph> parts) {
     int vertexCount = parts.stream().mapToInt(part -> part.vertices().length).sum();
     residuals = new float[vertexCount];
     corrections = new float[vertexCount];
-pushes = new float[vertexCount];
+    pushes = new float[vertexCount];
     Int2IntOpenHashMap ordinals = new Int2IntOpenHashMap(vertexCount);
     ordinals.defaultReturnValue(-1);
     for (Subgraph part : parts) {

@@ -4,6 +4,7 @@ import io.stagger.worker.fixedpoint.proto.Directive;
 import io.stagger.worker.fixedpoint.proto.Load;
 import io.stagger.worker.fixedpoint.proto.Plan;
 import io.stagger.worker.fixedpoint.proto.Report;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +41,11 @@ final class LoadChanges {
         .filter(Load::getIsLagging)
         .forEach(load -> laggingWorkers.add(load.getWorker()));
     plan.clearLaggingWorkers().addAllLaggingWorkers(laggingWorkers);
+    // All workers wait for a solve. The root then stays, because it has compiled the solver.
+    if (next.hasGatheredClass() && next.getProgress().getGatheredSolves() == 1) {
+      plan.setPreferredRoot(
+          Collections.min(loads.values(), Comparator.comparing(Load::getSweepNanos)).getWorker());
+    }
     totals
         .getClaimsMap()
         .forEach((partition, move) -> {

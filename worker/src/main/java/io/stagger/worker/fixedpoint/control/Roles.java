@@ -48,7 +48,8 @@ public final class Roles {
         usableWorkers,
         group -> IntStream.of(topology.listGroupWorkers(group)).filter(this::isUsable).toArray());
     root =
-        IntStream.range(0, partitionCounts.length)
+        IntStream.concat(
+                IntStream.of(plan.getPreferredRoot()), IntStream.range(0, partitionCounts.length))
             .filter(this::isUsable)
             .findFirst()
             .orElse(owners[0]);
@@ -92,11 +93,11 @@ public final class Roles {
 
   /** Returns the worker from which {@code worker} gets directives. The root is its own parent. */
   int getParent(int worker) {
-    return getReducer(worker) == worker ? root : getReducer(worker);
+    return getReducer(worker) == worker || worker == root ? root : getReducer(worker);
   }
 
   int[] listChildren(int worker) {
-    return getReducer(worker) != worker
+    return getReducer(worker) != worker && worker != root
         ? new int[0]
         : IntStream.range(0, partitionCounts.length)
             .filter(
