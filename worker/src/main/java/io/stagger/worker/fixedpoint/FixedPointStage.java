@@ -44,6 +44,7 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
 
   private final FixedPointJob job;
   private final OwnershipTable ownership;
+  private final MemoryBudget budget;
   private final ControlTree tree;
   private final StreamLinks links;
   private final ValueTransfers transfers;
@@ -84,14 +85,10 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
             topology,
             graph.metadata().firstVertices(),
             new IntArrayList(assignment.getInitialOwnersList()).toIntArray());
+    budget = new MemoryBudget(graph.metadata(), topology.getWorker(worker).getMemoryBytes());
     PartitionStore store =
         new PartitionStore(
-            assignment,
-            context.getBlocks(),
-            context.getJobCache(),
-            executor,
-            kernel,
-            new MemoryBudget(graph.metadata(), topology.getWorker(worker).getMemoryBytes()));
+            assignment, context.getBlocks(), context.getJobCache(), executor, kernel, budget);
     StepTasks tasks = new StepTasks(executor);
     ownership = new OwnershipTable(topology, 1);
     tree =
@@ -195,7 +192,14 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
     roles = step.roles();
     root =
         roles.getRoot() == worker
-            ? new StepRoot(job, tree, executor, checkpointer, context, this::isCheckpointDue)
+            ? new StepRoot(
+                job,
+                tree,
+                executor,
+                checkpointer,
+                context,
+                this::isCheckpointDue,
+                budget::computeFreeBytes)
             : null;
     if (step.hasSnapshot()) {
       snapshotNanos = context.getEventLoop().nanoTime();

@@ -83,7 +83,7 @@ public final class MemoryBudget {
     return Math.max(0, computeFreeBytes()) / Math.max(1, partitionBytes);
   }
 
-  private long computeFreeBytes() {
+  long computeFreeBytes() {
     Map<Integer, Reservation> bundles = new HashMap<>();
     reservations.values().forEach(counts -> bundles.merge(counts.origin, counts, Reservation::add));
     return limitBytes

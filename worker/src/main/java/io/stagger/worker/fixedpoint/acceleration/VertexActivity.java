@@ -21,6 +21,7 @@ public final class VertexActivity {
   /** The size of a vertex without its out-edges, each of which adds 1. */
   private static final int VERTEX_SIZE = 4;
 
+  private static final int SOLVER_BYTES_PER_SIZE = 24;
   private static final int CLASS_COUNT = 256;
 
   private final ActivePartition partition;
@@ -51,16 +52,18 @@ public final class VertexActivity {
 
   /**
    * Returns the least class from which the vertices have at most {@code maxSizeShare} of the size,
-   * unless they have less than {@code minActivityShare} of the activity.
+   * and fit in {@code maxBytes}, unless they have less than {@code minActivityShare} of the
+   * activity.
    */
   public static OptionalInt chooseMinClass(
-      List<Float> classTotals, double maxSizeShare, double minActivityShare) {
+      List<Float> classTotals, double maxSizeShare, long maxBytes, double minActivityShare) {
     double remainingActivity = 0;
     double remainingSize = 0;
     for (int index = 0; index < classTotals.size(); index += 2) {
       remainingActivity += minActivityShare * classTotals.get(index);
       remainingSize += maxSizeShare * classTotals.get(index + 1);
     }
+    remainingSize = Math.min(remainingSize, (double) maxBytes / SOLVER_BYTES_PER_SIZE);
     int minClass = classTotals.size() / 2;
     while (minClass > 1 && classTotals.get(2 * minClass - 1) <= remainingSize) {
       minClass--;

@@ -67,7 +67,8 @@ public final class Convergence {
       Directive current,
       Report totals,
       OptionalDouble errorBound,
-      boolean isCheckpointDue) {
+      boolean isCheckpointDue,
+      long freeBytes) {
     Progress previous = current.getProgress();
     Directive.Builder next =
         Directive.newBuilder().setRoundCount(current.getRoundCount()).setProgress(previous);
@@ -114,7 +115,7 @@ public final class Convergence {
         && !isNearEnd(job, progress)
         && exchange >= previous.getNextGatherExchange()) {
       VertexActivity.chooseMinClass(
-              totals.getClassTotalsList(), MAX_GATHERED_SIZE, MIN_GATHERED_ACTIVITY)
+              totals.getClassTotalsList(), MAX_GATHERED_SIZE, freeBytes, MIN_GATHERED_ACTIVITY)
           .ifPresent(minClass -> {
             next.setGatheredClass(minClass);
             progress

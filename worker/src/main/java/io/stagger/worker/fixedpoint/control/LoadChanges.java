@@ -44,7 +44,8 @@ final class LoadChanges {
     // All workers wait for a solve. The root then stays, because it has compiled the solver.
     if (next.hasGatheredClass() && next.getProgress().getGatheredSolves() == 1) {
       plan.setPreferredRoot(
-          Collections.min(loads.values(), Comparator.comparing(Load::getSweepNanos)).getWorker());
+          Collections.min(loads.values(), Comparator.comparingDouble(Load::getSweepNanos))
+              .getWorker());
     }
     totals
         .getClaimsMap()

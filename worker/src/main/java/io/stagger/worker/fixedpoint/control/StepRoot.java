@@ -16,6 +16,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,7 @@ public final class StepRoot {
   private final Checkpointer checkpointer;
   private final StageControl control;
   private final BooleanSupplier isCheckpointDue;
+  private final LongSupplier freeBytes;
   private final Map<Report.Kind, Report> totals = new EnumMap<>(Report.Kind.class);
   private @Nullable Map<Integer, ByteString> corrections;
   private @Nullable Certificate certificate;
@@ -42,7 +44,9 @@ public final class StepRoot {
       TaskExecutor executor,
       Checkpointer checkpointer,
       StageControl control,
-      BooleanSupplier isCheckpointDue) {
+      BooleanSupplier isCheckpointDue,
+      LongSupplier freeBytes) {
+    this.freeBytes = freeBytes;
     this.job = job;
     this.tree = tree;
     this.executor = executor;
@@ -147,7 +151,12 @@ public final class StepRoot {
         certificate == null ? OptionalDouble.empty() : OptionalDouble.of(certificate.errorBound());
     Directive.Builder next =
         Convergence.planNextStep(
-            job, step.directive(), total, errorBound, isCheckpointDue.getAsBoolean());
+            job,
+            step.directive(),
+            total,
+            errorBound,
+            isCheckpointDue.getAsBoolean(),
+            freeBytes.getAsLong());
     next.setPlan(step.directive().getPlan()).putAllCorrections(corrections);
     if (!Convergence.isNearEnd(job, next.getProgress())) {
       LoadChanges.applyTotals(step.roles(), total, next);
