@@ -52,7 +52,7 @@ Refusing every inexact value above 2^24 would refuse sound data at a large scale
 a constant with noise in its last bit, and would accept a hash. The rule compares with the other columns: an error above 1% of the widest spread (timestamps),
 or above both 1 and the narrowest spread (hashes). It sees 32 rows, so it costs nothing per row and misses values that grow later.
 So every row is also checked for an integer (also in a float64 below 2^53, but not in text with an exponent) that float32 rounds. Such values are mostly hashes or timestamps;
-a column of large counts is the price, and needs `--allow-rounding`. The float32 paths are unchanged.
+a column of large counts is the price, and needs `--allow-rounding`. That alone missed fractional timestamps in a later file, so the rule for hashes applies to every row too. The float32 paths are unchanged.
 
 ## Options for the other files
 

@@ -83,18 +83,22 @@ public record Column(String name, Kind kind, Role role, double spread, double ro
    * hashes.
    */
   public static int findDistortedColumn(List<Column> coordinates) {
-    double maxSpread = 0;
-    double minSpread = Double.POSITIVE_INFINITY;
-    for (Column column : coordinates) {
-      maxSpread = Math.max(maxSpread, column.spread);
-      minSpread = column.spread > 0 ? Math.min(minSpread, column.spread) : minSpread;
-    }
-    double maxError = Math.min(maxSpread / 100, Math.max(1, minSpread));
+    double maxSpread = coordinates.stream().mapToDouble(Column::spread).max().orElse(0);
+    double maxError = Math.min(maxSpread / 100, Math.max(1, findMinSpread(coordinates)));
     for (int index = 0; index < coordinates.size(); index++) {
       if (coordinates.get(index).spread > 0 && coordinates.get(index).roundingError > maxError) {
         return index;
       }
     }
     return -1;
+  }
+
+  /** Returns the smallest positive spread, or infinity. */
+  public static double findMinSpread(List<Column> columns) {
+    return columns.stream()
+        .mapToDouble(Column::spread)
+        .filter(spread -> spread > 0)
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 }

@@ -90,6 +90,8 @@ class InputSchemaTest {
         "POINT => 7046029254386353131,3~4658895280553007687,5 => [3.0] [5.0] => columns=2",
         "POINT => 5,3~7,5 & 8,2~16777217,4 => [5.0, 3.0] [7.0, 5.0] [8.0, 2.0] [1.6777216E7, 4.0] => allow-rounding=true",
         "POINT => 5,3~7,5 & 16777218,16777216.5 => [5.0, 3.0] [7.0, 5.0] [1.6777218E7, 1.6777216E7]",
+        "POINT => .5,0.0~2.5,0.0 & .5,1700000020.5 => [0.5, 0.0] [2.5, 0.0] [0.5, 1.7E9] => allow-rounding=true",
+        "POINT => .5~1e9 & 1700000020.5 => [0.5] [1.0E9] [1.7E9]",
         "POINT => 1700000001,3~1700000020,5 => [1.7E9, 3.0] [1.7E9, 5.0] => allow-rounding=true",
       })
   void readsTheRightRowsOrNamesAnOptionThatDoes(ArgumentsAccessor arguments) {

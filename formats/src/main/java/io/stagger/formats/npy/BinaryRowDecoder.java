@@ -5,6 +5,7 @@ import io.stagger.formats.FileHead;
 import io.stagger.formats.IdSink;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.point.RoundingCheck;
 import io.stagger.formats.point.RowDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ final class BinaryRowDecoder implements RowDecoder {
   private final int dimensionCount;
   private final long firstRow;
   private final long endRow;
-  private final boolean rejectsRounding;
+  private final RoundingCheck rounding;
   private long nextRow;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
@@ -40,7 +41,7 @@ final class BinaryRowDecoder implements RowDecoder {
     firstRow = layout.findRow(split.getStart());
     endRow = layout.findRow(split.getEnd());
     nextRow = firstRow;
-    rejectsRounding = options.rejectsRounding();
+    rounding = new RoundingCheck(options);
   }
 
   /** Describes the columns, from the first rows if the elements are wider than float32. */
@@ -175,10 +176,9 @@ final class BinaryRowDecoder implements RowDecoder {
         double value = convertElement(source, offset + index * elementBytes, kind, elementBytes);
         int element = start + index * stride;
         target[element] = (float) value;
-        if (rejectsRounding
-            && (kind == 'f' ? RowDecoder.isRoundedInteger(value) : target[element] != value)) {
+        if (kind == 'f' ? rounding.isDistortedFloat64(value) : rounding.isDistorted(value, true)) {
           throw split.createError(
-              RowDecoder.describeRoundedInteger(
+              RoundingCheck.describeDistortion(
                   "index " + element % dimensionCount, target[element]));
         }
       }

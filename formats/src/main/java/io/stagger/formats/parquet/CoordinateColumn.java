@@ -3,6 +3,7 @@ package io.stagger.formats.parquet;
 import io.stagger.api.points.PointDataset;
 import io.stagger.formats.BadRowException;
 import io.stagger.formats.Column;
+import io.stagger.formats.point.RoundingCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.DoubleStream;
@@ -72,7 +73,8 @@ final class CoordinateColumn {
   }
 
   /** Consumes a row. Returns its defect, unless it has {@code length} finite values. */
-  @Nullable BadRowException readRow(float[] target, int offset, int length) {
+  @Nullable BadRowException readRow(
+      float[] target, int offset, int length, RoundingCheck rounding) {
     int count;
     if (isSparseRow()) {
       double[] row = readSparseRow();
@@ -81,7 +83,7 @@ final class CoordinateColumn {
         target[offset + index] = (float) row[index];
       }
     } else {
-      count = values.readFloats(target, offset, length);
+      count = values.readFloats(target, offset, length, rounding);
       consumeLeaves(leaves.size() - 1);
     }
     for (int index = offset, end = offset + Math.min(count, length); index < end; index++) {
@@ -111,7 +113,8 @@ final class CoordinateColumn {
   }
 
   /**
-   * Describes a list as its most distorted element if float32 distorts one, and otherwise as exact.
+   * Describes a list as its most distorted element if float32 distorts one, and otherwise as exact,
+   * with its narrowest spread.
    */
   static Column describeSample(ParquetField field, List<double[]> rows) {
     List<Column> elements = new ArrayList<>();
@@ -129,7 +132,9 @@ final class CoordinateColumn {
     }
     int distorted = Column.findDistortedColumn(elements);
     double error = distorted < 0 ? 0 : elements.get(distorted).roundingError();
-    return new Column(field.name(), field.kind(), field.role(), error, error);
+    double spread = distorted < 0 ? Column.findMinSpread(elements) : error;
+    return new Column(
+        field.name(), field.kind(), field.role(), Double.isFinite(spread) ? spread : 0, error);
   }
 
   /** Returns the median length, which a few bad rows do not change. */

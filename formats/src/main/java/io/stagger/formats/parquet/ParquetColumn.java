@@ -8,7 +8,7 @@ import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdSink;
 import io.stagger.formats.IdType;
 import io.stagger.formats.file.FileSplit;
-import io.stagger.formats.point.RowDecoder;
+import io.stagger.formats.point.RoundingCheck;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -33,7 +33,7 @@ final class ParquetColumn {
   private Consumer<ValueBatch> batchReader = _ -> {};
   private int entryIndex;
   private int valueIndex;
-  private float roundedInteger;
+  private float distortedValue;
 
   ParquetColumn(String name, ParquetLeaf leaf) {
     this.name = name;
@@ -84,22 +84,22 @@ final class ParquetColumn {
    * Consumes the values of a row, and returns their number. Stores up to {@code maxCount} of them,
    * with NaN for a null.
    */
-  int readFloats(float[] target, int offset, int maxCount) {
+  int readFloats(float[] target, int offset, int maxCount, RoundingCheck rounding) {
     int count = 0;
     int length;
     do {
       length = Math.min(maxCount - count, countDecodedRowValues());
       if (length > 0) {
-        copyFloats(target, offset + count, length);
+        copyFloats(target, offset + count, length, rounding);
         valueIndex += length;
       } else {
         length = 1;
         double value = getDouble();
         target[offset + Math.min(count, maxCount - 1)] = (float) value;
         if (kind == Column.Kind.INTEGER
-            ? (float) value != value && !isNull()
-            : RowDecoder.isRoundedInteger(value)) {
-          roundedInteger = (float) value;
+            ? rounding.isDistorted(value, true)
+            : rounding.isDistortedFloat64(value)) {
+          distortedValue = (float) value;
         }
         valueIndex += isNull() ? 0 : 1;
       }
@@ -108,11 +108,11 @@ final class ParquetColumn {
     return count;
   }
 
-  /** Returns an error message if {@link #readFloats} has rounded an integer. */
-  @Nullable String describeRoundedInteger() {
-    return roundedInteger == 0
+  /** Returns an error message if {@link #readFloats} has distorted a value. */
+  @Nullable String describeDistortion() {
+    return distortedValue == 0
         ? null
-        : RowDecoder.describeRoundedInteger("'" + name + "'", roundedInteger);
+        : RoundingCheck.describeDistortion("'" + name + "'", distortedValue);
   }
 
   /**
@@ -131,14 +131,14 @@ final class ParquetColumn {
     return end - entryIndex;
   }
 
-  private void copyFloats(float[] target, int offset, int count) {
+  private void copyFloats(float[] target, int offset, int count, RoundingCheck rounding) {
     boolean isDouble = physicalType == Type.DOUBLE;
     for (int index = 0; index < count; index++) {
       long bits = batch.numbers[valueIndex + index];
       target[offset + index] =
           isDouble ? (float) Double.longBitsToDouble(bits) : Float.intBitsToFloat((int) bits);
-      if (isDouble && RowDecoder.isRoundedInteger(Double.longBitsToDouble(bits))) {
-        roundedInteger = target[offset + index];
+      if (isDouble && rounding.isDistortedFloat64(Double.longBitsToDouble(bits))) {
+        distortedValue = target[offset + index];
       }
     }
   }

@@ -8,6 +8,7 @@ import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.point.PointColumns;
+import io.stagger.formats.point.RoundingCheck;
 import io.stagger.formats.point.RowDecoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ final class ParquetRowDecoder implements RowDecoder {
   private final OpenSplit split;
   private final IdType idType;
   private final ReadOptions options;
+  private final RoundingCheck rounding;
   private final ParquetTable table;
   private final @Nullable ParquetColumn idColumn;
   private final CoordinateColumn[] columns;
@@ -31,6 +33,7 @@ final class ParquetRowDecoder implements RowDecoder {
     this.split = split;
     this.idType = idType;
     this.options = options;
+    rounding = new RoundingCheck(options);
     table = new ParquetTable(split);
     List<Integer> selection = PointColumns.matchColumns(table.createHead(), options);
     idColumn =
@@ -121,12 +124,11 @@ final class ParquetRowDecoder implements RowDecoder {
   private void readCoordinates(float[] target, int offset) {
     BadRowException firstDefect = null;
     for (int index = 0; index < columns.length; offset += lengths[index++]) {
-      BadRowException defect = columns[index].readRow(target, offset, lengths[index]);
+      BadRowException defect = columns[index].readRow(target, offset, lengths[index], rounding);
       firstDefect = firstDefect == null ? defect : firstDefect;
-      String rounding =
-          options.rejectsRounding() ? columns[index].getValues().describeRoundedInteger() : null;
-      if (rounding != null) {
-        throw split.createError(rounding);
+      String distortion = columns[index].getValues().describeDistortion();
+      if (distortion != null) {
+        throw split.createError(distortion);
       }
     }
     if (firstDefect != null) {

@@ -7,6 +7,7 @@ import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.point.PointColumns;
+import io.stagger.formats.point.RoundingCheck;
 import io.stagger.formats.point.RowDecoder;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -20,11 +21,11 @@ final class TextRowDecoder implements RowDecoder {
   private final int[] columns;
   private final RowCursor rows;
   private final @Nullable TextIdColumn idColumn;
-  private final boolean rejectsRounding;
+  private final RoundingCheck rounding;
   private long badRowCount;
 
   TextRowDecoder(OpenSplit split, IdType idType, ReadOptions options) {
-    rejectsRounding = options.rejectsRounding();
+    rounding = new RoundingCheck(options);
     TextLayout layout = new TextLayout(split, null, options);
     layout.checkFirstRow();
     FileHead head = layout.createHead();
@@ -83,12 +84,11 @@ final class TextRowDecoder implements RowDecoder {
       if (!Float.isFinite(value)) {
         throw rows.createFieldError(columns[dimension], "a finite float32 number");
       }
-      if (Math.abs(parsed) > 0x1p24
-          && value != parsed
-          && rejectsRounding
-          && INTEGER.matcher(fields.getText(columns[dimension])).matches()) {
+      if (rounding.mayBeDistorted(parsed)
+          && rounding.isDistorted(
+              parsed, INTEGER.matcher(fields.getText(columns[dimension])).matches())) {
         throw rows.createError(
-            RowDecoder.describeRoundedInteger(Integer.toString(columns[dimension] + 1), value));
+            RoundingCheck.describeDistortion(Integer.toString(columns[dimension] + 1), value));
       }
       target[offset + dimension] = value;
     }

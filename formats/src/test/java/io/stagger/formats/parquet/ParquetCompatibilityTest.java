@@ -285,12 +285,13 @@ class ParquetCompatibilityTest {
       strings = {
         "if(range = 99, 16777217, 5)",
         "[3, if(range = 99, 16777217, 5)]",
-        "[3, if(range = 99, 16777217, 5)]::DOUBLE[]"
+        "[3, if(range = 99, 16777217, 5)]::DOUBLE[]",
+        "[range % 2, if(range = 99, 1677721630.5, 5)]::DOUBLE[]"
       })
-  void rejectsARoundedIntegerBelowTheFirstRows(String column) throws SQLException {
+  void rejectsADistortedValueBelowTheFirstRows(String column) throws SQLException {
     InputFile file = writeQuery("SELECT %s AS a FROM range(100)".formatted(column), "");
     assertThatThrownBy(() -> readPoints(file, Map.of(), 100))
-        .hasMessageContaining("column 'a' has an integer that float32 rounds to 16777216");
+        .hasMessageContaining("column 'a' has a value that float32 rounds to 16777216");
     assertThat(readPoints(file, Map.of("allow-rounding", "true"), 100)).hasSize(100);
   }
 

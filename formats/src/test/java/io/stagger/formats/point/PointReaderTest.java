@@ -75,7 +75,7 @@ class PointReaderTest {
     ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putLong(bytes.length - Long.BYTES, bits);
     InputFile file = createFile("points.npy", bytes);
     assertThatThrownBy(() -> readPoints(file, Map.of(), 9))
-        .hasMessageContaining("column index 1 has an integer that float32 rounds to 16777216");
+        .hasMessageContaining("column index 1 has a value that float32 rounds to 16777216");
     assertThat(readPoints(file, Map.of("allow-rounding", "true"), 9))
         .endsWith("[0.0, 1.6777216E7]");
   }
