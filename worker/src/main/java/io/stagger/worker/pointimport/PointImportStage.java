@@ -89,6 +89,7 @@ public final class PointImportStage extends RuntimeStage {
             context.getBlocks(),
             context.getJobCache(),
             context::releaseNativeMemory,
+            new WritePacer(context.getEventLoop(), context::hasIdleThread),
             this::onDurable);
     recovery = new PartitionRecovery(topology, context.getBlocks(), context, replication);
     cachedReports = createReduction(PointImportMessage.Builder::setCached, this::commitLayout);

@@ -38,6 +38,7 @@ final class ReplicationQueue {
   private final StageBlocks blocks;
   private final Map<BlockId, Object> jobCache;
   private final Runnable releaseMemory;
+  private final WritePacer pacer;
   private final long maxCachedBytes;
 
   private final BiConsumer<ImportedPartition, BlockRef> onDurable;
@@ -61,11 +62,13 @@ final class ReplicationQueue {
       StageBlocks blocks,
       Map<BlockId, Object> jobCache,
       Runnable releaseMemory,
+      WritePacer pacer,
       BiConsumer<ImportedPartition, BlockRef> onDurable) {
     this.topology = topology;
     this.blocks = blocks;
     this.jobCache = jobCache;
     this.releaseMemory = releaseMemory;
+    this.pacer = pacer;
     this.onDurable = onDurable;
     WorkerInfo worker = topology.getWorker(topology.getLocalWorker());
     maxCachedBytes = PointLayout.computeMaxPointBytes(worker.getMemoryBytes());
@@ -151,11 +154,11 @@ final class ReplicationQueue {
   }
 
   private void startWrites() {
-    if (pendingWrites.isEmpty() || !(hasReadInput || isStreaming)) {
+    if (pendingWrites.isEmpty() || pacer.isPaused() || !(hasReadInput || isStreaming)) {
       return;
     }
     List<Integer> timelyHolders = holders.listTimelyHolders();
-    while (runningCount < MAX_RUNNING_COUNT && !pendingWrites.isEmpty()) {
+    while (runningCount < (isPaced() ? 1 : MAX_RUNNING_COUNT) && !pendingWrites.isEmpty()) {
       OptionalInt timelyIndex =
           IntStream.range(0, pendingWrites.size())
               .filter(index ->
@@ -177,13 +180,19 @@ final class ReplicationQueue {
     }
   }
 
+  /** Workers that have sent everything wait for this one's tasks, which transfers would starve. */
+  private boolean isPaced() {
+    return !isStreaming && holders.haveMostFinished();
+  }
+
   private void startWrite(Write write, int holder) {
     runningCount++;
+    long startNanos = pacer.nanoTime();
     blocks.write(
         write.partition().getBlock().getId(),
         write.content(),
         new int[] {topology.getLocalWorker(), holder},
-        written -> onWritten(write, written));
+        written -> onWritten(write, written, startNanos));
     write.onStarted().run();
   }
 
@@ -191,7 +200,7 @@ final class ReplicationQueue {
     return blocks.listHolderMembers(write.partition().getBlock())[1];
   }
 
-  private void onWritten(Write write, BlockRef written) {
+  private void onWritten(Write write, BlockRef written, long startNanos) {
     runningCount--;
     if (hasLostHolder(written)) {
       pendingWrites.addFirst(new Write(write.partition(), write.content(), () -> {}));
@@ -203,7 +212,11 @@ final class ReplicationQueue {
       }
       onDurable.accept(write.partition(), written);
     }
-    startWrites();
+    if (isPaced() && runningCount == 0 && !pendingWrites.isEmpty()) {
+      pacer.pauseAfterWrite(startNanos, this::startWrites);
+    } else {
+      startWrites();
+    }
   }
 
   /**
