@@ -35,10 +35,6 @@ final class ComputeThreads {
     return threadCount;
   }
 
-  boolean hasIdleThread() {
-    return busyThreads.cardinality() < threadCount;
-  }
-
   Task addTask(String name) {
     Task task = new Task(name);
     queuedTasks.add(task);

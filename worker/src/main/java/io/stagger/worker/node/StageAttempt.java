@@ -45,7 +45,6 @@ final class StageAttempt implements StageContext {
 
   private final WorkerEnvironment environment;
   private final AttemptHost host;
-  private final ComputeThreads computeThreads;
   private final StageAssignment assignment;
   private final int memberIndex;
   private final SharedJobState jobState;
@@ -70,7 +69,6 @@ final class StageAttempt implements StageContext {
       SharedJobState jobState) {
     this.environment = environment;
     this.host = host;
-    this.computeThreads = computeThreads;
     this.assignment = assignment;
     this.jobState = jobState;
     memberIndex =
@@ -203,11 +201,6 @@ final class StageAttempt implements StageContext {
   @Override
   public void releaseNativeMemory() {
     environment.releaseMemory().run();
-  }
-
-  @Override
-  public boolean hasIdleThread() {
-    return computeThreads.hasIdleThread();
   }
 
   @Override

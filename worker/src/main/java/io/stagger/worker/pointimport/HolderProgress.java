@@ -32,23 +32,16 @@ final class HolderProgress {
 
   /** Lists the holders that have reported and do not lag: at least half of those that reported. */
   List<Integer> listTimelyHolders() {
-
-    double minCount = MIN_SHARE_OF_MEDIAN * Math.min(computeMedianCount(), maxUnfinishedCount) - 1;
+    int median =
+        countsByHolder.values().stream()
+            .sorted()
+            .skip(Math.max(0, countsByHolder.size() - 1) / 2)
+            .findFirst()
+            .orElse(0);
+    double minCount = MIN_SHARE_OF_MEDIAN * Math.min(median, maxUnfinishedCount) - 1;
     return countsByHolder.entrySet().stream()
         .filter(entry -> entry.getValue() >= minCount)
         .map(Map.Entry::getKey)
         .toList();
-  }
-
-  boolean haveMostFinished() {
-    return computeMedianCount() == FINISHED;
-  }
-
-  private int computeMedianCount() {
-    return countsByHolder.values().stream()
-        .sorted()
-        .skip(Math.max(0, countsByHolder.size() - 1) / 2)
-        .findFirst()
-        .orElse(0);
   }
 }

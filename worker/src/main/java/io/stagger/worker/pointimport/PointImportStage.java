@@ -89,7 +89,6 @@ public final class PointImportStage extends RuntimeStage {
             context.getBlocks(),
             context.getJobCache(),
             context::releaseNativeMemory,
-            new WritePacer(context.getEventLoop(), context::hasIdleThread),
             this::onDurable);
     recovery = new PartitionRecovery(topology, context.getBlocks(), context, replication);
     cachedReports = createReduction(PointImportMessage.Builder::setCached, this::commitLayout);

@@ -38,7 +38,6 @@ final class ReplicationQueue {
   private final StageBlocks blocks;
   private final Map<BlockId, Object> jobCache;
   private final Runnable releaseMemory;
-  private final WritePacer pacer;
   private final long maxCachedBytes;
 
   private final BiConsumer<ImportedPartition, BlockRef> onDurable;
@@ -62,13 +61,11 @@ final class ReplicationQueue {
       StageBlocks blocks,
       Map<BlockId, Object> jobCache,
       Runnable releaseMemory,
-      WritePacer pacer,
       BiConsumer<ImportedPartition, BlockRef> onDurable) {
     this.topology = topology;
     this.blocks = blocks;
     this.jobCache = jobCache;
     this.releaseMemory = releaseMemory;
-    this.pacer = pacer;
     this.onDurable = onDurable;
     WorkerInfo worker = topology.getWorker(topology.getLocalWorker());
     maxCachedBytes = PointLayout.computeMaxPointBytes(worker.getMemoryBytes());
@@ -154,11 +151,11 @@ final class ReplicationQueue {
   }
 
   private void startWrites() {
-    if (pendingWrites.isEmpty() || pacer.isPaused() || !(hasReadInput || isStreaming)) {
+    if (pendingWrites.isEmpty() || !(hasReadInput || isStreaming)) {
       return;
     }
     List<Integer> timelyHolders = holders.listTimelyHolders();
-    while (runningCount < (isPaced() ? 1 : MAX_RUNNING_COUNT) && !pendingWrites.isEmpty()) {
+    while (runningCount < MAX_RUNNING_COUNT && !pendingWrites.isEmpty()) {
       OptionalInt timelyIndex =
           IntStream.range(0, pendingWrites.size())
               .filter(index ->
@@ -180,19 +177,13 @@ final class ReplicationQueue {
     }
   }
 
-  /** Workers that have sent everything wait for this one's tasks, which transfers would starve. */
-  private boolean isPaced() {
-    return !isStreaming && holders.haveMostFinished();
-  }
-
   private void startWrite(Write write, int holder) {
     runningCount++;
-    long startNanos = pacer.nanoTime();
     blocks.write(
         write.partition().getBlock().getId(),
         write.content(),
         new int[] {topology.getLocalWorker(), holder},
-        written -> onWritten(write, written, startNanos));
+        written -> onWritten(write, written));
     write.onStarted().run();
   }
 
@@ -200,7 +191,7 @@ final class ReplicationQueue {
     return blocks.listHolderMembers(write.partition().getBlock())[1];
   }
 
-  private void onWritten(Write write, BlockRef written, long startNanos) {
+  private void onWritten(Write write, BlockRef written) {
     runningCount--;
     if (hasLostHolder(written)) {
       pendingWrites.addFirst(new Write(write.partition(), write.content(), () -> {}));
@@ -212,11 +203,7 @@ final class ReplicationQueue {
       }
       onDurable.accept(write.partition(), written);
     }
-    if (isPaced() && runningCount == 0 && !pendingWrites.isEmpty()) {
-      pacer.pauseAfterWrite(startNanos, this::startWrites);
-    } else {
-      startWrites();
-    }
+    startWrites();
   }
 
   /**

@@ -48,9 +48,6 @@ public interface StageContext extends StageLinks, StageThreads, StageControl {
   /** Pauses the worker for a full garbage collection, which frees unreachable native segments. */
   void releaseNativeMemory();
 
-  /** Returns whether a compute thread has no task of any stage. */
-  boolean hasIdleThread();
-
   /** Closes {@code resource} on an I/O thread, once the leader has ended the attempt. */
   void closeAfterAttempt(AutoCloseable resource);
 
