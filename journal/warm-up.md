@@ -38,6 +38,24 @@ Seconds of the first night, then of the second. Rows of different series have di
   The whole warm-up now takes about 90 s on these machines.
 - The coordinator's warm-up was not timed alone. A first export fell from 0.49 to 0.27 s with it, against 0.2 s later.
 
+## A job that arrives early
+
+On 49 workers, a job arrived after 70 s, during the warm-up. Workers fell silent for up to 4 s, and its import restarted four times. About 20 private threads
+were competing with the real event loop for one core. Since 6cfdc1d they run at nice 19, and no private job starts after 70 s. The same run showed that a
+coordinator's JVM cannot run k-means, because it lacks the Vector API.
+
+Then, with a job after only 45 s: 15 workers under `rotating`, 200,000 points, 10 rounds. The client's machine had no AOT cache.
+
+| Configuration | PageRank | k-means | Import restarts |
+|---|---|---|--:|
+| No warm-up | 37.6, 15.7 | 21.9, 14.2 | 0 |
+| Half a warm-up | 22.2, 16.1 | 17.9, 15.0 | 0 |
+| The same, with Reno (see below) | 26.0, 16.2 | 16.3, 16.5 | 2 |
+
+So an interrupted warm-up still pays, but it can still silence a worker for 1.5 s. The cause of that is unknown. Later nights were 0.4 to 2.8 s a job faster
+without the warm-up here, and 1.3 to 1.6 s slower in the first series; single runs cannot tell these from noise. No idle time at all was not compared.
+The warm-up starts 10 s after its node, so that a job which follows the start at once cancels it before it begins.
+
 ## Page faults
 
 The collector's extra time was page faults. Touching 400 MB took 3.5 s the first time, 0.04 s right after freeing it, and 1.8 s again 4 s later, beside a busy
@@ -53,3 +71,14 @@ Serving all allocations from the pool (`mmap_max=0`) was rejected: one small liv
 I suspected deoptimization, since the private cluster is smaller than the real one. A worker logged only 20 deoptimizations in two real nights.
 The first jobs still use 1.2 to 3.7 s more CPU time, half of it in the compilers, for code that runs once a round or once a job.
 Each import is 3 to 4 s longer, mostly in its first exchanges, when workers are idle. Those open the connections, which close after 60 s without traffic.
+Opening them ahead was not built: an idle worker does not know its peers.
+
+These machines default to BBR, so I suspected its pacing on new connections. Seconds of a warm hashed import under `rotating`, with the option set on each socket:
+
+| Series | BBR | Other |
+|---|---|---|
+| No AOT cache; ended before verification | 11.2, 12.8 | CUBIC 9.3; CUBIC with a receive buffer of 1 MiB 9.2 |
+| The series with 45 s of idle time | 7.9, 7.2, 7.6 | Reno 7.4, 7.3 |
+
+First imports were no faster beyond the noise. Reno is the only one that Linux always allows without privileges, and it gained nothing, so the sockets keep the
+system's default. CUBIC deserves a longer series.
