@@ -8,7 +8,7 @@ fixed number of seconds, so it grows in importance as jobs get shorter. The AOT 
 CPU time by thread showed where it goes. In a first hashed PageRank, a worker used 9.5 s against 4.1 s later: 3.5 s in the compilers instead of 0.6, 1.2 s in the
 collector instead of 0.2, and 1.4 s more in slower code. Each worker pauses for these at its own moments, and every exchange waits for the last one.
 
-Figures are from 16 workers on one-core virtual machines, with AOT caches, no stragglers and 3.75 million edges each. All results were verified.
+Figures are from 16 workers on one-core virtual machines, with AOT caches, no stragglers and 3.75 million edges each. Results were verified, except where noted.
 Unless stated, each is a single run, and a repeated warm night differed by up to 10%.
 
 ## Options
@@ -44,7 +44,7 @@ On 49 workers, a job arrived after 70 s, during the warm-up. Workers fell silent
 were competing with the real event loop for one core. Since 6cfdc1d they run at nice 19, and no private job starts after 70 s. The same run showed that a
 coordinator's JVM cannot run k-means, because it lacks the Vector API.
 
-Then, with a job after only 45 s: 15 workers under `rotating`, 200,000 points, 10 rounds. The client's machine had no AOT cache.
+Then, with a job after only 45 s: 15 workers under `rotating`, 200,000 points, 10 rounds. The client's machine had no AOT cache, and this series' verification was not recorded.
 
 | Configuration | PageRank | k-means | Import restarts |
 |---|---|---|--:|
