@@ -64,7 +64,7 @@ public final class JobRequest {
     return this;
   }
 
-  /** Sets an engine switch that never changes the answer, such as {@code max-staleness}. */
+  /** Sets an engine switch that never changes the answer, such as {@code group-rounds}. */
   public JobRequest putTuning(String name, Object value) {
     tuning.put(name, value.toString());
     return this;

@@ -32,7 +32,7 @@ import picocli.CommandLine.ScopeType;
       "  taskset -c 0-15 bin/benchmark --workload peer",
       "  bin/benchmark --workload box --sync partial,barrier --stragglers none,rotating",
       "  bin/benchmark --workload graph --edges 100m --worker-cpus 12-19 --stragglers persistent \\",
-      "      --tuning default --tuning max-staleness=4 --tuning reassignment=false"
+      "      --tuning default --tuning group-rounds=4 --tuning reassignment=false"
     })
 public final class NightlyCommand extends BaseCommand {
   static final class ClusterOptions extends NamedOptions {

@@ -16,7 +16,6 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -70,8 +69,6 @@ final class MeasuredCluster implements AutoCloseable {
     launcher.startNodes(killedWorkers);
     killedWorkers.clear();
     launcher.waitUntilReady(cluster.getClient(), RESTART_TIMEOUT);
-    Map<String, String> switches = new HashMap<>(scenario.getTuning());
-    switches.putAll(tuning);
     var sampler = new UsageSampler(nodes);
     JobStatus job;
     try (sampler) {
@@ -79,7 +76,7 @@ final class MeasuredCluster implements AutoCloseable {
           jobs.runJob(
               cluster.getClient(),
               algorithm,
-              switches,
+              tuning,
               progress -> {
                 if (scenario == Scenario.KILL && killedWorkers.isEmpty() && isIterating(progress)) {
                   killWorkers(killCount);

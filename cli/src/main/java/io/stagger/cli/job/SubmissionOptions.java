@@ -35,7 +35,7 @@ final class SubmissionOptions {
       names = "--tuning",
       paramLabel = "NAME=VALUE",
       description =
-          "An engine switch, such as max-staleness=0, reassignment=false or partitioner=range. Repeatable.")
+          "An engine switch, such as group-rounds=1, reassignment=false or partitioner=range. Repeatable.")
   Map<String, String> tuning = new TreeMap<>();
 
   @Option(

@@ -149,14 +149,8 @@ public final class Recorder {
       request.putAttachment("jar", readUserJar());
     }
     if (plan.workload().inputKind == InputKind.GRAPH && plan.key().hashCode() % 2 == 0) {
-      // These jobs also cover rounds on stale inputs, which are off by default.
-      request.putTuning("max-staleness", 4);
-    }
-
-    if (plan.source() == JobPlan.Source.DATASET) {
-      // These jobs also cover the topologies that only large clusters use by default.
-      request.putTuning(
-          plan.workload().inputKind == InputKind.GRAPH ? "exchange" : "topology", "grid");
+      // These jobs also cover staler values of other groups than the default has.
+      request.putTuning("group-rounds", 4);
     }
     Call call = makeCall(Operation.SUBMIT, plan, () -> client.submitJob(request, _ -> {}));
     if (call.showsAcceptance()) {

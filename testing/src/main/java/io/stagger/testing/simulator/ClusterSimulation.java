@@ -171,11 +171,8 @@ public final class ClusterSimulation {
         .putTuning("split-bytes", Integer.toString(random.nextInt(500, 8_000)))
         .putTuning("min-slice-rows", "10")
         .putTuning("slices-per-thread", Integer.toString(random.nextInt(1, 9)))
-        .putTuning("topology", random.nextBoolean() ? "grid" : "direct")
-        .putTuning("exchange", random.nextBoolean() ? "grid" : "direct")
         .putTuning("checkpoint-interval-millis", Integer.toString(random.nextInt(10, 200)))
-        .putTuning("max-staleness", random.nextBoolean() ? "4" : "0")
-        .putTuning("eager-sweeps", Boolean.toString(random.nextBoolean()))
+        .putTuning("group-rounds", Integer.toString(random.nextInt(1, 5)))
         .build();
   }
 

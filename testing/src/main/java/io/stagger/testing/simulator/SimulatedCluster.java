@@ -277,7 +277,6 @@ final class SimulatedCluster {
                   loop, loop.createTaskPool(4), endpoint, disk, simulator.createRandom()),
               FileAccess.createUnrestricted(),
               simulator.createRandom(),
-              () -> {},
               () -> {});
       List<Peer> addresses =
           coordinators.stream()

@@ -353,11 +353,6 @@ final class StageAttempt implements StageContext {
   }
 
   @Override
-  public void compactHeapIfFull() {
-    environment.compactHeapIfFull().run();
-  }
-
-  @Override
   public void restartStage(String reason) {
     if (!loop.isClosed()) {
       report.setRestartReason("member " + memberIndex + ": " + reason);

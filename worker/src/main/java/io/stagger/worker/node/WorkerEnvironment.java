@@ -11,7 +11,6 @@ import java.util.random.RandomGenerator;
  * A worker's clock, threads, network, disk and randomness, real or simulated.
  *
  * @param releaseMemory returns the native memory and mappings of ended jobs to the system
- * @param compactHeapIfFull implements {@code StageContext.compactHeapIfFull}
  */
 public record WorkerEnvironment(
     EventLoop loop,
@@ -22,5 +21,4 @@ public record WorkerEnvironment(
     BlockStore store,
     FileAccess files,
     RandomGenerator random,
-    Runnable releaseMemory,
-    Runnable compactHeapIfFull) {}
+    Runnable releaseMemory) {}

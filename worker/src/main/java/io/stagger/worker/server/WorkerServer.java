@@ -21,9 +21,6 @@ import java.util.function.Function;
 
 /** A running worker. Its threads are daemons. */
 public final class WorkerServer implements AutoCloseable {
-  /** A smaller heap grows too little for a full collection to pay. */
-  private static final long MIN_COMPACTED_HEAP_BYTES = 256 << 20;
-
   /** Enough that a small block finds a thread while large ones wait for fsync. */
   private static final int DISK_THREAD_COUNT = 12;
 
@@ -32,8 +29,7 @@ public final class WorkerServer implements AutoCloseable {
   /** Small workers get fewer threads: 1,000 must fit in Linux's default 32,768 process ids. */
   private static final long MEMORY_BYTES_PER_IO_THREAD = 20 << 20;
 
-  private record ProcessHooks(
-      Runnable onAssignment, Runnable collectGarbage, Runnable compactHeap) {}
+  private record ProcessHooks(Runnable onAssignment, Runnable collectGarbage) {}
 
   private final FileDisk disk;
   private final NettyEventLoop eventLoop;
@@ -66,10 +62,7 @@ public final class WorkerServer implements AutoCloseable {
   public static WorkerServer start(WorkerConfig config, Runnable onAssignment) throws IOException {
     var server = new WorkerServer(config, "", NettyEventLoop::new);
     server.eventLoop.execute(new MemoryGuard(server.eventLoop)::scheduleCheck);
-    return bindAndStart(
-        server,
-        config,
-        new ProcessHooks(onAssignment, System::gc, WorkerServer::compactHeapIfFull));
+    return bindAndStart(server, config, new ProcessHooks(onAssignment, System::gc));
   }
 
   /**
@@ -81,7 +74,7 @@ public final class WorkerServer implements AutoCloseable {
       throws IOException {
     var server =
         new WorkerServer(config, threadPrefix, name -> new NettyEventLoop(name, onFatalError));
-    return bindAndStart(server, config, new ProcessHooks(() -> {}, () -> {}, () -> {}));
+    return bindAndStart(server, config, new ProcessHooks(() -> {}, () -> {}));
   }
 
   private static WorkerServer bindAndStart(
@@ -116,18 +109,6 @@ public final class WorkerServer implements AutoCloseable {
     }
   }
 
-  /**
-   * The collector grows the heap instead of collecting the old generation, and promotion into new
-   * pages pauses for longer than one full collection. See journal/fixed-point-move-cost.md.
-   */
-  private static void compactHeapIfFull() {
-    long totalBytes = Runtime.getRuntime().totalMemory();
-    long usedBytes = totalBytes - Runtime.getRuntime().freeMemory();
-    if (usedBytes > Math.max(MIN_COMPACTED_HEAP_BYTES, totalBytes / 3 * 2)) {
-      System.gc();
-    }
-  }
-
   private void startNode(WorkerConfig config, NettyNetwork network, ProcessHooks hooks) {
     var random = new SplittableRandom(network.getLocalPeer().incarnation());
     var store = new ReplicatedBlockStore(eventLoop, diskPool, network, disk, random.split());
@@ -143,8 +124,7 @@ public final class WorkerServer implements AutoCloseable {
                 config.allowedRoots(),
                 List.of(config.credentialsDirectory(), config.dataDirectory())),
             random,
-            hooks.collectGarbage(),
-            hooks.compactHeap());
+            hooks.collectGarbage());
     List<Peer> coordinators =
         config.coordinators().stream()
             .map(address ->

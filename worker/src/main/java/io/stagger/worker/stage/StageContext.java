@@ -50,10 +50,4 @@ public interface StageContext extends StageLinks, StageThreads, StageControl {
 
   /** Closes {@code resource} on an I/O thread, once the leader has ended the attempt. */
   void closeAfterAttempt(AutoCloseable resource);
-
-  /**
-   * Pauses the worker for a full garbage collection if its heap is about to grow. Call it once a
-   * large amount of long-lived data has become garbage.
-   */
-  void compactHeapIfFull();
 }

@@ -3,7 +3,6 @@ package io.stagger.worker.stage;
 import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
 import io.stagger.transport.proto.JobSpec;
-import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.SyncMode;
 import java.util.List;
 import java.util.Map;
@@ -13,19 +12,14 @@ public final class TuningSwitches {
   private static final List<String> NAMES =
       List.of(
           "checkpoint-interval-millis",
-          "eager-sweeps",
-          "exchange",
-          "grace-percent",
           "group-rounds",
-          "max-staleness",
           "min-slice-rows",
           "partitioner",
           "partitions-per-worker",
           "reassignment",
           "remote-target-work",
           "slices-per-thread",
-          "split-bytes",
-          "topology");
+          "split-bytes");
 
   private TuningSwitches() {}
 
@@ -59,23 +53,5 @@ public final class TuningSwitches {
   /** Returns whether work may move from a slow member to another one. */
   public static boolean allowsReassignment(JobSpec spec) {
     return parse(spec).getBoolean("reassignment", true) && !usesBarrier(spec);
-  }
-
-  /**
-   * Returns whether members route their data over the grid instead of direct links. The switch is
-   * {@code topology}; {@code exchange} is its former name for fixed-point jobs.
-   *
-   * @param maxDirectMemberCount the largest member count at which {@code auto} means direct links
-   */
-  public static boolean usesGrid(StageAssignment assignment, int maxDirectMemberCount) {
-    JobParameters switches = parse(assignment.getSpec());
-    String topology =
-        switches
-            .findChoice("topology", "auto", "grid", "direct")
-            .or(() -> switches.findChoice("exchange", "grid", "direct"))
-            .orElse("auto");
-    return topology.equals("auto")
-        ? assignment.getMembersCount() > maxDirectMemberCount
-        : topology.equals("grid");
   }
 }

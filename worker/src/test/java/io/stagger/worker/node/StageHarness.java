@@ -108,7 +108,6 @@ public final class StageHarness {
             storage.createStore(worker, process),
             FileAccess.createUnrestricted(),
             simulator.createRandom(),
-            () -> {},
             () -> {});
     AttemptTable table = new AttemptTable(environment, new FakeLeader(worker, process));
     endpoint.setReceiver(Service.STAGE, table::onFrame);

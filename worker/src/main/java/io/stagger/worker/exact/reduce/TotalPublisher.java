@@ -3,7 +3,7 @@ package io.stagger.worker.exact.reduce;
 import io.stagger.worker.exact.proto.ExactMessage;
 import io.stagger.worker.exact.proto.Total;
 import io.stagger.worker.exact.state.TotalSums;
-import io.stagger.worker.stage.PayloadFragments;
+import io.stagger.worker.runtime.Messenger;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,7 @@ final class TotalPublisher {
             .setRole(role)
             .addAllAvoidedWorkers(total.avoidedWorkers())
             .build();
-    reply = new Reply(header, PayloadFragments.concatenateBuffers(total.shards()));
+    reply = new Reply(header, Messenger.concatenateBuffers(total.shards()));
     // Publishers start at different subscribers, so that they do not all load one link at a time.
     int self = router.getLocalWorker();
     subscribers.stream().filter(worker -> worker > self).forEach(this::sendReply);
