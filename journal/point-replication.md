@@ -78,6 +78,22 @@ One pair on those machines, which also includes the new kernel and was stopped b
   **Its gain was within the noise** (0.5 s under `persistent`). It is kept because it moves replicas to the workers that will steal, which these short jobs do not show.
 - **`SO_RCVLOWAT` lost.** 7f53619 has it.
 
+## The wait that remains
+
+With k = 2,000, seeding takes 7 s or more beside replication, against 1.3 s alone. The cores are saturated while they replicate, so the order does not matter.
+But traces show one machine whose transfers last 5 to 13 s longer than the others', and whose seeding task hardly advances in that time. All others wait for it.
+
+Whole commands on 13 workers, in seconds. Both series were stopped before their answers were checked.
+
+| Rounds | Version | First | Warm | `persistent` | `rotating` |
+|--:|---|---|---|--:|---|
+| 3 | Unchanged | 50.1, 44.3 | 25.0 | | 25.5, 27.2 |
+| 3 | Replication starts 1.8 s after the layout commit | 44.5 | 24.8 | | 24.8, 26.9 |
+| 8 | Unchanged | 44.4 | 27.2 | 29.9 | 30.2 |
+| 8 | Once most of its holders have finished, a worker sends one partition at a time and pauses for its tasks | 48.5, 47.2 | 31.1, 25.1 | 31.6 | 32.4 |
+
+Neither gained. 0702b60 has the pacing. A model had predicted a gain of several seconds; why it failed was not isolated, and **this wait is unsolved**.
+
 ## Small messages and handshakes
 
 `NetworkBenchmark`, encrypted, both sides in one cold JVM on one core with a one-thread worker's thresholds. CPU ms; each table is one series on a busy machine.

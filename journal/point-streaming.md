@@ -25,3 +25,6 @@ Mapping every job's points would be one mechanism fewer. It was not built: block
 
 The heap still leaves only 0.3 to 0.7 GiB of the 1.4 GiB of mapped points resident, so rounds read from the disk.
 Keeping all 1.92 GB in memory instead was tried with a limit of four fifths, and a worker died.
+
+Before `MemoryGuard`, a second such job lost a worker during its import, probably because the first job's heap was still resident. The collector returns an empty heap
+only over several collections, so af672b0 turns that off for one-thread workers. Second jobs already survived without this option, and it was not measured.
