@@ -40,3 +40,10 @@ The error first advised only `--header`, which does not reach `--vertices`, `--t
 more options, so the comment `# no header` resolves any one file.
 
 [input-schema.md](input-schema.md) later narrowed the accepted misread, and added options for the other files.
+
+## Revision: `0<TAB>1` needs evidence
+
+An independent test wrote an edge list with ids from 11 through `to_csv(sep='\t', index=False)` and got wrong ranks with no message. A refusal costs less than that.
+So `0<TAB>1` is now data only if 0 or 1 recurs in the first 128 KiB, as in a sorted list, or if the next row has 2, as in one numbered by first appearance.
+Otherwise it is an error that names `--header`. A valid list with unrelated ids after that edge now needs `--header false`.
+The header of a data frame whose first rows have the vertex 0 or 1 is still read as an edge.

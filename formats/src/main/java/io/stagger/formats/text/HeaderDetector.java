@@ -10,6 +10,7 @@ import io.stagger.formats.edge.RowShape;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.DoublePredicate;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -175,20 +176,25 @@ record HeaderDetector(
     }
     return hasDefaultShape
             && first.getDelimiter() == Delimiter.TAB
-            && (hasSmallId(others) || hasSmallId(largeSample.get()))
+            && (continuesNumbering(others) || continuesNumbering(largeSample.get()))
         ? Verdict.NUMBERED_DATA
         : Verdict.AMBIGUOUS;
   }
 
   /**
-   * Returns whether an id is so small that the ids may be dense, as those of a graph with vertex 0
-   * are.
+   * Returns whether {@code rows} repeat 0 or 1, or start with a row that has 2. A vertex list
+   * repeats no id, so there any small id counts.
    */
-  private static boolean hasSmallId(List<Fields> rows) {
-    return rows.stream()
-        .anyMatch(row ->
-            IntStream.range(0, row.getCount())
-                .anyMatch(column -> Math.abs(row.parseDouble(column)) < 1 << 20));
+  private boolean continuesNumbering(List<Fields> rows) {
+    boolean isList = first.getTrimmedCount() == 1;
+    return hasNumber(rows.getFirst(), id -> id == 2)
+        || rows.stream()
+            .anyMatch(
+                row -> hasNumber(row, id -> isList ? Math.abs(id) < 1 << 20 : id == 0 || id == 1));
+  }
+
+  private static boolean hasNumber(Fields row, DoublePredicate predicate) {
+    return IntStream.range(0, row.getCount()).mapToDouble(row::parseDouble).anyMatch(predicate);
   }
 
   private boolean isColumnOf(Column.Kind kind, int column) {

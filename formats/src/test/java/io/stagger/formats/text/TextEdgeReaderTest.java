@@ -149,18 +149,20 @@ class TextEdgeReaderTest {
         "0\t1\n0\t1\n1\t0\n",
         "# source,target\n0,1\n57,12\n33,90\n",
         "0 1\n57 12\n33 90\n",
-        "0\t1\n57\t12\n33\t90\n"
+        "0\t1\n57\t12\n33\t1\n",
+        "0\t1\n2\t3\n4\t5\n"
       })
   void readsZeroOneAsAnEdgeInTheDefaultFormatOrAfterAComment(String text) {
     assertThat(readText(text, RowShape.EDGE)).startsWith("0|1");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {" ", "\t"})
-  void readsZeroOneAboveAnyIntegerPairsInTheDefaultFormat(String separator) {
+  @Test
+  void readsZeroOneAboveUnrelatedIdsOnlyWithSpaces() {
     String text = "0 1\n" + "5700 1200\n3300 9000\n".repeat(20);
 
-    assertThat(readText(text.replace(" ", separator), RowShape.EDGE)).hasSize(41);
+    assertThat(readText(text, RowShape.EDGE)).hasSize(41);
+    assertThatThrownBy(() -> readText(text.replace(' ', '\t'), RowShape.EDGE))
+        .hasMessageContaining("--header false");
   }
 
   @ParameterizedTest
@@ -171,6 +173,7 @@ class TextEdgeReaderTest {
         "0,1\n0,1\n0,2\n",
         "0,1\n57,12\n33,0\n",
         "0 1\na b\nb c\n",
+        "0\t1\n57\t12\n33\t90\n",
         "0\t1\n7046029254386353131\t-4658895280553007687\n"
       })
   void rejectsZeroOneThatMayBeAHeader(String text) {
