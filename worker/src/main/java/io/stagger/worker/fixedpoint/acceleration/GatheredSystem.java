@@ -21,6 +21,9 @@ public final class GatheredSystem {
   /** The squared cosine from which two passes count as terms of a geometric series. */
   private static final double MIN_ALIGNMENT = 0.95;
 
+  /** A transient can look like a series whose ratio is nearly 1. */
+  private static final double MAX_SERIES_SUM = 10;
+
   private static final int MAX_PASS_COUNT = 200;
 
   private final int[] edgeOffsets;
@@ -31,6 +34,9 @@ public final class GatheredSystem {
 
   /** What each vertex pushed in the last pass. */
   private final float[] pushes;
+
+  /** A tree is extrapolated again only after its passes have halved, so it cannot diverge. */
+  private double extrapolationLimit;
 
   private GatheredSystem(List<Subgraph> parts) {
     int vertexCount = parts.stream().mapToInt(part -> part.vertices().length).sum();
@@ -132,6 +138,7 @@ public final class GatheredSystem {
   }
 
   private void solveTree(int[] postorder, int from, int to) {
+    extrapolationLimit = Double.POSITIVE_INFINITY;
     double limit = RESIDUAL_SHARE * pushResiduals(postorder, from, to);
     int passCount = 1;
     while (passCount < MAX_PASS_COUNT && pushResiduals(postorder, from, to) > limit) {
@@ -154,8 +161,14 @@ public final class GatheredSystem {
       pushes[vertex] = residuals[vertex];
       pushAmount(vertex, residuals[vertex]);
     }
-    if (square < previousSquare && product * product > MIN_ALIGNMENT * square * previousSquare) {
-      repeatPushes(postorder, from, to, (float) (product / (previousSquare - product)));
+    if (square < Math.min(previousSquare, extrapolationLimit)
+        && product * product > MIN_ALIGNMENT * square * previousSquare) {
+      extrapolationLimit = square / 4;
+      repeatPushes(
+          postorder,
+          from,
+          to,
+          (float) Math.min(MAX_SERIES_SUM, product / (previousSquare - product)));
     }
     return Math.sqrt(square);
   }
