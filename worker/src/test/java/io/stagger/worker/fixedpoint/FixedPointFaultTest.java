@@ -72,7 +72,7 @@ class FixedPointFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 3, 4})
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
   void repeatsGlobalRoundWhenWorkerDiesDuringIt(int worker) {
     FixedPointFixture fixture = new FixedPointFixture(3, WORKER_COUNT);
     fixture.spec.putTuning("group-rounds", "2");
@@ -121,9 +121,9 @@ class FixedPointFaultTest {
     assertThat(fixture.getPlan().getLaggingWorkersList()).containsExactly(5);
   }
 
-  /** Worker 0 is the root, worker 3 is a reducer, and every worker is a relay. */
+  /** Workers 0, 3 and 6 are reducers, every worker is a relay, and any can become the root. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 3, 4})
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
   void finishesWithoutSilentWorkerThatIsNeverDeclaredLost(int worker) {
     FixedPointFixture fixture = createFixture(6, "2");
     fixture.startAttempt();
