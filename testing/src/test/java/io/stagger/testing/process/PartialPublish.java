@@ -52,7 +52,7 @@ final class PartialPublish implements WorkerDebugger.Condition {
     if (!call.isInIteration()) {
       return false;
     }
-    int member = Call.readIntField(call.attempt(), "memberIndex");
+    int member = Call.readIntField(call.attempt(), "workerIndex");
     if (call.methodName().equals("compute")) {
       receivedMessageCountsAtTaskStart[member] = countMessagesFromVictim(call);
     } else if (member == 0) {

@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * Reads a task's block through another member, so that the reader does not connect to its holders.
+ * Reads a task's block through another worker, so that the reader does not connect to its holders.
  * A relay buffers only requested blocks, so the reader's limit on running reads bounds both sides.
  */
 final class BlockRelay {
@@ -29,11 +29,11 @@ final class BlockRelay {
     this.tasks = tasks;
   }
 
-  /** Reads the block of {@code task}, which must have no other running read on this member. */
-  void readBlock(ExportTask task, int relayMember, Consumer<MemorySegment> onContent) {
+  /** Reads the block of {@code task}, which must have no other running read on this worker. */
+  void readBlock(ExportTask task, int relayWorker, Consumer<MemorySegment> onContent) {
     ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(task.block().getLength()));
     readsByTask.put(task.index(), new PendingRead(content, onContent));
-    context.send(relayMember, createMessage(ExportMessage.Kind.KIND_READ_BLOCK, task.index()));
+    context.send(relayWorker, createMessage(ExportMessage.Kind.KIND_READ_BLOCK, task.index()));
   }
 
   void onReadRequest(int reader, int taskIndex) {
@@ -42,7 +42,7 @@ final class BlockRelay {
         .read(tasks.get(taskIndex).block(), content -> sendFragments(reader, taskIndex, content));
   }
 
-  /** Fragments need no offset, because messages from one member arrive once and in order. */
+  /** Fragments need no offset, because messages from one worker arrive once and in order. */
   void onFragment(int taskIndex, ByteBuffer fragment) {
     PendingRead read = Objects.requireNonNull(readsByTask.get(taskIndex));
     if (!read.content().put(fragment).hasRemaining()) {

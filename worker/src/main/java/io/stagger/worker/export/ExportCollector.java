@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 /**
  * Ends an export: collects the reports of all tasks, writes the arrays and commits.
  *
- * <p>The first and the last member are collectors, each with its own relay in every group, so no
- * single paused member delays both. The last acts only if the first is late. One process writes all
+ * <p>The first and the last worker are collectors, each with its own relay in every group, so no
+ * single paused worker delays both. The last acts only if the first is late. One process writes all
  * of an array's file, since network file systems do not merge writes to one page.
  *
  * <p>In a large cluster the relays also read the array blocks, so a collector has O(sqrt N) peers.
@@ -25,14 +25,14 @@ final class ExportCollector {
   private static final Duration MIN_BACKUP_DELAY = Duration.ofMillis(500);
   private static final int BACKUP_DELAY_NANOS_PER_BYTE = 10;
 
-  /** Up to this many members, a collector reads from the holders, which saves one transfer. */
-  private static final int MAX_DIRECT_READ_MEMBER_COUNT = 32;
+  /** Up to this many workers, a collector reads from the holders, which saves one transfer. */
+  private static final int MAX_DIRECT_READ_WORKER_COUNT = 32;
 
   private final StageContext context;
   private final List<ExportTask> tasks;
   private final ArrayAssembler assembler;
   private final BlockRelay relay;
-  private final int member;
+  private final int worker;
   private final BitSet reportedTasks = new BitSet();
   private final List<ExportTask> arrayTasks = new ArrayList<>();
   private boolean isActive;
@@ -42,12 +42,12 @@ final class ExportCollector {
     this.context = context;
     this.tasks = tasks;
     this.relay = relay;
-    member = context.getMemberIndex();
+    worker = context.getWorkerIndex();
     assembler = new ArrayAssembler(context, writer, this::readArrayBlock);
   }
 
   void start() {
-    if (member == 0) {
+    if (worker == 0) {
       activate();
     }
   }
@@ -60,18 +60,18 @@ final class ExportCollector {
             .setTask(task.index())
             .setHasArrays(hasArrays);
     for (int collector : new int[] {0, context.getAssignment().getMembersCount() - 1}) {
-      context.send(getRelayMember(collector, member), report.setCollector(collector).build());
+      context.send(getRelayWorker(collector, worker), report.setCollector(collector).build());
     }
   }
 
-  /** Returns the relay of {@code collector} in the group of {@code groupMember}. */
-  private int getRelayMember(int collector, int groupMember) {
-    int[] group = context.getGroups().listMembers(context.getGroups().getGroup(groupMember));
+  /** Returns the relay of {@code collector} in the group of {@code groupWorker}. */
+  private int getRelayWorker(int collector, int groupWorker) {
+    int[] group = context.getGroups().listWorkers(context.getGroups().getGroup(groupWorker));
     return group[collector == 0 ? 0 : group.length - 1];
   }
 
   void onReport(ExportMessage report) {
-    if (report.getCollector() != member) {
+    if (report.getCollector() != worker) {
       context.send(report.getCollector(), report);
     } else if (!reportedTasks.get(report.getTask())) {
       reportedTasks.set(report.getTask());
@@ -79,7 +79,7 @@ final class ExportCollector {
       if (report.getHasArrays() && task.chunk() == 0) {
         arrayTasks.add(task);
       }
-      if (member != 0 && reportedTasks.cardinality() == tasks.size()) {
+      if (worker != 0 && reportedTasks.cardinality() == tasks.size()) {
         long arrayBytes = arrayTasks.stream().mapToLong(queued -> queued.block().getLength()).sum();
         Duration delay = MIN_BACKUP_DELAY.plusNanos(arrayBytes * BACKUP_DELAY_NANOS_PER_BYTE);
         context.getEventLoop().schedule(delay, this::activate);
@@ -109,12 +109,12 @@ final class ExportCollector {
   }
 
   private void readArrayBlock(ExportTask task, Consumer<MemorySegment> onBlock) {
-    int relayMember = getRelayMember(member, task.candidates().getFirst());
-    if (relayMember == member
-        || context.getAssignment().getMembersCount() <= MAX_DIRECT_READ_MEMBER_COUNT) {
+    int relayWorker = getRelayWorker(worker, task.candidates().getFirst());
+    if (relayWorker == worker
+        || context.getAssignment().getMembersCount() <= MAX_DIRECT_READ_WORKER_COUNT) {
       context.getBlocks().read(task.block(), onBlock);
     } else {
-      relay.readBlock(task, relayMember, onBlock);
+      relay.readBlock(task, relayWorker, onBlock);
     }
   }
 }

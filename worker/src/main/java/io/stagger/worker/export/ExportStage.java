@@ -21,11 +21,11 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Writes a result into a staging location that every member sees and the client later publishes.
+ * Writes a result into a staging location that every worker sees and the client later publishes.
  *
- * <p>A member runs the tasks of which it is the first candidate. Then it runs, from the tail, those
+ * <p>A worker runs the tasks of which it is the first candidate. Then it runs, from the tail, those
  * of which it is the second and that nobody has started, or that have run too long. Running a task
- * twice is harmless, so the members need no agreement.
+ * twice is harmless, so the workers need no agreement.
  */
 public final class ExportStage implements Stage {
   private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(500);
@@ -33,20 +33,20 @@ public final class ExportStage implements Stage {
 
   private final StageContext context;
   private final ExportSpec spec;
-  private final int member;
+  private final int worker;
   private final List<ExportTask> tasks;
   private final ResultWriter writer;
   private final DecodedBlocks blocks;
   private final BlockRelay relay;
   private final ExportCollector collector;
 
-  /** This member's tasks in the order of running, with those that it has skipped removed. */
+  /** This worker's tasks in the order of running, with those that it has skipped removed. */
   private final Deque<ExportTask> queue = new ArrayDeque<>();
 
   /** The tasks that the other candidate has started and is not late with. */
   private final BitSet claimedTasks = new BitSet();
 
-  /** The tasks that this member has started or the other candidate has finished. */
+  /** The tasks that this worker has started or the other candidate has finished. */
   private final BitSet settledTasks = new BitSet();
 
   private int idleThreadCount;
@@ -55,7 +55,7 @@ public final class ExportStage implements Stage {
   public ExportStage(StageContext context) {
     this.context = context;
     spec = context.getAssignment().getSpec().getExport();
-    member = context.getMemberIndex();
+    worker = context.getWorkerIndex();
     tasks = ExportTask.listTasks(context);
     writer = createWriter(context, spec.getLocation());
     blocks = new DecodedBlocks(context);
@@ -85,9 +85,9 @@ public final class ExportStage implements Stage {
 
   @Override
   public void start() {
-    tasks.stream().filter(task -> task.candidates().indexOf(member) == 0).forEach(queue::add);
+    tasks.stream().filter(task -> task.candidates().indexOf(worker) == 0).forEach(queue::add);
     tasks.reversed().stream()
-        .filter(task -> task.candidates().indexOf(member) > 0)
+        .filter(task -> task.candidates().indexOf(worker) > 0)
         .forEach(queue::add);
     FileAccess files = context.getFiles();
     context.runBlocking(
@@ -99,7 +99,7 @@ public final class ExportStage implements Stage {
                 "%s is missing, read-only or outside the allowed roots on %s"
                     .formatted(
                         spec.getLocation(),
-                        context.getAssignment().getMembers(member).getNodeId()));
+                        context.getAssignment().getMembers(worker).getNodeId()));
           }
           idleThreadCount = context.getThreadCount();
           collector.start();
@@ -178,7 +178,7 @@ public final class ExportStage implements Stage {
 
   private void notifyCandidates(ExportTask task, ExportMessage.Kind kind) {
     for (int candidate : task.candidates()) {
-      if (candidate != member) {
+      if (candidate != worker) {
         context.send(
             candidate, ExportMessage.newBuilder().setKind(kind).setTask(task.index()).build());
       }

@@ -12,14 +12,14 @@ import java.util.stream.IntStream;
 /**
  * The part file with {@code index} of each table: one of {@code chunkCount} row ranges of a block.
  *
- * @param candidates the members that may run the task, of which the first is expected to
+ * @param candidates the workers that may run the task, of which the first is expected to
  */
 record ExportTask(int index, BlockRef block, int chunk, int chunkCount, List<Integer> candidates) {
   private static final long MIN_CHUNK_BYTES = 512 * 1024;
   private static final long MAX_CHUNK_BYTES = 16 << 20;
   private static final int TARGET_CHUNK_COUNT = 128;
 
-  /** The division ignores the members, so that a restarted attempt writes the same files. */
+  /** The division ignores the workers, so that a restarted attempt writes the same files. */
   static List<ExportTask> listTasks(StageContext context) {
     StageAssignment assignment = context.getAssignment();
     List<BlockRef> blocks =
@@ -36,7 +36,7 @@ record ExportTask(int index, BlockRef block, int chunk, int chunkCount, List<Int
           IntStream.of(blockIndex, blockIndex + 1)
               .map(index -> index % assignment.getMembersCount());
       List<Integer> candidates =
-          IntStream.concat(IntStream.of(context.getBlocks().listHolderMembers(block)), substitutes)
+          IntStream.concat(IntStream.of(context.getBlocks().listHolderWorkers(block)), substitutes)
               .distinct()
               .limit(2)
               .boxed()

@@ -10,7 +10,7 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.export.proto.ExportMessage;
-import io.stagger.worker.input.MemberTree;
+import io.stagger.worker.input.WorkerTree;
 import io.stagger.worker.stage.AbsentHostsException;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  * its own disk or to a location that all workers share. The second holder of a block steals the
  * parts that the first has not started.
  *
- * <p>No member publishes its {@link WorkerOutput} until all have written their parts and the root
+ * <p>No worker publishes its {@link WorkerOutput} until all have written their parts and the root
  * has committed a checkpoint. That checkpoint lets a later attempt replace what this one has
  * published.
  *
- * <p>A host without a member keeps its part of an earlier output, and deletes it when it returns
+ * <p>A host without a worker keeps its part of an earlier output, and deletes it when it returns
  * and learns of the newer generation. It cannot do so for an output without a generation, so
  * replacing one of those needs every host, unless the hosts share one directory.
  */
@@ -38,8 +38,8 @@ final class PublishingExportStage implements Stage {
   private final StageContext context;
   private final StageAssignment assignment;
   private final WorkerOutput output;
-  private final int member;
-  private final MemberTree tree;
+  private final int worker;
+  private final WorkerTree tree;
   private final DecodedBlocks blocks;
   private final List<ExportTask> tasks;
   private final WorkQueue<ExportTask> queue;
@@ -49,31 +49,31 @@ final class PublishingExportStage implements Stage {
   /** The own writer threads, their file commits and the children that have not finished writing. */
   private int writingCount;
 
-  /** The directories of this member and of the children that have finished writing. */
+  /** The directories of this worker and of the children that have finished writing. */
   private final ExportMessage.Builder written =
       ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_WRITTEN);
 
-  /** This member and the children that have not published. */
+  /** This worker and the children that have not published. */
   private int publishingCount;
 
   PublishingExportStage(StageContext context) {
     this.context = context;
     assignment = context.getAssignment();
     output = new WorkerOutput(context.getFiles(), assignment);
-    member = context.getMemberIndex();
-    tree = new MemberTree(context.getGroups());
+    worker = context.getWorkerIndex();
+    tree = new WorkerTree(context.getGroups());
     blocks = new DecodedBlocks(context);
     tasks = ExportTask.listTasks(context);
     queue = new TaskStealing(context).createQueue(tasks);
-    writingCount = tree.listChildren(member).length + context.getThreadCount();
-    publishingCount = tree.listChildren(member).length + 1;
+    writingCount = tree.listChildren(worker).length + context.getThreadCount();
+    publishingCount = tree.listChildren(worker).length + 1;
   }
 
   @Override
   public void start() {
     context.closeAfterAttempt(output);
     context.runBlocking(
-        () -> output.createStaging(member == MemberTree.ROOT),
+        () -> output.createStaging(worker == WorkerTree.ROOT),
         staging -> {
           pathHash = staging.pathHash();
           addDirectories(staging.isCreator() ? 1 : 0, staging.hasEarlierOutput());
@@ -146,12 +146,12 @@ final class PublishingExportStage implements Stage {
     if (--writingCount > 0) {
       return;
     }
-    if (member == MemberTree.ROOT && output.isShared()) {
+    if (worker == WorkerTree.ROOT && output.isShared()) {
       completeSharedOutput();
-    } else if (member == MemberTree.ROOT) {
+    } else if (worker == WorkerTree.ROOT) {
       commitPublication();
     } else {
-      context.send(tree.getParent(member), written.build());
+      context.send(tree.getParent(worker), written.build());
     }
   }
 
@@ -209,7 +209,7 @@ final class PublishingExportStage implements Stage {
   }
 
   private void publishOutput() {
-    for (int child : tree.listChildren(member)) {
+    for (int child : tree.listChildren(worker)) {
       sendMessage(child, ExportMessage.Kind.KIND_PUBLISH);
     }
     context.runBlocking(
@@ -224,11 +224,11 @@ final class PublishingExportStage implements Stage {
     if (--publishingCount > 0) {
       return;
     }
-    if (member == MemberTree.ROOT) {
+    if (worker == WorkerTree.ROOT) {
       context.commit(
           CommitKind.COMMIT_KIND_FINAL, createManifest().setSequence(1).build(), _ -> {});
     } else {
-      sendMessage(tree.getParent(member), ExportMessage.Kind.KIND_PUBLISHED);
+      sendMessage(tree.getParent(worker), ExportMessage.Kind.KIND_PUBLISHED);
     }
   }
 

@@ -21,7 +21,7 @@ record TaskStealing(StageContext context) implements WorkQueue.Peers<ExportTask>
 
   private List<ExportTask> selectTasks(List<ExportTask> tasks, int candidateIndex) {
     return tasks.stream()
-        .filter(task -> task.candidates().get(candidateIndex) == context.getMemberIndex())
+        .filter(task -> task.candidates().get(candidateIndex) == context.getWorkerIndex())
         .toList();
   }
 

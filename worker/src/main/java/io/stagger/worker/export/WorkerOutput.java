@@ -121,7 +121,7 @@ final class WorkerOutput implements AutoCloseable {
             .contains("\"id\" : " + quotedId);
   }
 
-  /** A member that was killed or is paused has not deleted its staging directory. */
+  /** A worker that was killed or is paused has not deleted its staging directory. */
   private void deleteEarlierAttempts(Path parent, String tokenPrefix) throws IOException {
     Pattern stagingName = Pattern.compile(Pattern.quote(tokenPrefix) + "(\\d{1,18})$");
     try (DirectoryStream<Path> siblings = Files.newDirectoryStream(parent)) {

@@ -57,8 +57,8 @@ final class ManifestCommitter {
    */
   void addBlock(
       String role, int partition, int ordinal, Object decoded, Callable<MemorySegment> encoder) {
-    int owner = context.getMemberIndex();
-    int[] holders = {owner, context.getBlocks().chooseReplicaMember(owner, ordinal)};
+    int owner = context.getWorkerIndex();
+    int[] holders = {owner, context.getBlocks().chooseReplicaWorker(owner, ordinal)};
     BlockId id = context.getBlocks().createBlockId(LAYOUT_SEQUENCE);
     ManifestEntry.Builder entry = ManifestEntry.newBuilder().setRole(role).addPartitions(partition);
     entry.getBlockBuilder().setId(id);

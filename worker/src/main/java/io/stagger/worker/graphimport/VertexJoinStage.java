@@ -42,7 +42,7 @@ public final class VertexJoinStage extends ShuffleStage {
     super(context, List.copyOf(sortedInputs.values()));
     inputs = sortedInputs;
     dataset = context.getAssignment().getSource();
-    workerPartitions = context.getPlacement().listPartitions(context.getMemberIndex());
+    workerPartitions = context.getPlacement().listPartitions(context.getWorkerIndex());
   }
 
   @Override

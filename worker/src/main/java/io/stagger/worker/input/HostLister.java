@@ -36,7 +36,7 @@ final class HostLister {
   private final Hosts hosts;
   private final SplitResolver resolver;
   private final FileAccess files;
-  private final int member;
+  private final int worker;
 
   HostLister(StageContext context, List<InputSpec> specs, Hosts hosts, SplitResolver resolver) {
     this.context = context;
@@ -44,7 +44,7 @@ final class HostLister {
     this.hosts = hosts;
     this.resolver = resolver;
     files = context.getFiles();
-    member = context.getMemberIndex();
+    worker = context.getWorkerIndex();
   }
 
   /** Returns whether hosts may see different files at the location of {@code spec}. */
@@ -89,10 +89,10 @@ final class HostLister {
 
   private ListedInput listInput(InputSpec spec, long nowMillis) {
     ListedInput.Builder input = ListedInput.newBuilder();
-    if (!isLocalPath(spec) && member != MemberTree.ROOT) {
+    if (!isLocalPath(spec) && worker != WorkerTree.ROOT) {
       return input.build();
     }
-    ByteString hostSet = isLocalPath(spec) ? hosts.getHostSet(member) : hosts.getAllHostsSet();
+    ByteString hostSet = isLocalPath(spec) ? hosts.getHostSet(worker) : hosts.getAllHostsSet();
     List<InputFile> found;
     if (spec.getUploadedFilesCount() > 0) {
       found =

@@ -12,70 +12,70 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** The hosts of an attempt. Members on one host see the same files, and one lists them. */
+/** The hosts of an attempt. Workers on one host see the same files, and one lists them. */
 final class Hosts {
-  private final List<WorkerInfo> members;
+  private final List<WorkerInfo> workers;
   private final int[] hostIndexes;
   private final BitSet listers = new BitSet();
 
-  private final List<BitSet> membersByHost = new ArrayList<>();
+  private final List<BitSet> workersByHost = new ArrayList<>();
 
   Hosts(StageAssignment assignment) {
-    members = assignment.getMembersList();
-    // A member whose disk outlived a loss on its host lists too, which proves that it still runs.
+    workers = assignment.getMembersList();
+    // A worker whose disk outlived a loss on its host lists too, which proves that it still runs.
     Set<Long> survivingDiskIds = new HashSet<>();
     assignment
         .getLostDisksList()
         .forEach(disk -> survivingDiskIds.addAll(disk.getHostDiskIdsList()));
-    hostIndexes = new int[members.size()];
+    hostIndexes = new int[workers.size()];
     Map<String, Integer> indexesByName = new HashMap<>();
-    for (int member = 0; member < hostIndexes.length; member++) {
+    for (int worker = 0; worker < hostIndexes.length; worker++) {
       Integer known =
-          indexesByName.putIfAbsent(members.get(member).getHost(), indexesByName.size());
+          indexesByName.putIfAbsent(workers.get(worker).getHost(), indexesByName.size());
       listers.set(
-          member, known == null || survivingDiskIds.contains(members.get(member).getDiskId()));
-      hostIndexes[member] = known == null ? indexesByName.size() - 1 : known;
+          worker, known == null || survivingDiskIds.contains(workers.get(worker).getDiskId()));
+      hostIndexes[worker] = known == null ? indexesByName.size() - 1 : known;
       if (known == null) {
-        membersByHost.add(new BitSet());
+        workersByHost.add(new BitSet());
       }
-      membersByHost.get(hostIndexes[member]).set(member);
+      workersByHost.get(hostIndexes[worker]).set(worker);
     }
   }
 
-  boolean isLister(int member) {
-    return listers.get(member);
+  boolean isLister(int worker) {
+    return listers.get(worker);
   }
 
-  /** Returns the set that contains only the host of {@code member}. */
-  ByteString getHostSet(int member) {
-    return encodeRange(hostIndexes[member], hostIndexes[member] + 1);
+  /** Returns the set that contains only the host of {@code worker}. */
+  ByteString getHostSet(int worker) {
+    return encodeRange(hostIndexes[worker], hostIndexes[worker] + 1);
   }
 
   int getHostCount() {
-    return membersByHost.size();
+    return workersByHost.size();
   }
 
   ByteString getAllHostsSet() {
     return encodeRange(0, getHostCount());
   }
 
-  int[] listMembers(ByteString hostSet) {
+  int[] listWorkers(ByteString hostSet) {
     BitSet hosts = BitSet.valueOf(hostSet.toByteArray());
     BitSet selected = new BitSet();
-    hosts.stream().forEach(host -> selected.or(membersByHost.get(host)));
+    hosts.stream().forEach(host -> selected.or(workersByHost.get(host)));
     return selected.stream().toArray();
   }
 
   List<String> listNames(BitSet hostSet) {
     return IntStream.range(0, hostIndexes.length)
-        .filter(member -> hostSet.get(hostIndexes[member]))
-        .mapToObj(member -> members.get(member).getHost())
+        .filter(worker -> hostSet.get(hostIndexes[worker]))
+        .mapToObj(worker -> workers.get(worker).getHost())
         .distinct()
         .toList();
   }
 
   String getFirstName(ByteString hostSet) {
-    return members.get(listMembers(hostSet)[0]).getHost();
+    return workers.get(listWorkers(hostSet)[0]).getHost();
   }
 
   static ByteString mergeSets(ByteString first, ByteString second) {

@@ -26,9 +26,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The files of a stage's inputs, and the ranges that each member starts with. Equal on all members.
+ * The files of a stage's inputs, and the ranges that each worker starts with. Equal on all workers.
  *
- * <p>The files that one set of hosts sees form one byte sequence. Each member on those hosts gets a
+ * <p>The files that one set of hosts sees form one byte sequence. Each worker on those hosts gets a
  * contiguous run of it, in proportion to its thread count.
  */
 public final class InputListing {
@@ -52,8 +52,8 @@ public final class InputListing {
   private final Function<InputListing, ResourceEstimate> estimator;
   private final List<InputFormat> formats;
   private final long minSplitBytes;
-  private final List<List<FileRange>> rangesByMember = new ArrayList<>();
-  private final Map<ByteString, int[]> membersByHostSet = new HashMap<>();
+  private final List<List<FileRange>> rangesByWorker = new ArrayList<>();
+  private final Map<ByteString, int[]> workersByHostSet = new HashMap<>();
 
   InputListing(
       Listing listing, ListingRules rules, Function<InputListing, ResourceEstimate> estimator) {
@@ -65,7 +65,7 @@ public final class InputListing {
     boolean hasPartitionCount = tuning.findString(PARTITIONS_PER_WORKER).isPresent();
     minSplitBytes =
         Math.max(1, tuning.getLong("split-bytes", hasPartitionCount ? 1 : DEFAULT_MIN_SPLIT_BYTES));
-    rules.assignment().getMembersList().forEach(_ -> rangesByMember.add(new ArrayList<>()));
+    rules.assignment().getMembersList().forEach(_ -> rangesByWorker.add(new ArrayList<>()));
     Map<ByteString, List<FileRange>> filesByHostSet = new LinkedHashMap<>();
     for (int input = 0; input < listing.getInputsCount(); input++) {
       for (int index = 0; index < listing.getInputs(input).getFilesCount(); index++) {
@@ -77,29 +77,29 @@ public final class InputListing {
       }
     }
     filesByHostSet.forEach((hosts, files) ->
-        assignFiles(files, membersByHostSet.computeIfAbsent(hosts, rules.hosts()::listMembers)));
-    rangesByMember.forEach(ranges -> ranges.sort(RANGE_ORDER));
+        assignFiles(files, workersByHostSet.computeIfAbsent(hosts, rules.hosts()::listWorkers)));
+    rangesByWorker.forEach(ranges -> ranges.sort(RANGE_ORDER));
   }
 
-  private void assignFiles(List<FileRange> files, int[] members) {
+  private void assignFiles(List<FileRange> files, int[] workers) {
     int[] threadCounts =
-        IntStream.of(members)
-            .map(member -> Math.max(1, rules.assignment().getMembers(member).getThreadCount()))
+        IntStream.of(workers)
+            .map(worker -> Math.max(1, rules.assignment().getMembers(worker).getThreadCount()))
             .toArray();
     List<List<FileRange>> runs = divideRanges(files, threadCounts);
     for (int index = 0; index < runs.size(); index++) {
-      rangesByMember.get(members[index]).addAll(runs.get(index));
+      rangesByWorker.get(workers[index]).addAll(runs.get(index));
     }
   }
 
   /**
-   * Divides the ranges of {@code member} into up to {@code runCount} runs of about equal size, and
+   * Divides the ranges of {@code worker} into up to {@code runCount} runs of about equal size, and
    * those again wherever they skip bytes of the input.
    */
-  public List<List<FileRange>> listRuns(int member, long runCount) {
+  public List<List<FileRange>> listRuns(int worker, long runCount) {
     int[] weights = IntStream.generate(() -> 1).limit(runCount).toArray();
     List<List<FileRange>> runs = new ArrayList<>();
-    for (List<FileRange> run : divideRanges(rangesByMember.get(member), weights)) {
+    for (List<FileRange> run : divideRanges(rangesByWorker.get(worker), weights)) {
       int start = 0;
       for (int end = 1; end <= run.size(); end++) {
         if (end == run.size() || !areAdjacent(run.get(end - 1), run.get(end))) {
@@ -199,17 +199,17 @@ public final class InputListing {
     return streamFiles().mapToLong(ListedFile::getSize).sum();
   }
 
-  public long getAssignedBytes(int member) {
-    return countBytes(rangesByMember.get(member));
+  public long getAssignedBytes(int worker) {
+    return countBytes(rangesByWorker.get(worker));
   }
 
-  /** Returns the most bytes that one thread must read if no member takes ranges of another. */
+  /** Returns the most bytes that one thread must read if no worker takes ranges of another. */
   public long computeMaxThreadBytes() {
     long maxBytes = 0;
-    for (int member = 0; member < rangesByMember.size(); member++) {
-      int threadCount = Math.max(1, rules.assignment().getMembers(member).getThreadCount());
-      maxBytes = Math.max(maxBytes, getAssignedBytes(member) / threadCount);
-      for (FileRange range : rangesByMember.get(member)) {
+    for (int worker = 0; worker < rangesByWorker.size(); worker++) {
+      int threadCount = Math.max(1, rules.assignment().getMembers(worker).getThreadCount());
+      maxBytes = Math.max(maxBytes, getAssignedBytes(worker) / threadCount);
+      for (FileRange range : rangesByWorker.get(worker)) {
         if (!isSplittable(range)) {
           maxBytes = Math.max(maxBytes, range.getEnd() - range.getStart());
         }
@@ -218,20 +218,20 @@ public final class InputListing {
     return maxBytes;
   }
 
-  public boolean canRead(int member, FileRange range) {
-    return isAmongHosts(member, getFile(range).getHosts());
+  public boolean canRead(int worker, FileRange range) {
+    return isAmongHosts(worker, getFile(range).getHosts());
   }
 
-  /** Returns whether {@code member} can read one of the ranges that {@code owner} starts with. */
-  public boolean canReadAnyRange(int member, int owner) {
-    return rangesByMember.get(owner).stream()
+  /** Returns whether {@code worker} can read one of the ranges that {@code owner} starts with. */
+  public boolean canReadAnyRange(int worker, int owner) {
+    return rangesByWorker.get(owner).stream()
         .map(range -> getFile(range).getHosts())
         .distinct()
-        .anyMatch(hosts -> isAmongHosts(member, hosts));
+        .anyMatch(hosts -> isAmongHosts(worker, hosts));
   }
 
-  private boolean isAmongHosts(int member, ByteString hosts) {
-    return Arrays.binarySearch(Objects.requireNonNull(membersByHostSet.get(hosts)), member) >= 0;
+  private boolean isAmongHosts(int worker, ByteString hosts) {
+    return Arrays.binarySearch(Objects.requireNonNull(workersByHostSet.get(hosts)), worker) >= 0;
   }
 
   private ListedFile getFile(FileRange range) {

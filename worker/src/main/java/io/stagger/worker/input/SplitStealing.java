@@ -12,14 +12,14 @@ import java.util.stream.IntStream;
 /** The peers and messages of a {@link WorkQueue} of input splits. */
 record SplitStealing(InputListing listing, BiConsumer<Integer, InputMessage> sender)
     implements WorkQueue.Peers<FileRange> {
-  /** Returns the other members in the row and column of {@code member} in the grid of groups. */
-  static int[] listPeers(PartitionGroups groups, int member) {
-    int[] row = groups.listMembers(groups.getGroup(member));
+  /** Returns the other workers in the row and column of {@code worker} in the grid of groups. */
+  static int[] listPeers(PartitionGroups groups, int worker) {
+    int[] row = groups.listWorkers(groups.getGroup(worker));
     IntStream column =
         IntStream.range(0, groups.getGroupCount())
             .flatMap(
-                group -> IntStream.of(groups.listMembers(group)).skip(member - row[0]).limit(1));
-    return IntStream.concat(IntStream.of(row), column).filter(peer -> peer != member).toArray();
+                group -> IntStream.of(groups.listWorkers(group)).skip(worker - row[0]).limit(1));
+    return IntStream.concat(IntStream.of(row), column).filter(peer -> peer != worker).toArray();
   }
 
   static void deliverMessage(WorkQueue<FileRange> queue, int peer, InputMessage message) {

@@ -22,10 +22,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One member's access to the input files of a stage. Runs on the event loop.
+ * One worker's access to the input files of a stage. Runs on the event loop.
  *
- * <p>One member of each host lists the inputs, and the listings merge on their way up the {@link
- * MemberTree}. If copies of a file may differ, a second pass compares their checksums. The root
+ * <p>One worker of each host lists the inputs, and the listings merge on their way up the {@link
+ * WorkerTree}. If copies of a file may differ, a second pass compares their checksums. The root
  * commits the result as the checkpoint with sequence 0, and sends it down.
  */
 public final class StageInput {
@@ -41,8 +41,8 @@ public final class StageInput {
 
   private final StageContext context;
   private final Function<InputMessage, MessageLite> wrapper;
-  private final int member;
-  private final MemberTree tree;
+  private final int worker;
+  private final WorkerTree tree;
   private final Hosts hosts;
   private final ListingRules rules;
   private final SplitResolver resolver;
@@ -60,8 +60,8 @@ public final class StageInput {
       StageContext context, List<InputSpec> specs, Function<InputMessage, MessageLite> wrapper) {
     this.context = context;
     this.wrapper = wrapper;
-    member = context.getMemberIndex();
-    tree = new MemberTree(context.getGroups());
+    worker = context.getWorkerIndex();
+    tree = new WorkerTree(context.getGroups());
     hosts = new Hosts(context.getAssignment());
     rules = new ListingRules(context.getAssignment(), List.copyOf(specs), hosts);
     resolver = new SplitResolver(context, rules.specs());
@@ -69,14 +69,14 @@ public final class StageInput {
   }
 
   /**
-   * Starts the listing. Every member must call it.
+   * Starts the listing. Every worker must call it.
    *
    * @param estimator a pure function, which may run on any thread
    */
   public void start(
       Function<InputListing, ResourceEstimate> estimator, Consumer<InputListing> onListed) {
     callbacks = new Callbacks(estimator, onListed);
-    if (isLister(member)) {
+    if (isLister(worker)) {
       lister.listInputs(listing -> {
         ownListing = listing;
         addPartialListing(listing);
@@ -106,8 +106,8 @@ public final class StageInput {
   }
 
   /**
-   * Gets the next split for an idle thread, from this member's run or from that of a slower peer.
-   * Exactly one callback runs. If one member calls this method, all must, until it is exhausted.
+   * Gets the next split for an idle thread, from this worker's run or from that of a slower peer.
+   * Exactly one callback runs. If one worker calls this method, all must, until it is exhausted.
    */
   public void requestSplit(Consumer<InputSplit> onSplit, Runnable onExhausted) {
     if (queue == null) {
@@ -128,23 +128,23 @@ public final class StageInput {
   }
 
   private void sendToChildren(InputMessage message, ByteBuffer payload) {
-    for (int child : tree.listChildren(member)) {
+    for (int child : tree.listChildren(worker)) {
       context.send(child, wrapper.apply(message), payload.duplicate());
     }
   }
 
   private boolean isLister(int candidate) {
-    return candidate == MemberTree.ROOT
+    return candidate == WorkerTree.ROOT
         || (hosts.isLister(candidate) && rules.specs().stream().anyMatch(HostLister::isLocalPath));
   }
 
   private void addPartialListing(Listing listing) {
     partialListings.add(listing);
     long reportingChildCount =
-        IntStream.of(tree.listChildren(member))
+        IntStream.of(tree.listChildren(worker))
             .filter(child -> IntStream.of(tree.listSubtree(child)).anyMatch(this::isLister))
             .count();
-    if (partialListings.size() < reportingChildCount + (isLister(member) ? 1 : 0)) {
+    if (partialListings.size() < reportingChildCount + (isLister(worker) ? 1 : 0)) {
       return;
     }
     List<Listing> listings = List.copyOf(partialListings);
@@ -161,14 +161,14 @@ public final class StageInput {
   }
 
   private void onMerged(Merged merged) {
-    if (member != MemberTree.ROOT) {
+    if (worker != WorkerTree.ROOT) {
       InputMessage message = InputMessage.newBuilder().setPartialListing(true).build();
-      context.send(tree.getParent(member), wrapper.apply(message), merged.encoded());
+      context.send(tree.getParent(worker), wrapper.apply(message), merged.encoded());
     } else if (merged.hasDoubtfulCopies()
         && !hasChecksums
         && !context.getAssignment().getSpec().getListingOnly()) {
       onMessage(
-          member, InputMessage.newBuilder().setChecksumRequest(true).build(), merged.encoded());
+          worker, InputMessage.newBuilder().setChecksumRequest(true).build(), merged.encoded());
     } else {
       commitListing(merged.encoded());
     }
@@ -178,7 +178,7 @@ public final class StageInput {
     Consumer<Boolean> onOutcome =
         isCommitted -> {
           if (isCommitted) {
-            onMessage(member, InputMessage.newBuilder().setCommittedListing(true).build(), encoded);
+            onMessage(worker, InputMessage.newBuilder().setCommittedListing(true).build(), encoded);
           } else {
             context.restartStage("the commit of the input listing was rejected");
           }
@@ -212,14 +212,14 @@ public final class StageInput {
     long splitCount =
         Math.max(
             (long) SPLITS_PER_THREAD * context.getThreadCount(),
-            result.plan().getAssignedBytes(member) / MAX_SPLIT_BYTES);
+            result.plan().getAssignedBytes(worker) / MAX_SPLIT_BYTES);
     InputListing plan = result.plan();
-    int[] peers = SplitStealing.listPeers(context.getGroups(), member);
+    int[] peers = SplitStealing.listPeers(context.getGroups(), worker);
     WorkQueue<FileRange> created =
         new WorkQueue<>(
-            plan.listRuns(member, splitCount).stream().flatMap(List::stream).toList(),
-            IntStream.of(peers).filter(peer -> plan.canReadAnyRange(peer, member)).toArray(),
-            IntStream.of(peers).filter(peer -> plan.canReadAnyRange(member, peer)).toArray(),
+            plan.listRuns(worker, splitCount).stream().flatMap(List::stream).toList(),
+            IntStream.of(peers).filter(peer -> plan.canReadAnyRange(peer, worker)).toArray(),
+            IntStream.of(peers).filter(peer -> plan.canReadAnyRange(worker, peer)).toArray(),
             context.getThreadCount(),
             new SplitStealing(plan, (peer, message) -> context.send(peer, wrapper.apply(message))));
     earlyMessages.forEach(message -> message.accept(created));

@@ -6,8 +6,8 @@ import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.input.InputListing;
-import io.stagger.worker.input.MemberTree;
 import io.stagger.worker.input.StageInput;
+import io.stagger.worker.input.WorkerTree;
 import io.stagger.worker.input.proto.InputMessage;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
@@ -38,7 +38,7 @@ public final class ListingStage implements Stage {
   }
 
   private void onListed(InputListing listing) {
-    if (context.getMemberIndex() == MemberTree.ROOT) {
+    if (context.getWorkerIndex() == WorkerTree.ROOT) {
       context.runBlocking(listing::computeDigest, this::commitDigest);
     }
   }

@@ -10,7 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Records one member's compute time, wait time, traffic and trace spans. */
+/** Records one worker's compute time, wait time, traffic and trace spans. */
 final class ActivityRecorder {
   /** Bounds a heartbeat. Further spans are dropped; the statistics stay exact. */
   private static final int MAX_PENDING_SPANS = 4_000;

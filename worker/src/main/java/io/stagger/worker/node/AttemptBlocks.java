@@ -31,9 +31,9 @@ final class AttemptBlocks implements StageBlocks {
   private final AttemptHost host;
   private final BlockStore store;
   private final ActivityRecorder activity;
-  private final List<WorkerInfo> members;
+  private final List<WorkerInfo> workers;
   private final ReplicaChooser replicaChooser;
-  private final Map<Long, Integer> membersByIncarnation = new HashMap<>();
+  private final Map<Long, Integer> workersByIncarnation = new HashMap<>();
   private int nextBlockIndex;
   private String waitReason = "";
 
@@ -48,10 +48,10 @@ final class AttemptBlocks implements StageBlocks {
     this.host = host;
     this.store = store;
     this.activity = activity;
-    members = context.getAssignment().getMembersList();
-    replicaChooser = new ReplicaChooser(members);
-    for (int member = 0; member < members.size(); member++) {
-      membersByIncarnation.put(members.get(member).getIncarnation(), member);
+    workers = context.getAssignment().getMembersList();
+    replicaChooser = new ReplicaChooser(workers);
+    for (int worker = 0; worker < workers.size(); worker++) {
+      workersByIncarnation.put(workers.get(worker).getIncarnation(), worker);
     }
   }
 
@@ -65,23 +65,23 @@ final class AttemptBlocks implements StageBlocks {
     return BlockId.newBuilder()
         .setScope(context.getAssignment().getAttemptId())
         .setSequence(sequence)
-        .setWriter(context.getMemberIndex())
+        .setWriter(context.getWorkerIndex())
         .setIndex(nextBlockIndex++)
         .build();
   }
 
   @Override
-  public int chooseReplicaMember(int owner, int ordinal) {
-    return replicaChooser.chooseMember(owner, ordinal, context.getPlacement());
+  public int chooseReplicaWorker(int owner, int ordinal) {
+    return replicaChooser.chooseWorker(owner, ordinal, context.getPlacement());
   }
 
   @Override
   public Cancellable write(
-      BlockId id, MemorySegment content, int[] preferredMembers, Consumer<BlockRef> onDurable) {
+      BlockId id, MemorySegment content, int[] preferredWorkers, Consumer<BlockRef> onDurable) {
     // The store would reject the block too, but this class retries its failures.
     BlockClient.checkBlockLength(content.byteSize());
     AttemptLoop.Operation operation = loop.startOperation();
-    tryWrite(operation, id, content, preferredMembers.clone(), onDurable);
+    tryWrite(operation, id, content, preferredWorkers.clone(), onDurable);
     return operation;
   }
 
@@ -89,16 +89,16 @@ final class AttemptBlocks implements StageBlocks {
       AttemptLoop.Operation operation,
       BlockId id,
       MemorySegment content,
-      int[] preferredMembers,
+      int[] preferredWorkers,
       Consumer<BlockRef> onDurable) {
-    int self = context.getMemberIndex();
-    int firstOrdinal = context.getRandom().nextInt(members.size());
+    int self = context.getWorkerIndex();
+    int firstOrdinal = context.getRandom().nextInt(workers.size());
     IntStream spares =
         IntStream.range(firstOrdinal, firstOrdinal + SPARE_CANDIDATE_COUNT)
-            .map(ordinal -> chooseReplicaMember(self, ordinal));
+            .map(ordinal -> chooseReplicaWorker(self, ordinal));
     IntStream candidates =
         IntStream.concat(
-            Arrays.stream(preferredMembers), IntStream.concat(IntStream.of(self), spares));
+            Arrays.stream(preferredWorkers), IntStream.concat(IntStream.of(self), spares));
     operation.setStep(
         store.write(
             id,
@@ -114,13 +114,13 @@ final class AttemptBlocks implements StageBlocks {
                 retryLater(
                     operation,
                     cause,
-                    () -> tryWrite(operation, id, content, preferredMembers, onDurable))));
+                    () -> tryWrite(operation, id, content, preferredWorkers, onDurable))));
   }
 
   @Override
   public Cancellable read(BlockRef block, Consumer<MemorySegment> onContent) {
     AttemptLoop.Operation operation = loop.startOperation();
-    tryRead(operation, block, listLiveWorkers(Arrays.stream(listHolderMembers(block))), onContent);
+    tryRead(operation, block, listLiveWorkers(Arrays.stream(listHolderWorkers(block))), onContent);
     return operation;
   }
 
@@ -176,22 +176,22 @@ final class AttemptBlocks implements StageBlocks {
   }
 
   @Override
-  public int[] listHolderMembers(BlockRef block) {
+  public int[] listHolderWorkers(BlockRef block) {
     return block.getHoldersList().stream()
-        .mapToInt(incarnation -> membersByIncarnation.getOrDefault(incarnation, -1))
-        .filter(member -> member >= 0)
+        .mapToInt(incarnation -> workersByIncarnation.getOrDefault(incarnation, -1))
+        .filter(worker -> worker >= 0)
         .toArray();
   }
 
   @Override
   public IntStream streamAssignedPartitions(IntFunction<BlockRef> blockOfPartition) {
-    long incarnation = members.get(context.getMemberIndex()).getIncarnation();
+    long incarnation = workers.get(context.getWorkerIndex()).getIncarnation();
     return IntStream.range(0, context.getPlacement().getPartitionCount())
         .filter(
             partition -> blockOfPartition.apply(partition).getHoldersList().contains(incarnation));
   }
 
-  private List<WorkerInfo> listLiveWorkers(IntStream memberIndexes) {
-    return memberIndexes.filter(context.getPlacement()::isLive).mapToObj(members::get).toList();
+  private List<WorkerInfo> listLiveWorkers(IntStream workerIndexes) {
+    return workerIndexes.filter(context.getPlacement()::isLive).mapToObj(workers::get).toList();
   }
 }

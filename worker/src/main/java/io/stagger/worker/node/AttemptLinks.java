@@ -12,9 +12,9 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The links from one member to the others, fenced by attempt id and incarnation. */
+/** The links from one worker to the others, fenced by attempt id and incarnation. */
 final class AttemptLinks {
-  /** Every frame starts with the attempt id and the sender's member index. */
+  /** Every frame starts with the attempt id and the sender's worker index. */
   static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
 
   interface Receiver {
@@ -24,7 +24,7 @@ final class AttemptLinks {
   private final EventLoop loop;
   private final Network network;
   private final StageAssignment assignment;
-  private final int memberIndex;
+  private final int workerIndex;
   private final ActivityRecorder activity;
   private final Receiver receiver;
   private final byte[] prefix;
@@ -34,19 +34,19 @@ final class AttemptLinks {
       EventLoop loop,
       Network network,
       StageAssignment assignment,
-      int memberIndex,
+      int workerIndex,
       ActivityRecorder activity,
       Receiver receiver) {
     this.loop = loop;
     this.network = network;
     this.assignment = assignment;
-    this.memberIndex = memberIndex;
+    this.workerIndex = workerIndex;
     this.activity = activity;
     this.receiver = receiver;
     prefix =
         ByteBuffer.allocate(PREFIX_BYTES)
             .putLong(assignment.getAttemptId())
-            .putInt(memberIndex)
+            .putInt(workerIndex)
             .array();
   }
 
@@ -54,15 +54,15 @@ final class AttemptLinks {
     return ByteBuffer.wrap(header).getLong();
   }
 
-  void send(int member, byte[] header, ByteBuffer payload, @Nullable Runnable onDelivered) {
-    if (member != memberIndex) {
-      getLink(member).send(header, payload, onDelivered);
+  void send(int worker, byte[] header, ByteBuffer payload, @Nullable Runnable onDelivered) {
+    if (worker != workerIndex) {
+      getLink(worker).send(header, payload, onDelivered);
       return;
     }
-    // The receiver owns its buffer, and the sender may have given this one to other members too.
+    // The receiver owns its buffer, and the sender may have given this one to other workers too.
     ByteBuffer copy = ByteBuffer.allocate(payload.remaining()).order(ByteOrder.LITTLE_ENDIAN);
     copy.put(payload.duplicate()).flip();
-    loop.execute(() -> receiver.onMessage(member, header, copy));
+    loop.execute(() -> receiver.onMessage(worker, header, copy));
     if (onDelivered != null) {
       loop.execute(onDelivered);
     }
@@ -70,24 +70,24 @@ final class AttemptLinks {
 
   void onFrame(Peer sender, byte[] header, ByteBuffer payload) {
     ByteBuffer frame = ByteBuffer.wrap(header).position(Long.BYTES);
-    int member = frame.getInt();
-    if (member >= 0
-        && member < assignment.getMembersCount()
-        && assignment.getMembers(member).getIncarnation() == sender.incarnation()) {
-      getLink(member).onFrame(frame, payload);
+    int worker = frame.getInt();
+    if (worker >= 0
+        && worker < assignment.getMembersCount()
+        && assignment.getMembers(worker).getIncarnation() == sender.incarnation()) {
+      getLink(worker).onFrame(frame, payload);
     }
   }
 
-  void closeLink(int member) {
-    getLink(member).close();
+  void closeLink(int worker) {
+    getLink(worker).close();
   }
 
-  private ReliableLink getLink(int member) {
-    return links.computeIfAbsent(member, this::createLink);
+  private ReliableLink getLink(int worker) {
+    return links.computeIfAbsent(worker, this::createLink);
   }
 
-  private ReliableLink createLink(int member) {
-    Peer peer = Peer.of(assignment.getMembers(member));
+  private ReliableLink createLink(int worker) {
+    Peer peer = Peer.of(assignment.getMembers(worker));
     return new ReliableLink(
         loop,
         prefix,
@@ -95,6 +95,6 @@ final class AttemptLinks {
           activity.recordMessage((long) header.length + payload.remaining());
           network.send(peer, Service.STAGE, header, payload);
         },
-        (header, payload) -> receiver.onMessage(member, header, payload));
+        (header, payload) -> receiver.onMessage(worker, header, payload));
   }
 }

@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Scatters a member's second copies over other failure domains, near and far in the order of their
+ * Scatters a worker's second copies over other failure domains, near and far in the order of their
  * names, so that the load of a slow or lost machine or rack is shared by many. Copies go in pairs
- * to opposite directions, so a member holds the copies of the members that hold its own, and needs
+ * to opposite directions, so a worker holds the copies of the workers that hold its own, and needs
  * half as many connections.
  */
 final class ReplicaChooser {
@@ -23,17 +23,17 @@ final class ReplicaChooser {
   private final List<List<Integer>> domains;
   private final Map<Integer, int[]> candidatesByOwner = new HashMap<>();
 
-  ReplicaChooser(List<WorkerInfo> members) {
-    Map<String, List<Integer>> membersByDomain = new LinkedHashMap<>();
-    for (int member = 0; member < members.size(); member++) {
-      membersByDomain
-          .computeIfAbsent(members.get(member).getFailureDomain(), _ -> new ArrayList<>())
-          .add(member);
+  ReplicaChooser(List<WorkerInfo> workers) {
+    Map<String, List<Integer>> workersByDomain = new LinkedHashMap<>();
+    for (int worker = 0; worker < workers.size(); worker++) {
+      workersByDomain
+          .computeIfAbsent(workers.get(worker).getFailureDomain(), _ -> new ArrayList<>())
+          .add(worker);
     }
-    domains = List.copyOf(membersByDomain.values());
+    domains = List.copyOf(workersByDomain.values());
   }
 
-  int chooseMember(int owner, int ordinal, Placement placement) {
+  int chooseWorker(int owner, int ordinal, Placement placement) {
     int[] candidates = candidatesByOwner.computeIfAbsent(owner, this::listCandidates);
     for (int offset = 0; offset < candidates.length; offset++) {
       int candidate = candidates[Math.floorMod((long) ordinal + offset, candidates.length)];

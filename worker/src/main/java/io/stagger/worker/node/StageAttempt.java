@@ -37,7 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One member's run of one stage attempt. It loads the algorithm, runs the stage, and closes when
+ * One worker's run of one stage attempt. It loads the algorithm, runs the stage, and closes when
  * the leader ends the attempt or the stage fails.
  */
 final class StageAttempt implements StageContext {
@@ -46,7 +46,7 @@ final class StageAttempt implements StageContext {
   private final WorkerEnvironment environment;
   private final AttemptHost host;
   private final StageAssignment assignment;
-  private final int memberIndex;
+  private final int workerIndex;
   private final SharedJobState jobState;
   private final PartitionGroups groups;
   private final AttemptLoop loop;
@@ -71,7 +71,7 @@ final class StageAttempt implements StageContext {
     this.host = host;
     this.assignment = assignment;
     this.jobState = jobState;
-    memberIndex =
+    workerIndex =
         assignment.getMembersList().stream()
             .map(WorkerInfo::getIncarnation)
             .toList()
@@ -83,7 +83,7 @@ final class StageAttempt implements StageContext {
     taskTimer = new TaskTimer(loop, environment.cpuClock());
     links =
         new AttemptLinks(
-            loop, environment.network(), assignment, memberIndex, activity, this::deliver);
+            loop, environment.network(), assignment, workerIndex, activity, this::deliver);
     blocks = new AttemptBlocks(this, loop, host, environment.store(), activity);
     report.setAttemptId(assignment.getAttemptId());
   }
@@ -130,7 +130,7 @@ final class StageAttempt implements StageContext {
         Objects.requireNonNull(stage).onMessage(sender, header, payload);
       }
     } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("malformed message from member " + sender, e);
+      throw new IllegalStateException("malformed message from worker " + sender, e);
     }
   }
 
@@ -181,7 +181,7 @@ final class StageAttempt implements StageContext {
     }
   }
 
-  /** The leader has ended the attempt, so no failure of another member counts any more. */
+  /** The leader has ended the attempt, so no failure of another worker counts any more. */
   void closeResources() {
     for (AutoCloseable resource : resources) {
       environment
@@ -214,8 +214,8 @@ final class StageAttempt implements StageContext {
   }
 
   @Override
-  public int getMemberIndex() {
-    return memberIndex;
+  public int getWorkerIndex() {
+    return workerIndex;
   }
 
   @Override
@@ -266,13 +266,13 @@ final class StageAttempt implements StageContext {
   }
 
   @Override
-  public void send(int member, MessageLite header, ByteBuffer payload, Runnable onDelivered) {
-    links.send(member, header.toByteArray(), payload, onDelivered);
+  public void send(int worker, MessageLite header, ByteBuffer payload, Runnable onDelivered) {
+    links.send(worker, header.toByteArray(), payload, onDelivered);
   }
 
   @Override
-  public void send(int member, MessageLite header, ByteBuffer payload) {
-    links.send(member, header.toByteArray(), payload, null);
+  public void send(int worker, MessageLite header, ByteBuffer payload) {
+    links.send(worker, header.toByteArray(), payload, null);
   }
 
   @Override
@@ -307,8 +307,8 @@ final class StageAttempt implements StageContext {
   }
 
   @Override
-  public void recordReassignment(int partition, int previousMember) {
-    activity.recordReassignment(partition, assignment.getMembers(previousMember).getNodeId());
+  public void recordReassignment(int partition, int previousWorker) {
+    activity.recordReassignment(partition, assignment.getMembers(previousWorker).getNodeId());
   }
 
   @Override
@@ -355,7 +355,7 @@ final class StageAttempt implements StageContext {
   @Override
   public void restartStage(String reason) {
     if (!loop.isClosed()) {
-      report.setRestartReason("member " + memberIndex + ": " + reason);
+      report.setRestartReason("worker " + workerIndex + ": " + reason);
       close();
       host.sendReportNow();
     }

@@ -19,11 +19,11 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Reads one member's share of the input as partitions, on all its threads, and chooses their
+ * Reads one worker's share of the input as partitions, on all its threads, and chooses their
  * owners.
  */
 final class PartitionProducer {
-  private static final int PARTITIONS_PER_MEMBER = 16;
+  private static final int PARTITIONS_PER_WORKER = 16;
   private static final long MAX_PARTITION_BYTES = 48 << 20;
 
   /**
@@ -45,7 +45,7 @@ final class PartitionProducer {
   private final long maxPartitionBytes;
   private final Listener listener;
   private final ReadOptions options;
-  private final int memberCount;
+  private final int workerCount;
   private final UnreadRuns unreadRuns;
   private final int initialRunCount;
   private final OwnerSelector owners;
@@ -65,41 +65,41 @@ final class PartitionProducer {
     this.input = input;
     this.listing = listing;
     long memoryBytes =
-        context.getAssignment().getMembers(context.getMemberIndex()).getMemoryBytes();
+        context.getAssignment().getMembers(context.getWorkerIndex()).getMemoryBytes();
     maxPartitionBytes =
         Math.min(
             MAX_PARTITION_BYTES, memoryBytes / context.getThreadCount() / MIN_PARTITIONS_IN_MEMORY);
     this.listener = listener;
     options = listing.getReadOptions(0);
-    memberCount = context.getAssignment().getMembersCount();
-    int member = context.getMemberIndex();
+    workerCount = context.getAssignment().getMembersCount();
+    int worker = context.getWorkerIndex();
     double[] readBytes =
-        IntStream.range(0, memberCount).mapToDouble(listing::getAssignedBytes).toArray();
+        IntStream.range(0, workerCount).mapToDouble(listing::getAssignedBytes).toArray();
     double[] capacities =
         context.getAssignment().getMembersList().stream()
-            .mapToDouble(worker -> Math.max(1, worker.getThreadCount()))
+            .mapToDouble(info -> Math.max(1, info.getThreadCount()))
             .toArray();
-    double shareCount = readBytes[member] * memberCount / Math.max(1, listing.getTotalBytes());
-    int partitionsPerMember =
+    double shareCount = readBytes[worker] * workerCount / Math.max(1, listing.getTotalBytes());
+    int partitionsPerWorker =
         TuningSwitches.parse(context.getAssignment().getSpec())
             .getInt(
                 InputListing.PARTITIONS_PER_WORKER,
-                Math.max(PARTITIONS_PER_MEMBER, 2 * context.getThreadCount()));
-    long runCount = Math.max(1, Math.round(partitionsPerMember * shareCount));
-    List<List<FileRange>> runs = listing.listRuns(member, runCount);
+                Math.max(PARTITIONS_PER_WORKER, 2 * context.getThreadCount()));
+    long runCount = Math.max(1, Math.round(partitionsPerWorker * shareCount));
+    List<List<FileRange>> runs = listing.listRuns(worker, runCount);
     initialRunCount = runs.size();
     unreadRuns = new UnreadRuns(context, channel, listing, runs);
     List<String> names = listing.listFileNames();
-    // The row groups of a few files fall to few members, whatever their byte ranges are.
+    // The row groups of a few files fall to few workers, whatever their byte ranges are.
     owners =
-        names.size() < 4 * memberCount && hasRowGroups(names.getFirst())
+        names.size() < 4 * workerCount && hasRowGroups(names.getFirst())
             ? OwnerSelector.createScattering(capacities)
-            : OwnerSelector.createBalancing(member, readBytes, capacities);
+            : OwnerSelector.createBalancing(worker, readBytes, capacities);
     initialPartitionBytes =
         listing.hasUnevenSplits()
             ? Math.max(
                 listing.getMinSplitBytes(),
-                listing.estimatePointBytes() / PARTITIONS_PER_MEMBER / memberCount)
+                listing.estimatePointBytes() / PARTITIONS_PER_WORKER / workerCount)
             : MAX_PARTITION_BYTES;
   }
 
@@ -130,7 +130,7 @@ final class PartitionProducer {
 
   boolean canRead(ImportedPartition partition) {
     return partition.getRunList().stream()
-        .allMatch(range -> listing.canRead(context.getMemberIndex(), range));
+        .allMatch(range -> listing.canRead(context.getWorkerIndex(), range));
   }
 
   /** Reads a partition of another worker again, and checks that its block is unchanged. */
@@ -160,7 +160,7 @@ final class PartitionProducer {
 
   private void readNextPartition(RunReader reader) {
     // Growth keeps the partition count low when a file expands far more than estimated.
-    long grownBytes = producedBytes * 2 / PARTITIONS_PER_MEMBER / memberCount;
+    long grownBytes = producedBytes * 2 / PARTITIONS_PER_WORKER / workerCount;
     long maxBytes = Math.min(maxPartitionBytes, Math.max(initialPartitionBytes, grownBytes));
     context.compute(
         "read points",
@@ -173,7 +173,7 @@ final class PartitionProducer {
   private void emitPartition(RunReader.Partition partition, RunReader reader) {
     long byteCount = partition.block().byteSize();
     producedBytes += byteCount;
-    int owner = owners.chooseOwner(context.getMemberIndex(), byteCount);
+    int owner = owners.chooseOwner(context.getWorkerIndex(), byteCount);
     listener.onPartition(partition, owner, () -> readNextPartition(reader));
   }
 

@@ -143,7 +143,7 @@ public final class PointImportStage extends RuntimeStage {
       case PARTITION_ACCEPTED ->
           Objects.requireNonNull(pausedReadsByBlock.remove(message.getPartitionAccepted())).run();
       case EXPECT_REPLICA -> {
-        int owner = context.getBlocks().listHolderMembers(message.getExpectReplica().getBlock())[0];
+        int owner = context.getBlocks().listHolderWorkers(message.getExpectReplica().getBlock())[0];
         recovery.addPartition(owner, message.getExpectReplica());
         if (isReady) {
           reportProgress(owner);
@@ -181,7 +181,7 @@ public final class PointImportStage extends RuntimeStage {
       int ordinal =
           Math.floorMod(localWorker - owner, partitionCountsByOwner.length)
               + partitionCountsByOwner[owner]++;
-      int holder = context.getBlocks().chooseReplicaMember(owner, ordinal);
+      int holder = context.getBlocks().chooseReplicaWorker(owner, ordinal);
       ImportedPartition.Builder builder = read.description().toBuilder();
       builder
           .getBlockBuilder()
@@ -228,7 +228,7 @@ public final class PointImportStage extends RuntimeStage {
   }
 
   private void onDurable(ImportedPartition partition, BlockRef written) {
-    int intendedHolder = context.getBlocks().listHolderMembers(partition.getBlock())[1];
+    int intendedHolder = context.getBlocks().listHolderWorkers(partition.getBlock())[1];
     if (!written.getHoldersList().equals(partition.getBlock().getHoldersList())) {
       channel.send(
           intendedHolder, PointImportMessage.newBuilder().setRedirectedReplica(written).build());

@@ -188,7 +188,7 @@ final class ReplicationQueue {
   }
 
   private int getHolder(Write write) {
-    return blocks.listHolderMembers(write.partition().getBlock())[1];
+    return blocks.listHolderWorkers(write.partition().getBlock())[1];
   }
 
   private void onWritten(Write write, BlockRef written) {
@@ -227,6 +227,6 @@ final class ReplicationQueue {
   }
 
   private IntStream streamHolders(BlockRef block) {
-    return IntStream.of(blocks.listHolderMembers(block));
+    return IntStream.of(blocks.listHolderWorkers(block));
   }
 }

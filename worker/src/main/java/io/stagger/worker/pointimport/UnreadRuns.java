@@ -19,26 +19,26 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The runs of the input that one member has yet to read.
+ * The runs of the input that one worker has yet to read.
  *
- * <p>Each member tells its neighbors when it has none left. A member that is then far behind hands
+ * <p>Each worker tells its neighbors when it has none left. A worker that is then far behind hands
  * its runs to them, and they own what they read. So iteration does not wait for a slow reader,
  * which also starts with a share that suits its speed. See journal/point-import.md.
  */
 final class UnreadRuns {
-  /** Members are ordered by failure domain, so those of one host are neighbors. */
+  /** Workers are ordered by failure domain, so those of one host are neighbors. */
   private static final int MAX_NEIGHBOR_DISTANCE = 8;
 
   /** 128 MiB a thread by default. Reading less takes about as long as opening the connections. */
   private static final int MIN_SPLITS_PER_THREAD = 2048;
 
-  /** A member hands over its runs if this share is unread when nearly all neighbors are done. */
+  /** A worker hands over its runs if this share is unread when nearly all neighbors are done. */
   private static final int MIN_UNREAD_PERCENT = 37;
 
-  /** Up to this fraction of the neighbors may still read, which bounds what any member gains. */
+  /** Up to this fraction of the neighbors may still read, which bounds what any worker gains. */
   private static final int READING_NEIGHBOR_DIVISOR = 8;
 
-  /** A neighbor gains at most this fraction of its share from one member. */
+  /** A neighbor gains at most this fraction of its share from one worker. */
   private static final int GAIN_DIVISOR = 7;
 
   /** Shares stay even if the points need more than this share of the memory. */
@@ -103,17 +103,17 @@ final class UnreadRuns {
     for (List<FileRange> run : List.copyOf(runs).reversed()) {
       long byteCount = run.stream().mapToLong(range -> range.getEnd() - range.getStart()).sum();
       drainedNeighbors.stream()
-          .filter(member ->
-              gainedBytes[member] + byteCount <= listing.getAssignedBytes(member) / GAIN_DIVISOR)
-          .filter(member -> run.stream().allMatch(range -> listing.canRead(member, range)))
+          .filter(worker ->
+              gainedBytes[worker] + byteCount <= listing.getAssignedBytes(worker) / GAIN_DIVISOR)
+          .filter(worker -> run.stream().allMatch(range -> listing.canRead(worker, range)))
           .min(
-              Comparator.<Integer>comparingLong(member -> gainedBytes[member])
+              Comparator.<Integer>comparingLong(worker -> gainedBytes[worker])
                   .thenComparingInt(neighbors::indexOf))
-          .ifPresent(member -> {
-            gainedBytes[member] += byteCount;
+          .ifPresent(worker -> {
+            gainedBytes[worker] += byteCount;
             runs.remove(run);
             channel.send(
-                member,
+                worker,
                 PointImportMessage.newBuilder()
                     .setUnreadRun(UnreadSlice.newBuilder().addAllRanges(run))
                     .build());
@@ -143,15 +143,15 @@ final class UnreadRuns {
 
   /** Lists the nearest first. The relation is symmetric. */
   private List<Integer> listNeighbors() {
-    int self = context.getMemberIndex();
+    int self = context.getWorkerIndex();
     return IntStream.rangeClosed(1, MAX_NEIGHBOR_DISTANCE)
         .flatMap(distance -> IntStream.of(self + distance, self - distance))
         .map(index -> Math.floorMod(index, context.getAssignment().getMembersCount()))
         .distinct()
-        .filter(member ->
-            member != self
-                && listing.canReadAnyRange(member, self)
-                && listing.canReadAnyRange(self, member))
+        .filter(worker ->
+            worker != self
+                && listing.canReadAnyRange(worker, self)
+                && listing.canReadAnyRange(self, worker))
         .boxed()
         .toList();
   }

@@ -92,10 +92,10 @@ public final class Checkpointer {
     int localWorker = topology.getLocalWorker();
     int replica =
         IntStream.range(0, REPLICA_CANDIDATE_COUNT)
-            .map(ordinal -> blocks.chooseReplicaMember(localWorker, ordinal))
+            .map(ordinal -> blocks.chooseReplicaWorker(localWorker, ordinal))
             .filter(detector::isResponsive)
             .findFirst()
-            .orElseGet(() -> blocks.chooseReplicaMember(localWorker, 0));
+            .orElseGet(() -> blocks.chooseReplicaWorker(localWorker, 0));
     return IntStream.of(localWorker, replica).distinct().toArray();
   }
 }

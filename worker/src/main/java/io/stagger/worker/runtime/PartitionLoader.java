@@ -48,7 +48,7 @@ public final class PartitionLoader<T> {
 
   /** Returns the workers that hold {@code partition}, or that import is sending it to. */
   public int[] listHolders(int partition) {
-    return blocks.listHolderMembers(blockOfPartition.apply(partition));
+    return blocks.listHolderWorkers(blockOfPartition.apply(partition));
   }
 
   public @Nullable T findLoaded(int partition) {

@@ -23,7 +23,7 @@ public abstract class RuntimeStage implements Stage {
     topology =
         new Topology(
             context.getAssignment().getMembersList(),
-            context.getMemberIndex(),
+            context.getWorkerIndex(),
             context::getPlacement);
     messenger = new Messenger(context, topology);
     detector = new FailureDetector(context.getEventLoop(), topology, messenger);

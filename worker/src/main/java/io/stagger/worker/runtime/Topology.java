@@ -59,7 +59,7 @@ public final class Topology {
 
   /** Returns the workers of {@code group}, which are consecutive, lost ones included. */
   public int[] listGroupWorkers(int group) {
-    return groups.listMembers(group);
+    return groups.listWorkers(group);
   }
 
   /** Returns the index of {@code worker} within its group. */

@@ -6,31 +6,31 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Divides an attempt's members into partition groups: runs of about sqrt(N) consecutive members
+ * Divides an attempt's workers into partition groups: runs of about sqrt(N) consecutive workers
  * that end at the boundary of a failure domain where one is near.
  */
 public final class PartitionGroups {
   private static final int MAX_GROUP_SIZE = 32;
 
-  /** The first member of each group, followed by the member count. */
-  private final int[] firstMembers;
+  /** The first worker of each group, followed by the worker count. */
+  private final int[] firstWorkers;
 
-  public PartitionGroups(List<WorkerInfo> members) {
-    int targetSize = Math.min(MAX_GROUP_SIZE, (int) Math.ceil(Math.sqrt(members.size())));
+  public PartitionGroups(List<WorkerInfo> workers) {
+    int targetSize = Math.min(MAX_GROUP_SIZE, (int) Math.ceil(Math.sqrt(workers.size())));
     IntStream.Builder boundaries = IntStream.builder().add(0);
-    for (int start = 0; start < members.size(); ) {
-      int remaining = members.size() - start;
+    for (int start = 0; start < workers.size(); ) {
+      int remaining = workers.size() - start;
       int evenSize = Math.ceilDiv(remaining, Math.ceilDiv(remaining, targetSize));
-      start += alignSize(members.subList(start, members.size()), evenSize);
+      start += alignSize(workers.subList(start, workers.size()), evenSize);
       boundaries.add(start);
     }
-    firstMembers = boundaries.build().toArray();
+    firstWorkers = boundaries.build().toArray();
   }
 
-  private static int alignSize(List<WorkerInfo> members, int evenSize) {
+  private static int alignSize(List<WorkerInfo> workers, int evenSize) {
     for (int distance = 0; distance <= evenSize / 3; distance++) {
       for (int size : new int[] {evenSize + distance, evenSize - distance}) {
-        if (size <= Math.min(MAX_GROUP_SIZE, members.size()) && isDomainBoundary(members, size)) {
+        if (size <= Math.min(MAX_GROUP_SIZE, workers.size()) && isDomainBoundary(workers, size)) {
           return size;
         }
       }
@@ -38,22 +38,22 @@ public final class PartitionGroups {
     return evenSize;
   }
 
-  private static boolean isDomainBoundary(List<WorkerInfo> members, int index) {
-    return index == members.size()
-        || !members.get(index).getFailureDomain().equals(members.get(index - 1).getFailureDomain());
+  private static boolean isDomainBoundary(List<WorkerInfo> workers, int index) {
+    return index == workers.size()
+        || !workers.get(index).getFailureDomain().equals(workers.get(index - 1).getFailureDomain());
   }
 
   public int getGroupCount() {
-    return firstMembers.length - 1;
+    return firstWorkers.length - 1;
   }
 
-  public int getGroup(int member) {
-    int index = Arrays.binarySearch(firstMembers, member);
+  public int getGroup(int worker) {
+    int index = Arrays.binarySearch(firstWorkers, worker);
     return index >= 0 ? index : -index - 2;
   }
 
-  /** Returns the members of {@code group} in ascending order, lost ones included. */
-  public int[] listMembers(int group) {
-    return IntStream.range(firstMembers[group], firstMembers[group + 1]).toArray();
+  /** Returns the workers of {@code group} in ascending order, lost ones included. */
+  public int[] listWorkers(int group) {
+    return IntStream.range(firstWorkers[group], firstWorkers[group + 1]).toArray();
   }
 }

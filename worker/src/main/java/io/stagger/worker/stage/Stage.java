@@ -4,7 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
 
 /**
- * One member's state machine for one attempt of a job's stage. Every method runs on the event loop.
+ * One worker's state machine for one attempt of a job's stage. Every method runs on the event loop.
  * An exception from a method, callback or task fails the job, as {@link StageContext#failJob} does.
  */
 public interface Stage {
@@ -15,9 +15,9 @@ public interface Stage {
       throws InvalidProtocolBufferException;
 
   /**
-   * Members were lost, and their partitions have new owners. Only ITERATE stages, and imports whose
+   * Workers were lost, and their partitions have new owners. Only ITERATE stages, and imports whose
    * layout tolerates it, get this call: the coordinator restarts any other stage that loses a
-   * member.
+   * worker.
    */
   default void onPlacementChanged(Placement previous, Placement current) {}
 

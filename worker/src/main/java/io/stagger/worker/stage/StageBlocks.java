@@ -14,18 +14,18 @@ public interface StageBlocks {
   BlockId createBlockId(long sequence);
 
   /**
-   * Returns the live member in another failure domain that should hold the second copy of the
+   * Returns the live worker in another failure domain that should hold the second copy of the
    * {@code ordinal}-th partition or block of {@code owner}. Consecutive ordinals give different
-   * members, and all members get an equal share. Returns {@code owner} if there is none.
+   * workers, and all workers get an equal share. Returns {@code owner} if there is none.
    */
-  int chooseReplicaMember(int owner, int ordinal);
+  int chooseReplicaWorker(int owner, int ordinal);
 
   /**
-   * Stores {@code content} in two failure domains: on {@code preferredMembers} in order, then on
+   * Stores {@code content} in two failure domains: on {@code preferredWorkers} in order, then on
    * other workers if those are late or fail. The caller must not modify {@code content} afterward.
    */
   Cancellable write(
-      BlockId id, MemorySegment content, int[] preferredMembers, Consumer<BlockRef> onDurable);
+      BlockId id, MemorySegment content, int[] preferredWorkers, Consumer<BlockRef> onDurable);
 
   /** Reads a verified block from the local disk, as a mapping, or else from a current holder. */
   Cancellable read(BlockRef block, Consumer<MemorySegment> onContent);
@@ -33,11 +33,11 @@ public interface StageBlocks {
   /** Returns whether this worker holds a synced copy now. */
   boolean isLocal(BlockId id);
 
-  /** Returns the members among the holders that {@code block} names, in the same order. */
-  int[] listHolderMembers(BlockRef block);
+  /** Returns the workers among the holders that {@code block} names, in the same order. */
+  int[] listHolderWorkers(BlockRef block);
 
   /**
-   * Returns the partitions whose blocks name this member as a holder. Some may not be local yet.
+   * Returns the partitions whose blocks name this worker as a holder. Some may not be local yet.
    */
   IntStream streamAssignedPartitions(IntFunction<BlockRef> blockOfPartition);
 }

@@ -16,8 +16,8 @@ import java.util.random.RandomGenerator;
 public interface StageContext extends StageLinks, StageThreads, StageControl {
   StageAssignment getAssignment();
 
-  /** Returns this worker's index in the members of the assignment. */
-  int getMemberIndex();
+  /** Returns this worker's index in the workers of the assignment. */
+  int getWorkerIndex();
 
   Placement getPlacement();
 

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
 /**
- * One member's part in reductions up a {@link SpanningTree}. A reduction takes one value from this
- * member and one from each child. Confined to the event loop.
+ * One worker's part in reductions up a {@link SpanningTree}. A reduction takes one value from this
+ * worker and one from each child. Confined to the event loop.
  */
 public final class TreeReduction<T> {
   private record Partial<T>(T value, int valueCount) {}
@@ -19,7 +19,7 @@ public final class TreeReduction<T> {
   private final Map<Object, Partial<T>> partials = new HashMap<>();
 
   /**
-   * Creates the node of {@code member}.
+   * Creates the node of {@code worker}.
    *
    * @param combiner merges two values, in their order of arrival
    * @param sender sends the value of this subtree to the given parent, which passes it to {@link
@@ -28,17 +28,17 @@ public final class TreeReduction<T> {
    */
   public TreeReduction(
       SpanningTree tree,
-      int member,
+      int worker,
       BinaryOperator<T> combiner,
       ObjIntConsumer<T> sender,
       Consumer<T> onResult) {
     this.combiner = combiner;
-    expectedValueCount = tree.listChildren(member).length + 1;
+    expectedValueCount = tree.listChildren(worker).length + 1;
     onSubtreeValue =
-        member == tree.getRoot() ? onResult : value -> sender.accept(value, tree.getParent(member));
+        worker == tree.getRoot() ? onResult : value -> sender.accept(value, tree.getParent(worker));
   }
 
-  /** Adds the value of this member or of a child to the reduction that {@code key} identifies. */
+  /** Adds the value of this worker or of a child to the reduction that {@code key} identifies. */
   public void addValue(Object key, T value) {
     Partial<T> partial =
         partials.merge(

@@ -50,7 +50,7 @@ public final class TuningSwitches {
     return spec.getSyncMode() == SyncMode.SYNC_MODE_BARRIER;
   }
 
-  /** Returns whether work may move from a slow member to another one. */
+  /** Returns whether work may move from a slow worker to another one. */
   public static boolean allowsReassignment(JobSpec spec) {
     return parse(spec).getBoolean("reassignment", true) && !usesBarrier(spec);
   }

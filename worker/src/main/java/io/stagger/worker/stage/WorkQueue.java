@@ -9,11 +9,11 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * One member's unstarted tasks. The member takes them from the head, and its peers steal from the
+ * One worker's unstarted tasks. The worker takes them from the head, and its peers steal from the
  * tail. A task is stolen at most once, and only by its owner's grant, so it runs exactly once.
  */
 public final class WorkQueue<T> {
-  /** The other members. Each {@code send} method calls the matching method of the peer's queue. */
+  /** The other workers. Each {@code send} method calls the matching method of the peer's queue. */
   public interface Peers<T> {
     boolean canRunTask(int peer, T task);
 
@@ -34,7 +34,7 @@ public final class WorkQueue<T> {
   /** The peers that can run some of these tasks. */
   private final int[] thieves;
 
-  /** The peers that may still have a task for this member, in the order of asking. */
+  /** The peers that may still have a task for this worker, in the order of asking. */
   private final Deque<Integer> victims = new ArrayDeque<>();
 
   /** One for each steal request in flight. */
@@ -102,8 +102,8 @@ public final class WorkQueue<T> {
   }
 
   /**
-   * A slow member also answers slowly, so one grant has a thread's whole share of the remaining
-   * tasks. A thief has finished its own tasks, which gives this member's relative speed.
+   * A slow worker also answers slowly, so one grant has a thread's whole share of the remaining
+   * tasks. A thief has finished its own tasks, which gives this worker's relative speed.
    */
   private int computeGrantSize() {
     double relativeSpeed = (double) startedTaskCount / Math.max(1, initialTaskCount);

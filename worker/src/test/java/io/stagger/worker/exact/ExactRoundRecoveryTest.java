@@ -46,7 +46,7 @@ class ExactRoundRecoveryTest {
           && delivery.message().getSenderRound() == round
           && fedWorkers.add(delivery.receiver())
           && fedWorkers.size() == 5) {
-        scenario.harness.killMember(0);
+        scenario.harness.killWorker(0);
       }
       return true;
     });
@@ -63,7 +63,7 @@ class ExactRoundRecoveryTest {
     scenario.setDeliveryFilter(delivery -> {
       if (killedWorkers.isEmpty() && delivery.getGrantSize() > 0) {
         killedWorkers.add(killsVictim ? delivery.sender() : delivery.receiver());
-        killedWorkers.forEach(scenario.harness::killMember);
+        killedWorkers.forEach(scenario.harness::killWorker);
         return deliversGrant;
       }
       return !killedWorkers.contains(delivery.sender());
@@ -99,7 +99,7 @@ class ExactRoundRecoveryTest {
         int worker = stopsSender ? delivery.sender() : delivery.receiver();
         stoppedWorkers.add(worker);
         if (isCrash) {
-          scenario.harness.killMember(worker);
+          scenario.harness.killWorker(worker);
         } else {
           scenario.harness.getProcess(worker).pause();
         }

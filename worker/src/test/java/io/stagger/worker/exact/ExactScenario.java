@@ -180,7 +180,7 @@ final class ExactScenario {
     private final Stage stage;
 
     ObservedStage(StageContext context) {
-      worker = context.getMemberIndex();
+      worker = context.getWorkerIndex();
       stage = new ExactRoundStage(context);
     }
 

@@ -34,16 +34,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Exports an array on a cluster that is large enough to relay its blocks. */
 class ExportRelayTest {
   private static final int GROUP_SIZE = 12;
-  private static final int MEMBER_COUNT = GROUP_SIZE * GROUP_SIZE;
+  private static final int WORKER_COUNT = GROUP_SIZE * GROUP_SIZE;
   private static final int ROWS_PER_BLOCK = 50;
 
   /** The last block has the remaining rows, which take three fragments. */
   private static final int ROW_COUNT = 600_000;
 
   @TempDir Path directory;
-  private final StageHarness harness = new StageHarness(5, MEMBER_COUNT);
-  private final List<BitSet> peersByMember =
-      Stream.generate(BitSet::new).limit(MEMBER_COUNT).toList();
+  private final StageHarness harness = new StageHarness(5, WORKER_COUNT);
+  private final List<BitSet> peersByWorker =
+      Stream.generate(BitSet::new).limit(WORKER_COUNT).toList();
 
   @Test
   void peerCountIsBoundedByTheGroupSize() throws IOException {
@@ -51,9 +51,9 @@ class ExportRelayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, GROUP_SIZE - 1, GROUP_SIZE, GROUP_SIZE + 1, MEMBER_COUNT - 1})
-  void finishesWhileACollectorRelayOrHolderIsSilent(int silentMember) throws IOException {
-    assertExportWithBoundedPeers(() -> harness.getProcess(silentMember).kill());
+  @ValueSource(ints = {0, GROUP_SIZE - 1, GROUP_SIZE, GROUP_SIZE + 1, WORKER_COUNT - 1})
+  void finishesWhileACollectorRelayOrHolderIsSilent(int silentWorker) throws IOException {
+    assertExportWithBoundedPeers(() -> harness.getProcess(silentWorker).kill());
   }
 
   @Test
@@ -80,33 +80,33 @@ class ExportRelayTest {
     assertThat(NpyArray.read(target.resolve("assignments.npy")).values().toIntArray())
         .isEqualTo(IntStream.range(0, ROW_COUNT).toArray());
     // A collector's peers: one relay a group, its own group, and that group's second holders.
-    assertThat(peersByMember.stream().mapToInt(BitSet::cardinality).max().orElseThrow())
+    assertThat(peersByWorker.stream().mapToInt(BitSet::cardinality).max().orElseThrow())
         .isBetween(GROUP_SIZE, 3 * GROUP_SIZE);
   }
 
   private Manifest storeResult() {
     Manifest.Builder result = Manifest.newBuilder();
-    for (int member = 0; member < MEMBER_COUNT; member++) {
-      int firstRow = member * ROWS_PER_BLOCK;
-      int endRow = member == MEMBER_COUNT - 1 ? ROW_COUNT : firstRow + ROWS_PER_BLOCK;
+    for (int worker = 0; worker < WORKER_COUNT; worker++) {
+      int firstRow = worker * ROWS_PER_BLOCK;
+      int endRow = worker == WORKER_COUNT - 1 ? ROW_COUNT : firstRow + ROWS_PER_BLOCK;
       ResultValues values = ResultValues.of(IntStream.range(firstRow, endRow).toArray());
       ResultPart slice = new ResultPart.ArraySlice("assignments", firstRow, 0, values);
       BlockRef block =
           harness.storeBlock(
-              ResultCodec.encode(List.of(slice)), member, (member * 37 + 1) % MEMBER_COUNT);
+              ResultCodec.encode(List.of(slice)), worker, (worker * 37 + 1) % WORKER_COUNT);
       result.addEntries(ManifestEntry.newBuilder().setRole(ResultCodec.ROLE).setBlock(block));
     }
     return result.build();
   }
 
   private Stage createRecordingStage(StageContext context) {
-    StageBlocks blocks = createRecordingBlocks(context.getMemberIndex(), context.getBlocks());
+    StageBlocks blocks = createRecordingBlocks(context.getWorkerIndex(), context.getBlocks());
     return new ExportStage(
         createProxy(
             StageContext.class,
             (_, method, arguments) -> {
               if (method.getName().equals("send")) {
-                recordConnection(context.getMemberIndex(), (int) arguments[0]);
+                recordConnection(context.getWorkerIndex(), (int) arguments[0]);
               }
               return method.getReturnType() == StageBlocks.class
                   ? blocks
@@ -115,25 +115,25 @@ class ExportRelayTest {
   }
 
   /** Counts every holder of a remote block as a peer, since a read may hedge. */
-  private StageBlocks createRecordingBlocks(int member, StageBlocks blocks) {
+  private StageBlocks createRecordingBlocks(int worker, StageBlocks blocks) {
     return createProxy(
         StageBlocks.class,
         (_, method, arguments) -> {
           if (method.getName().equals("read")
               && arguments[0] instanceof BlockRef block
               && !blocks.isLocal(block.getId())) {
-            for (int holder : blocks.listHolderMembers(block)) {
-              recordConnection(member, holder);
+            for (int holder : blocks.listHolderWorkers(block)) {
+              recordConnection(worker, holder);
             }
           }
           return method.invoke(blocks, arguments);
         });
   }
 
-  private void recordConnection(int member, int peer) {
-    if (member != peer) {
-      peersByMember.get(member).set(peer);
-      peersByMember.get(peer).set(member);
+  private void recordConnection(int worker, int peer) {
+    if (worker != peer) {
+      peersByWorker.get(worker).set(peer);
+      peersByWorker.get(peer).set(worker);
     }
   }
 

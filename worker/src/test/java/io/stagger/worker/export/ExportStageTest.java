@@ -35,22 +35,22 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportStageTest {
-  private static final int MEMBER_COUNT = 6;
+  private static final int WORKER_COUNT = 6;
   private static final int BLOCK_COUNT = 12;
   private static final int ROWS_PER_BLOCK = 50;
   private static final int ROW_COUNT = BLOCK_COUNT * ROWS_PER_BLOCK;
 
   @TempDir Path directory;
   private final List<Long> earlierPathHashes = new ArrayList<>();
-  private final StageHarness harness = new StageHarness(3, MEMBER_COUNT);
+  private final StageHarness harness = new StageHarness(3, WORKER_COUNT);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2, 3, 5})
-  void finishesWhileAnyOneMemberIsSilent(int silentMember) throws IOException {
+  void finishesWhileAnyOneWorkerIsSilent(int silentWorker) throws IOException {
     Path target = directory.resolve("out");
     try (StagedOutput output = StagedOutput.create(target.toString(), false)) {
       startExport(output.getStagingLocation());
-      harness.getProcess(silentMember).kill();
+      harness.getProcess(silentWorker).kill();
       harness.awaitFinalCommit();
       output.publish(new byte[0]);
     }
@@ -123,7 +123,7 @@ class ExportStageTest {
         context ->
             ExportStage.createStage(
                 replaceLocation(
-                    context, directory.resolve("disk-" + context.getMemberIndex() % 2, "out"))));
+                    context, directory.resolve("disk-" + context.getWorkerIndex() % 2, "out"))));
     assertThat(harness.awaitFailure().getMessage()).contains("the workers do not share");
     assertThat(directory.resolve("disk-0/out")).doesNotExist();
     assertThat(directory.resolve("disk-1/out")).doesNotExist();
@@ -131,14 +131,14 @@ class ExportStageTest {
 
   @Test
   void anAbsentHostPreventsReplacingAnOutputOnSeparateDisks() throws IOException {
-    startDiskExport("first", member -> "disk-" + member, "host-down");
+    startDiskExport("first", worker -> "disk-" + worker, "host-down");
     harness.awaitFinalCommit();
 
-    startDiskExport("second", member -> "disk-" + member, "host-down");
+    startDiskExport("second", worker -> "disk-" + worker, "host-down");
     assertThat(harness.awaitFailure().getMessage()).contains("no worker answers in [host-down]");
     assertJobOnEveryDisk("first");
 
-    startDiskExport("second", member -> "disk-" + member);
+    startDiskExport("second", worker -> "disk-" + worker);
     harness.awaitFinalCommit();
     assertThat(harness.listCommits().getFirst().manifest().getNeedsAllHosts()).isTrue();
     assertJobOnEveryDisk("second");
@@ -146,14 +146,14 @@ class ExportStageTest {
 
   @Test
   void anOutputThatOnlyAnAbsentHostStillHoldsIsNotReplaced() throws IOException {
-    startDiskExport("first", member -> "disk-" + member);
+    startDiskExport("first", worker -> "disk-" + worker);
     harness.awaitFinalCommit();
     earlierPathHashes.add(harness.listCommits().getFirst().manifest().getOutputPathHash());
-    for (int member = 0; member < MEMBER_COUNT; member++) {
-      FileOperations.deleteTree(directory.resolve("disk-" + member));
+    for (int worker = 0; worker < WORKER_COUNT; worker++) {
+      FileOperations.deleteTree(directory.resolve("disk-" + worker));
     }
 
-    startDiskExport("second", member -> "./disk-" + member, "host-down");
+    startDiskExport("second", worker -> "./disk-" + worker, "host-down");
 
     assertThat(harness.awaitFailure().getMessage()).contains("no worker answers in [host-down]");
   }
@@ -169,11 +169,11 @@ class ExportStageTest {
   }
 
   @Test
-  void replicaHoldersWriteThePartsOfASlowMemberExactlyOnce() throws IOException {
+  void replicaHoldersWriteThePartsOfASlowWorkerExactlyOnce() throws IOException {
     harness.setTaskDuration(_ -> Duration.ofMillis(50));
     harness.getProcess(2).setSlowdown(10);
 
-    startDiskExport("job", member -> "disk-" + member);
+    startDiskExport("job", worker -> "disk-" + worker);
     harness.awaitFinalCommit();
 
     assertThat(directory.resolve("disk-2/out/ranks").toFile().list()).hasSize(1);
@@ -186,14 +186,14 @@ class ExportStageTest {
   }
 
   private void assertJobOnEveryDisk(String jobId) {
-    for (int member = 0; member < MEMBER_COUNT; member++) {
-      assertThat(directory.resolve("disk-" + member + "/out/job.json")).content().contains(jobId);
+    for (int worker = 0; worker < WORKER_COUNT; worker++) {
+      assertThat(directory.resolve("disk-" + worker + "/out/job.json")).content().contains(jobId);
     }
   }
 
-  /** Models separate disks by giving each member its own output location. */
+  /** Models separate disks by giving each worker its own output location. */
   private void startDiskExport(
-      String jobId, IntFunction<String> diskByMember, String... absentHosts) {
+      String jobId, IntFunction<String> diskByWorker, String... absentHosts) {
     ExportSpec.Builder spec =
         ExportSpec.newBuilder()
             .putOptions("overwrite", "true")
@@ -206,7 +206,7 @@ class ExportStageTest {
             new PublishingExportStage(
                 replaceLocation(
                     context,
-                    directory.resolve(diskByMember.apply(context.getMemberIndex()), "out"))));
+                    directory.resolve(diskByWorker.apply(context.getWorkerIndex()), "out"))));
   }
 
   private static StageContext replaceLocation(StageContext context, Path location) {
@@ -263,8 +263,8 @@ class ExportStageTest {
       BlockRef stored =
           harness.storeBlock(
               ResultCodec.encode(parts),
-              block % MEMBER_COUNT,
-              (block + 1 + block / MEMBER_COUNT) % MEMBER_COUNT);
+              block % WORKER_COUNT,
+              (block + 1 + block / WORKER_COUNT) % WORKER_COUNT);
       source.addEntries(ManifestEntry.newBuilder().setRole(ResultCodec.ROLE).setBlock(stored));
     }
     return StageAssignment.newBuilder()

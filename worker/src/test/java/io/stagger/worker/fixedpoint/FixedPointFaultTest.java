@@ -66,7 +66,7 @@ class FixedPointFaultTest {
     fixture.setSlowdown(3, 3);
     fixture.startAttempt();
     fixture.harness.runUntil(() -> killedWorker.get() >= 0);
-    fixture.harness.killMember(killedWorker.get());
+    fixture.harness.killWorker(killedWorker.get());
 
     fixture.awaitCertifiedRanks();
   }
@@ -87,7 +87,7 @@ class FixedPointFaultTest {
         };
     fixture.startAttempt();
     fixture.harness.runUntil(() -> frozenWorkers.contains(worker));
-    fixture.harness.killMember(worker);
+    fixture.harness.killWorker(worker);
 
     assertThat(fixture.awaitCertifiedRanks().getSummary().getGlobalRounds()).isGreaterThan(1);
   }

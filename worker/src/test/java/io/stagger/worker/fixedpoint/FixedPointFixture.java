@@ -252,7 +252,7 @@ final class FixedPointFixture {
         (graph.sources().length + 6L * graph.vertexCount())
             * partitionCount
             / metadata.getPartitionCount();
-    long nanos = work * nanosPerWork * slowdowns.getOrDefault(context.getMemberIndex(), 1);
+    long nanos = work * nanosPerWork * slowdowns.getOrDefault(context.getWorkerIndex(), 1);
     context.getEventLoop().schedule(Duration.ofNanos(nanos), action);
   }
 
@@ -262,7 +262,7 @@ final class FixedPointFixture {
 
     ObservedStage(StageContext context) {
       stage = new FixedPointStage(chargeForWork(context));
-      worker = context.getMemberIndex();
+      worker = context.getWorkerIndex();
     }
 
     @Override

@@ -87,7 +87,7 @@ class HandoverTest {
       String groupRounds, boolean killsPreviousOwner) {
     FixedPointFixture fixture = createFixture(2, generateGraph(2), groupRounds);
     int newOwner = runUntilPartitionMoves(fixture);
-    fixture.harness.killMember(killsPreviousOwner ? SLOW_WORKER : newOwner);
+    fixture.harness.killWorker(killsPreviousOwner ? SLOW_WORKER : newOwner);
 
     fixture.awaitCertifiedRanks();
   }
@@ -116,7 +116,7 @@ class HandoverTest {
         .harness
         .getSimulator()
         .runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(10))));
-    fixture.harness.killMember(random.nextInt(WORKER_COUNT));
+    fixture.harness.killWorker(random.nextInt(WORKER_COUNT));
 
     Manifest result = fixture.harness.awaitFinalCommit();
     double[] distances = graph.computeDistances(300);
@@ -146,7 +146,7 @@ class HandoverTest {
     fixture.harness.runUntil(() ->
         fixture.directives.values().stream()
             .anyMatch(directive -> directive.getWeightsCount() > 0));
-    fixture.harness.killMember(SLOW_WORKER);
+    fixture.harness.killWorker(SLOW_WORKER);
     fixture.awaitCertifiedRanks();
     assertThat(fixture.directives.values().stream().dropWhile(Directive::hasBaseStep))
         .isNotEmpty()

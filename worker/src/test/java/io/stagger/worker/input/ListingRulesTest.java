@@ -18,7 +18,7 @@ class ListingRulesTest {
   private static final long FILE_BYTES = 1 << 20;
 
   @Test
-  void membersReadOnlyTheShardsOfTheirOwnHost() {
+  void workersReadOnlyTheShardsOfTheirOwnHost() {
     ListingRules rules = createRules();
     Listing merged =
         rules.mergeListings(
@@ -28,11 +28,11 @@ class ListingRulesTest {
         new InputListing(merged, rules, _ -> ResourceEstimate.getDefaultInstance());
 
     assertThat(listing.listFileNames()).containsExactly("a", "b");
-    for (int member = 0; member < 4; member++) {
-      assertThat(listing.getAssignedBytes(member)).isEqualTo(FILE_BYTES / 2);
-      assertThat(listing.listRuns(member, 1).getFirst())
+    for (int worker = 0; worker < 4; worker++) {
+      assertThat(listing.getAssignedBytes(worker)).isEqualTo(FILE_BYTES / 2);
+      assertThat(listing.listRuns(worker, 1).getFirst())
           .extracting(FileRange::getFileIndex)
-          .containsOnly(member < 2 ? 1 : 0);
+          .containsOnly(worker < 2 ? 1 : 0);
     }
   }
 
@@ -140,8 +140,8 @@ class ListingRulesTest {
   private static ListingRules createRules(String... absentHosts) {
     StageAssignment.Builder assignment =
         StageAssignment.newBuilder().addAllAbsentHosts(List.of(absentHosts));
-    for (int member = 0; member < 4; member++) {
-      assignment.addMembers(WorkerInfo.newBuilder().setHost("host-" + member / 2));
+    for (int worker = 0; worker < 4; worker++) {
+      assignment.addMembers(WorkerInfo.newBuilder().setHost("host-" + worker / 2));
     }
     return new ListingRules(
         assignment.build(),

@@ -32,19 +32,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class StageInputTest {
   private static final int FILE_BYTES = 100_000;
-  private static final int SLOW_MEMBER = 1;
+  private static final int SLOW_WORKER = 1;
 
   @TempDir Path directory;
   private final int[] readCountsByByte = new int[FILE_BYTES];
-  private long slowMemberBytes;
+  private long slowWorkerBytes;
   private int exhaustedThreadCount;
 
   @ParameterizedTest
   @CsvSource({"4, 1", "7, 3", "30, 1"})
-  void peersStealFromASlowMemberAndReadEachByteOnce(int memberCount, int threadCount)
+  void peersStealFromASlowWorkerAndReadEachByteOnce(int workerCount, int threadCount)
       throws IOException {
     Files.writeString(directory.resolve("edges.tsv"), "a.io\tb.io\n".repeat(FILE_BYTES / 10));
-    StageHarness harness = new StageHarness(memberCount, memberCount, threadCount, 2);
+    StageHarness harness = new StageHarness(workerCount, workerCount, threadCount, 2);
     harness.setTaskDuration(name -> Duration.ofMillis(name.equals("slow") ? 200 : 20));
     JobSpec.Builder spec =
         JobSpec.newBuilder()
@@ -55,22 +55,22 @@ class StageInputTest {
     harness.startAttempt(
         StageAssignment.newBuilder().setKind(StageKind.STAGE_KIND_IMPORT).setSpec(spec),
         ReadingStage::new);
-    harness.runUntil(() -> exhaustedThreadCount == memberCount * threadCount);
+    harness.runUntil(() -> exhaustedThreadCount == workerCount * threadCount);
 
     assertThat(readCountsByByte).containsOnly(1);
-    assertThat(slowMemberBytes).isLessThan(FILE_BYTES / memberCount / 3);
+    assertThat(slowWorkerBytes).isLessThan(FILE_BYTES / workerCount / 3);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void comparesAllBytesOfCopiesWithUnequalTimes(boolean areEqual) {
-    int memberCount = 7;
+    int workerCount = 7;
     Path file = directory.resolve("edges.tsv");
     String content = "a.io\tb.io\n".repeat(FILE_BYTES / 10);
     // No sample of the fingerprint covers this offset.
     String lastContent =
         new StringBuilder(content).replace(20_000, 20_001, areEqual ? "a" : "c").toString();
-    StageHarness harness = new StageHarness(memberCount, memberCount, 1, 2);
+    StageHarness harness = new StageHarness(workerCount, workerCount, 1, 2);
     JobSpec.Builder spec =
         JobSpec.newBuilder().setInput(InputSpec.newBuilder().setLocation(file.toString()));
 
@@ -81,10 +81,10 @@ class StageInputTest {
                 addPrivateFile(
                     context,
                     file,
-                    context.getMemberIndex() == memberCount - 1 ? lastContent : content)));
+                    context.getWorkerIndex() == workerCount - 1 ? lastContent : content)));
 
     if (areEqual) {
-      harness.runUntil(() -> exhaustedThreadCount == memberCount);
+      harness.runUntil(() -> exhaustedThreadCount == workerCount);
       assertThat(readCountsByByte).containsOnly(1);
     } else {
       assertThat(harness.awaitFailure().getMessage())
@@ -93,7 +93,7 @@ class StageInputTest {
   }
 
   /**
-   * Models a member's own disk by writing its copy of {@code file} before each of its I/O tasks.
+   * Models a worker's own disk by writing its copy of {@code file} before each of its I/O tasks.
    */
   private static StageContext addPrivateFile(StageContext context, Path file, String content) {
     InvocationHandler handler =
@@ -105,7 +105,7 @@ class StageInputTest {
                     () -> {
                       Files.setLastModifiedTime(
                           Files.writeString(file, content),
-                          FileTime.fromMillis(context.getMemberIndex()));
+                          FileTime.fromMillis(context.getWorkerIndex()));
                       return task.call();
                     };
           }
@@ -147,8 +147,8 @@ class StageInputTest {
       for (long position = split.start(); position < split.end(); position++) {
         readCountsByByte[(int) position]++;
       }
-      boolean isSlow = context.getMemberIndex() == SLOW_MEMBER;
-      slowMemberBytes += isSlow ? split.end() - split.start() : 0;
+      boolean isSlow = context.getWorkerIndex() == SLOW_WORKER;
+      slowWorkerBytes += isSlow ? split.end() - split.start() : 0;
       context.compute(isSlow ? "slow" : "fast", () -> split, _ -> requestSplit());
     }
 

@@ -17,19 +17,19 @@ class ReplicaChooserTest {
   @ParameterizedTest
   @CsvSource({"24, 1", "3, 8", "13, 8", "100, 8"})
   void everyWorkerHoldsAnEqualShareFromOtherDomains(int domainCount, int domainSize) {
-    List<WorkerInfo> members =
+    List<WorkerInfo> workers =
         IntStream.range(0, domainCount * domainSize)
-            .mapToObj(member ->
-                WorkerInfo.newBuilder().setFailureDomain("host-" + member / domainSize).build())
+            .mapToObj(worker ->
+                WorkerInfo.newBuilder().setFailureDomain("host-" + worker / domainSize).build())
             .toList();
-    Placement placement = Placement.of(StageAssignment.newBuilder().addAllMembers(members).build());
-    ReplicaChooser chooser = new ReplicaChooser(members);
-    int[] copyCounts = new int[members.size()];
+    Placement placement = Placement.of(StageAssignment.newBuilder().addAllMembers(workers).build());
+    ReplicaChooser chooser = new ReplicaChooser(workers);
+    int[] copyCounts = new int[workers.size()];
 
-    for (int owner : IntStream.range(0, members.size()).toArray()) {
+    for (int owner : IntStream.range(0, workers.size()).toArray()) {
       int[] holders =
           IntStream.range(0, PARTITIONS_PER_WORKER)
-              .map(ordinal -> chooser.chooseMember(owner, ordinal, placement))
+              .map(ordinal -> chooser.chooseWorker(owner, ordinal, placement))
               .toArray();
       assertThat(holders).doesNotHaveDuplicates();
       assertThat(Arrays.stream(holders).map(holder -> holder / domainSize).distinct())
@@ -38,7 +38,7 @@ class ReplicaChooserTest {
       assertThat(Arrays.stream(holders).map(holder -> holder % domainSize).distinct())
           .hasSize(domainSize);
       for (int ordinal = 0; ordinal < holders.length; ordinal++) {
-        assertThat(chooser.chooseMember(holders[ordinal], ordinal ^ 1, placement)).isEqualTo(owner);
+        assertThat(chooser.chooseWorker(holders[ordinal], ordinal ^ 1, placement)).isEqualTo(owner);
         copyCounts[holders[ordinal]]++;
       }
     }

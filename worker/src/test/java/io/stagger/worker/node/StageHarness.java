@@ -37,7 +37,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Runs stages on simulated members with the production stage context, a fake block store and a fake
+ * Runs stages on simulated workers with the production stage context, a fake block store and a fake
  * leader. Consecutive attempts share their blocks and job caches.
  */
 public final class StageHarness {
@@ -63,29 +63,29 @@ public final class StageHarness {
   private AttemptReport abortReport;
   private int storedBlockCount;
 
-  public StageHarness(long seed, int memberCount) {
-    this(seed, memberCount, 1, 1);
+  public StageHarness(long seed, int workerCount) {
+    this(seed, workerCount, 1, 1);
   }
 
-  public StageHarness(long seed, int memberCount, int threadCount, int membersPerDomain) {
-    this(seed, memberCount, threadCount, membersPerDomain, 3L << 30);
+  public StageHarness(long seed, int workerCount, int threadCount, int workersPerDomain) {
+    this(seed, workerCount, threadCount, workersPerDomain, 3L << 30);
   }
 
   public StageHarness(
-      long seed, int memberCount, int threadCount, int membersPerDomain, long memoryBytes) {
+      long seed, int workerCount, int threadCount, int workersPerDomain, long memoryBytes) {
     simulator = new Simulator(seed);
     network = new SimulatedNetwork(simulator);
     random = simulator.createRandom();
     storage = new FakeStorage(simulator.createRandom());
     taskDuration = _ -> Duration.ofNanos(random.nextLong(900_000, 1_100_000));
-    for (int member = 0; member < memberCount; member++) {
-      String host = "host-%04d".formatted(member / membersPerDomain);
+    for (int worker = 0; worker < workerCount; worker++) {
+      String host = "host-%04d".formatted(worker / workersPerDomain);
       addWorker(
           WorkerInfo.newBuilder()
-              .setNodeId("worker-" + member)
-              .setIncarnation(member + 1L)
+              .setNodeId("worker-" + worker)
+              .setIncarnation(worker + 1L)
               .setHost(host)
-              .setPort(member)
+              .setPort(worker)
               .setFailureDomain(host)
               .setThreadCount(threadCount)
               .setMemoryBytes(memoryBytes)
@@ -93,25 +93,24 @@ public final class StageHarness {
     }
   }
 
-  private void addWorker(WorkerInfo worker) {
+  private void addWorker(WorkerInfo info) {
     SimulatedProcess process = new SimulatedProcess(simulator);
-    Network endpoint = network.attach(process, Peer.of(worker));
+    Network endpoint = network.attach(process, Peer.of(info));
     WorkerEnvironment environment =
         new WorkerEnvironment(
             process,
             CpuClock.NONE,
             process.createTaskPool(
-                worker.getThreadCount(),
-                task -> taskDuration.apply(((AttemptTask<?>) task).name())),
+                info.getThreadCount(), task -> taskDuration.apply(((AttemptTask<?>) task).name())),
             process.createTaskPool(4),
             endpoint,
-            storage.createStore(worker, process),
+            storage.createStore(info, process),
             FileAccess.createUnrestricted(),
             simulator.createRandom(),
             () -> {});
-    AttemptTable table = new AttemptTable(environment, new FakeLeader(worker, process));
+    AttemptTable table = new AttemptTable(environment, new FakeLeader(info, process));
     endpoint.setReceiver(Service.STAGE, table::onFrame);
-    workers.add(worker);
+    workers.add(info);
     processes.add(process);
     tables.add(table);
   }
@@ -124,13 +123,13 @@ public final class StageHarness {
     return network;
   }
 
-  /** Returns the process of a member, to slow, pause or silently kill it. */
-  public SimulatedProcess getProcess(int member) {
-    return processes.get(member);
+  /** Returns the process of a worker, to slow, pause or silently kill it. */
+  public SimulatedProcess getProcess(int worker) {
+    return processes.get(worker);
   }
 
-  public WorkerInfo getWorker(int member) {
-    return workers.get(member);
+  public WorkerInfo getWorker(int worker) {
+    return workers.get(worker);
   }
 
   /** Sets the virtual duration of compute tasks by span name. The default is about 1 ms. */
@@ -143,10 +142,10 @@ public final class StageHarness {
     this.algorithm = algorithm;
   }
 
-  public BlockRef storeBlock(MemorySegment content, int... holderMembers) {
+  public BlockRef storeBlock(MemorySegment content, int... holderWorkers) {
     BlockId id = BlockId.newBuilder().setIndex(storedBlockCount++).build();
     return storage.putBlock(
-        id, content, IntStream.of(holderMembers).mapToObj(workers::get).toList());
+        id, content, IntStream.of(holderWorkers).mapToObj(workers::get).toList());
   }
 
   public MemorySegment readBlock(BlockRef block) {
@@ -159,11 +158,11 @@ public final class StageHarness {
    */
   public void startAttempt(
       StageAssignment.Builder template, Function<StageContext, Stage> factory) {
-    for (int member = workers.size() - 1; member >= 0; member--) {
-      if (!processes.get(member).isAlive()) {
-        workers.remove(member);
-        processes.remove(member);
-        tables.remove(member);
+    for (int worker = workers.size() - 1; worker >= 0; worker--) {
+      if (!processes.get(worker).isAlive()) {
+        workers.remove(worker);
+        processes.remove(worker);
+        tables.remove(worker);
       }
     }
     StageAssignment.Builder builder =
@@ -186,25 +185,25 @@ public final class StageHarness {
     commits.clear();
     changes.clear();
     publishDirective();
-    notifyMembers(table -> table.startAttempt(started));
+    notifyWorkers(table -> table.startAttempt(started));
   }
 
   /** Ends the attempt without starting another, while its job stays active. */
   public void endAttempt() {
-    notifyMembers(table -> table.applyDirective(createDirective().build()));
+    notifyWorkers(table -> table.applyDirective(createDirective().build()));
   }
 
-  /** Kills a member's process and declares it lost. */
-  public void killMember(int member) {
-    processes.get(member).kill();
-    declareLost(member);
+  /** Kills a worker's process and declares it lost. */
+  public void killWorker(int worker) {
+    processes.get(worker).kill();
+    declareLost(worker);
   }
 
-  /** Moves a member's partitions as the leader does. Its process, if alive, is not told. */
-  public void declareLost(int member) {
-    PlacementChange.Builder change = PlacementChange.newBuilder().addLostMembers(member);
-    for (int partition : placement.listPartitions(member)) {
-      change.addPartitions(partition).addNewOwners(chooseOwner(partition, member));
+  /** Moves a worker's partitions as the leader does. Its process, if alive, is not told. */
+  public void declareLost(int worker) {
+    PlacementChange.Builder change = PlacementChange.newBuilder().addLostMembers(worker);
+    for (int partition : placement.listPartitions(worker)) {
+      change.addPartitions(partition).addNewOwners(chooseOwner(partition, worker));
     }
     changes.add(change.build());
     placement = placement.applyChange(change.build());
@@ -240,23 +239,23 @@ public final class StageHarness {
     return List.copyOf(commits);
   }
 
-  public StageStatistics getStatistics(int member) {
-    return tables.get(member).takeReports().getLast().getStatistics();
+  public StageStatistics getStatistics(int worker) {
+    return tables.get(worker).takeReports().getLast().getStatistics();
   }
 
-  private int chooseOwner(int partition, int excludedMember) {
+  private int chooseOwner(int partition, int excludedWorker) {
     List<Long> incarnations = workers.stream().map(WorkerInfo::getIncarnation).toList();
     return assignment.getSource().getEntriesList().stream()
         .filter(entry -> entry.getPartitionsList().contains(partition))
         .flatMap(entry -> entry.getBlock().getHoldersList().stream())
         .mapToInt(incarnations::indexOf)
-        .filter(member -> member >= 0 && member != excludedMember && placement.isLive(member))
+        .filter(worker -> worker >= 0 && worker != excludedWorker && placement.isLive(worker))
         .findFirst()
         .orElseThrow(() -> new AssertionError("partition " + partition + " lost every holder"));
   }
 
   private void publishDirective() {
-    notifyMembers(table ->
+    notifyWorkers(table ->
         table.applyDirective(
             createDirective()
                 .addAttempts(
@@ -272,22 +271,22 @@ public final class StageHarness {
         .addActiveJobIds(assignment.getJobId());
   }
 
-  private void notifyMembers(Consumer<AttemptTable> action) {
-    for (int member : IntStream.range(0, workers.size()).filter(placement::isLive).toArray()) {
-      WorkerInfo worker = workers.get(member);
-      AttemptTable table = tables.get(member);
+  private void notifyWorkers(Consumer<AttemptTable> action) {
+    for (int worker : IntStream.range(0, workers.size()).filter(placement::isLive).toArray()) {
+      WorkerInfo info = workers.get(worker);
+      AttemptTable table = tables.get(worker);
       Runnable notification =
           () -> {
-            if (isLiveMember(worker)) {
+            if (isLiveWorker(info)) {
               action.accept(table);
             }
           };
-      processes.get(member).schedule(drawDelay(), notification);
+      processes.get(worker).schedule(drawDelay(), notification);
     }
   }
 
-  private boolean isLiveMember(WorkerInfo worker) {
-    return workers.contains(worker) && placement.isLive(workers.indexOf(worker));
+  private boolean isLiveWorker(WorkerInfo info) {
+    return workers.contains(info) && placement.isLive(workers.indexOf(info));
   }
 
   private Duration drawDelay() {
@@ -295,11 +294,11 @@ public final class StageHarness {
   }
 
   private final class FakeLeader implements AttemptHost {
-    private final WorkerInfo worker;
+    private final WorkerInfo info;
     private final SimulatedProcess process;
 
-    FakeLeader(WorkerInfo worker, SimulatedProcess process) {
-      this.worker = worker;
+    FakeLeader(WorkerInfo info, SimulatedProcess process) {
+      this.info = info;
       this.process = process;
     }
 
@@ -319,7 +318,7 @@ public final class StageHarness {
       simulator.schedule(
           drawDelay(),
           () -> {
-            if (attemptId == assignment.getAttemptId() && isLiveMember(worker) && !isFinished()) {
+            if (attemptId == assignment.getAttemptId() && isLiveWorker(info) && !isFinished()) {
               boolean accepted = isAcceptable(kind, manifest);
               if (accepted) {
                 commits.add(new Commit(kind, manifest));
@@ -339,7 +338,7 @@ public final class StageHarness {
 
     private boolean isDurable(BlockRef block) {
       return storage.listHolders(block.getId()).stream()
-                  .filter(holder -> isLiveMember(holder))
+                  .filter(holder -> isLiveWorker(holder))
                   .filter(holder -> block.getHoldersList().contains(holder.getIncarnation()))
                   .count()
               >= 2
@@ -362,8 +361,8 @@ public final class StageHarness {
 
     @Override
     public void sendReportNow() {
-      if (isLiveMember(worker) && abortReport == null) {
-        tables.get(workers.indexOf(worker)).takeReports().stream()
+      if (isLiveWorker(info) && abortReport == null) {
+        tables.get(workers.indexOf(info)).takeReports().stream()
             .filter(
                 report -> report.getAttemptId() == assignment.getAttemptId() && report.getClosed())
             .forEach(report -> abortReport = report);

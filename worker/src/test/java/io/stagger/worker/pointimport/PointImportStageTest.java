@@ -54,9 +54,9 @@ class PointImportStageTest {
 
   @ParameterizedTest
   @CsvSource({"2, 4, 1", "6, 1, 1", "12, 2, 3"})
-  void keepsRowOrderAndBalanceAcrossShards(int memberCount, int threadCount, int membersPerHost)
+  void keepsRowOrderAndBalanceAcrossShards(int workerCount, int threadCount, int workersPerHost)
       throws IOException {
-    harness = new StageHarness(memberCount, memberCount, threadCount, membersPerHost);
+    harness = new StageHarness(workerCount, workerCount, threadCount, workersPerHost);
     writeNpy("part-0.npy", 0, 17);
     writeNpy("part-1.npy", 17, 17);
     writeNpy("part-2.npy", 17, 4000);
@@ -64,7 +64,7 @@ class PointImportStageTest {
 
     startImport(createAssignment(createInput()));
 
-    assertBalancedAndComplete(harness.awaitFinalCommit(), memberCount, 0.02);
+    assertBalancedAndComplete(harness.awaitFinalCommit(), workerCount, 0.02);
     assertThat(harness.listCommits().getFirst().manifest().getEstimate().getDiskBytes())
         .isPositive();
   }
@@ -102,7 +102,7 @@ class PointImportStageTest {
     Manifest layout = harness.listCommits().getLast().manifest();
 
     harness.getSimulator().runFor(Duration.ofMillis(delayMillis));
-    harness.killMember(lostWorker);
+    harness.killWorker(lostWorker);
 
     Manifest dataset = harness.awaitFinalCommit();
     assertBalancedAndComplete(dataset, 5, 0.2);
@@ -136,7 +136,7 @@ class PointImportStageTest {
     // These rows of worker 1 are outside the samples of the file's fingerprint.
     Arrays.fill(points, 1000 * DIMENSION_COUNT, 2000 * DIMENSION_COUNT, 0.1f);
     writeNpy("points.npy", 0, ROW_COUNT);
-    harness.killMember(1);
+    harness.killWorker(1);
 
     assertThat(harness.awaitFailure().getMessage()).contains("changed during the import");
   }
@@ -149,7 +149,7 @@ class PointImportStageTest {
     "3, SYNC_MODE_PARTIAL, stored, 30000, 16, 16",
     "3, SYNC_MODE_BARRIER, '', 30000, 16, 16"
   })
-  void neighborsTakeTheUnreadRunsOfASlowMember(
+  void neighborsTakeTheUnreadRunsOfASlowWorker(
       double slowdown,
       SyncMode syncMode,
       String datasetName,
@@ -181,7 +181,7 @@ class PointImportStageTest {
   }
 
   @Test
-  void spreadsOneCompressedFileOverAllMembers() throws IOException {
+  void spreadsOneCompressedFileOverAllWorkers() throws IOException {
     writeCompressedNpy();
 
     startImport(createAssignment(createInput()));
@@ -292,7 +292,7 @@ class PointImportStageTest {
     assertThat(failure.getKind()).isEqualTo(expectedKind);
   }
 
-  private void assertBalancedAndComplete(Manifest manifest, int memberCount, double tolerance) {
+  private void assertBalancedAndComplete(Manifest manifest, int workerCount, double tolerance) {
     PointLayout layout = PointLayout.of(manifest);
     float[] actual = new float[(int) layout.getDataset().pointCount() * DIMENSION_COUNT];
     Map<Long, Integer> rowCountsByOwner = new HashMap<>();
@@ -307,8 +307,8 @@ class PointImportStageTest {
     }
     assertThat(actual).isEqualTo(points);
     assertThat(rowCountsByOwner.values())
-        .hasSize(memberCount)
-        .allMatch(rowCount -> rowCount <= (1 + tolerance) * ROW_COUNT / memberCount);
+        .hasSize(workerCount)
+        .allMatch(rowCount -> rowCount <= (1 + tolerance) * ROW_COUNT / workerCount);
   }
 
   private Path writeNpy(String name, int fromRow, int toRow) throws IOException {

@@ -14,7 +14,7 @@ class WorkQueueTest {
   private final List<Integer> notifiedPeers = new ArrayList<>();
 
   @Test
-  void aMemberFarBehindGrantsItsTasksInOneRequestOfEachThief() {
+  void aWorkerFarBehindGrantsItsTasksInOneRequestOfEachThief() {
     requestFromEachThief(1);
 
     assertThat(grantSizes).containsExactly(3, 3, 3, 3, 3);
@@ -22,7 +22,7 @@ class WorkQueueTest {
   }
 
   @Test
-  void aMemberThatIsNearlyDoneGrantsSingleTasks() {
+  void aWorkerThatIsNearlyDoneGrantsSingleTasks() {
     requestFromEachThief(13);
 
     assertThat(grantSizes).containsExactly(1, 1, 1, 0, 0);

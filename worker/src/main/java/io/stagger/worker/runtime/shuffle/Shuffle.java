@@ -39,7 +39,7 @@ public final class Shuffle {
       StageContext context, Topology topology, Messenger messenger, TaskExecutor executor) {
     List<WorkerInfo> workers = context.getAssignment().getMembersList();
     int workerCount = workers.size();
-    workerIndex = context.getMemberIndex();
+    workerIndex = context.getWorkerIndex();
     scheduler = new LinkScheduler(messenger.getChannel(Envelope.Channel.SHUFFLE));
     JobSpec spec = context.getAssignment().getSpec();
     reassignsWork = TuningSwitches.allowsReassignment(spec);
