@@ -98,6 +98,14 @@ public final class Inbox {
             : new InboundStream(new ColumnReader(version.payload()).readInts());
     VersionCodec.decodeVersion(
         version.payload().position(targetBytes), version.section().getPassCount(), stream.values);
+    Section section = version.section();
+    if (section.getPassCount() == 0
+        && section.getChecksum()
+            != VersionCodec.computeChecksum(stream.values, stream.values.length)) {
+      throw new IllegalStateException(
+          "the lossless version from worker %d to node %d has a wrong checksum"
+              .formatted(version.sender(), section.getDestination()));
+    }
     return stream;
   }
 

@@ -100,6 +100,9 @@ final class OutboundStream {
       section.setTargetBytes(output.position());
     }
     VersionCodec.encodeVersion(scratch.values, held, passCount, output);
+    if (passCount == 0) {
+      section.setChecksum(VersionCodec.computeChecksum(scratch.values, held.length));
+    }
     section
         .setDestination(destination)
         .setValueCount(held.length)

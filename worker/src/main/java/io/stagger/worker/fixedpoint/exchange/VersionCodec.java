@@ -1,5 +1,6 @@
 package io.stagger.worker.fixedpoint.exchange;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 
 /**
@@ -45,6 +46,15 @@ final class VersionCodec {
         decodeLossyBlock(input, from, Math.min(held.length, from + BLOCK_LENGTH), held);
       }
     }
+  }
+
+  /** Hashes the bits of the first {@code count} values. */
+  static long computeChecksum(double[] values, int count) {
+    long checksum = 0;
+    for (int index = 0; index < count; index++) {
+      checksum += HashCommon.murmurHash3(Double.doubleToRawLongBits(values[index]) + index);
+    }
+    return checksum;
   }
 
   static int computeMaxBytes(int valueCount, int passCount) {
