@@ -130,7 +130,7 @@ class ExactRoundRecoveryTest {
   @Test
   void pausedWorkerCatchesUpAndGetsItsSlicesBack() {
     ExactScenario scenario = new ExactScenario(4, 9, 20);
-    scenario.rebuildMicros = 9_000;
+    scenario.rebuildMicros = 15_000;
     scenario.startAttempt();
     scenario.runUntilRound(3);
     scenario.harness.getProcess(2).pause();

@@ -160,6 +160,8 @@ class ExactRoundStageTest {
             delivery.sender() == 7
                 && delivery.getGrantSize() > 0
                 && delivery.steal().getRound() > 5);
+    assertThat(countGrantedSlices(scenario, 7, true) - countGrantedSlices(scenario, 7, false))
+        .isLessThan(8);
   }
 
   @Test
@@ -213,7 +215,7 @@ class ExactRoundStageTest {
   private static Duration runWithStragglers(SyncMode mode, double slowdown) {
     ExactScenario scenario = new ExactScenario(3, WORKER_COUNT, 10);
     scenario.spec.setSyncMode(mode);
-    scenario.rebuildMicros = 9_000;
+    scenario.rebuildMicros = 15_000;
     scenario.harness.getProcess(0).setSlowdown(slowdown);
     scenario.harness.getProcess(11).setSlowdown(slowdown);
     scenario.startAttempt();
