@@ -69,6 +69,9 @@ late stealing with speculation) all wait or rebuild for far more than the target
 when nothing can be stolen. A late round of 600 ms has a tail of 100 to 200 ms. Its last worker has mostly received the total 40 to 100 ms late, and a
 stolen slice costs about five times its owner's time, so stealing recovers little of a small lag.
 
+Not all slices return to a recovered worker. In simulation, with a rebuild of five maps' time, 12 of about 43 are still away five rounds later; with
+13 maps' time, 22. The probable cause is that a return must pay off within one round. The two tests of returns use a rebuild of three maps' time.
+
 ## Rejected on estimates
 
 | Design | Why it was not built |

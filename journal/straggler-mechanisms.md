@@ -47,7 +47,7 @@ two thirds slower.
 
 ## On separate machines
 
-[Scaling](../docs/scaling.md#each-mechanism) compares all four settings under seven conditions. It confirmed the default for k-means. For PageRank
+`docs/scaling.md` at 637f048 compares all four settings under seven conditions. It confirmed the default for k-means. For PageRank
 it showed that reassignment fired on healthy machines; see [the lag on several hosts](fixed-point-reassignment.md#the-lag-on-several-hosts).
 The repeat of the `pause` row with that fix is unusable: it submitted six jobs while a machine with input shards was still paused, and they were refused.
 

@@ -14,9 +14,7 @@ public final class TaskExecutor {
   public enum Priority {
     /** At once, beside the running tasks if no thread is free: other workers wait for it. */
     URGENT,
-    NORMAL,
-    /** When a thread has no other task. */
-    BACKGROUND
+    NORMAL
   }
 
   private static final class Timing {
@@ -26,7 +24,6 @@ public final class TaskExecutor {
   private final EventLoop loop;
   private final StageThreads threads;
   private final Queue<Timing> queuedTasks = new ArrayDeque<>();
-  private final Queue<Runnable> backgroundStarts = new ArrayDeque<>();
   private int submittedCount;
   private int urgentCount;
 
@@ -52,10 +49,6 @@ public final class TaskExecutor {
   /** {@code onResult} also gets the task's duration in nanoseconds, without its time in a queue. */
   public <T> void submitTimedTask(
       Priority priority, String name, Callable<T> task, ObjLongConsumer<T> onResult) {
-    if (priority == Priority.BACKGROUND && !hasFreeThread()) {
-      backgroundStarts.add(() -> submitTimedTask(priority, name, task, onResult));
-      return;
-    }
     Timing timing = new Timing();
     timing.startNanos = loop.nanoTime();
     Consumer<T> onEnd = result -> onResult.accept(result, loop.nanoTime() - timing.startNanos);
@@ -79,9 +72,6 @@ public final class TaskExecutor {
             queuedTasks.remove().startNanos = loop.nanoTime();
           }
           onEnd.accept(result);
-          while (hasFreeThread() && !backgroundStarts.isEmpty()) {
-            backgroundStarts.remove().run();
-          }
         });
   }
 
