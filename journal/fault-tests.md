@@ -281,11 +281,45 @@ Commit 98a510c made `CommittedBlocksAreSyncedInTwoDomains` exempt the one file t
 time. That is stricter about wrongful deletion of the other files. It was weaker in one case: a corrupted file that was never synced counted
 as a copy. The file is now exempt only once it has been seen synced.
 
+## The last runs before the release
+
+No check of commits b9482cc and 6f9dbbb found a violation. They differ only in when a replacement coordinator reports `UP`.
+Only the earlier one, 6f9dbbb, ran on real machines. The local runs shared 16 saturated vCPUs, with cluster directories on a tmpfs.
+
+| Check | Commit | Seeds | Faults | Complete jobs |
+|---|---|---|--:|--:|
+| `bin/check-promises --s3` | b9482cc | 895 | 16 | 216 |
+| `bin/check-promises --coordinator-faults` | b9482cc | 896 to 898 | 84 | 557 |
+| `bin/simulate` | b9482cc | 5,040,000 to 5,041,699 | 11,034 | |
+| `RaftFuzzTest` | b9482cc | 900, 901 | 187 | |
+| `bin/check-promises --s3` | 6f9dbbb | 890 | 30 | 225 |
+| `bin/check-promises --coordinator-faults` | 6f9dbbb | 891 to 893 | 175 | 1,136 |
+| `record` on five machines with input shards: partitions, pauses, power loss and two destroyed machines | 6f9dbbb | 861 | 10 | 61 |
+| `bin/simulate` | 6f9dbbb | 5,030,000 to 5,033,999 | 33,784 | |
+| `RaftFuzzTest` | 6f9dbbb | 886, 894 | 365 | |
+
+## Memory pressure, local shards and the shared runtime
+
+The checker's jobs were tiny and read one shared file system, so it had missed an OutOfMemoryError after a fault, a stuck queue and lost shards. It now has `--large`, which finds the admitted size from the cluster's own refusals and so knows no memory formula, and a mount namespace for each worker. The simulator takes a machine count.
+
+| Run | Finding | Fix |
+|---|---|---|
+| Seed 902, ab242fd | k-means labels in the wrong row order when a shard is on two machines. The release has this bug. | e6631c1; see [lost shards](lost-shards.md) |
+| Seeds 902, 905 and 912 | An import of a uniform graph above the admitted size ran out of memory instead of being refused, and once halted a worker. | 7153760 counts distinct ids, and 11fa0ee skips clustering that does not fit. |
+| `OutageTest`, 1 of 3 runs | k-means was accepted only with the heartbeat that reported its model, up to 500 ms late, so an outage before that refused it. The cause is inferred: the error was not captured. | 65e0650 reports at once. |
+| Seeds 903 and 909 | The checker could not parse an intermediate round with `--id-column`. | The checker |
+| Seeds 904 and 908 | Jobs on shards failed with `DATA_LOST` while a drained machine was removed. That is the specified outcome. | 5de9175 allows it only for an unaccepted job on shards during that fault. Seed 904 then passed. |
+| `PartialPublishTest` | It never reached its kill. It needed worker 0 to feed five workers and not two others, but in the grid that worker has four peers. | 1b63f8a feeds three and not the fourth, with the same ordinals and time limits. |
+
+A first replacement for that test chose the fed workers by arrival. It counted a worker's messages to itself, and a lost partial sum stopped every other worker before its next task. A model that had not written them accepted 5de9175 and 1b63f8a.
+
+The rewritten fixed-point and exact-round runtimes broke no promise in any run. The simulator still catches all four planted bugs.
+
 ## Not covered
 
-- Commit b9482cc on real machines.
+- Any commit after 6f9dbbb on real machines, and `RaftFuzzTest` since b9482cc.
 - Overflow of the 256 MiB send queue: these workloads send a few megabytes.
-- More than 41 simulated or 35 real workers. Since 8f9121b, only the simulator has had more than 10, and so export relays.
+- More than 300 simulated or 35 real workers. Since 8f9121b, only the simulator has had more than 10, and so export relays.
 - Amazon S3, error responses such as 503, a crash of the S3 server, and outages above 16 s.
 - Random faults at k above 273 or with full tiles. Only the few large jobs above have the nightly's shape.
 - In recorded histories: `stagger run`, `--warm-start`, `--rounds`, deadlines, deletions, and imports of stored datasets.
