@@ -47,3 +47,9 @@ An independent test wrote an edge list with ids from 11 through `to_csv(sep='\t'
 So `0<TAB>1` is now data only if 0 or 1 recurs in the first 128 KiB, as in a sorted list, or if the next row has 2, as in one numbered by first appearance.
 Otherwise it is an error that names `--header`. A valid list with unrelated ids after that edge now needs `--header false`.
 The header of a data frame whose first rows have the vertex 0 or 1 is still read as an edge.
+
+## Spaces and vertex lists
+
+Of 30 further files, a space-separated header `0 1` and the header `0` of a pandas series were read as data. Both now follow the rule for tabs.
+That refuses a valid file whose first ids are isolated, until it gets `--header false`. A header of other integers, such as `2019<TAB>2020`, is still
+an edge: with hashed ids and shuffled lines, no sample can tell it from one.

@@ -83,7 +83,7 @@ class ClusterCommandsTest {
   @Test
   void matchesInitialCentroidsByColumnName() throws IOException {
     Files.writeString(directory.resolve("named.csv"), "x,y\n0.5,90.5\n90.5,0.5\n");
-    Files.writeString(directory.resolve("init.csv"), "y,x\n80.5,1.5\n1.5,80.5\n");
+    Files.writeString(directory.resolve("init.csv"), "Y,X\n80.5,1.5\n1.5,80.5\n");
     runOnCluster("kmeans --k 2 --input @named.csv --init @init.csv --output @named")
         .requireSuccess();
     assertThat(NpyArray.read(directory.resolve("named/assignments.npy")).values().toIntArray())

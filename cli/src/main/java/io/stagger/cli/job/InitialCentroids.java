@@ -9,7 +9,6 @@ import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.point.PointMatrix;
 import io.stagger.formats.point.PointReader;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,19 +33,30 @@ public final class InitialCentroids {
     FileHead head = FileHead.selectFirst(files, file -> PointReader.readHead(file, options));
     if (head.hasNames() && options.columns().isEmpty()) {
       List<String> names = listCoordinateNames(input, inputOptions, head, options);
-      List<Integer> selection = names.stream().map(head.listNames()::indexOf).toList();
-      if (!names.isEmpty() && !selection.contains(-1) && Set.copyOf(names).size() == names.size()) {
+      List<Integer> selection = names.stream().map(name -> findColumn(head, name)).toList();
+      if (!names.isEmpty()
+          && !selection.contains(-1)
+          && Set.copyOf(selection).size() == names.size()) {
         return PointMatrix.read(
             files,
             ReadOptions.parseSideInput(
                 "init", addColumns(sideOptions, head.formatSelection(selection)), inputOptions));
       }
-      if (!Collections.disjoint(names, head.listNames())) {
+      if (selection.stream().anyMatch(index -> index >= 0)) {
         throw createOrderError(
             head, "those of --input are " + names.stream().limit(20).toList(), options);
       }
     }
     return PointMatrix.read(files, options);
+  }
+
+  /** Returns the index of {@code name}, preferably in the same letter case, or -1. */
+  private static int findColumn(FileHead head, String name) {
+    List<String> names = head.listNames();
+    return names.indexOf(
+        names.contains(name)
+            ? name
+            : names.stream().filter(name::equalsIgnoreCase).findFirst().orElse(name));
   }
 
   private static Map<String, String> addColumns(SideInputOptions sideOptions, String columns) {

@@ -171,26 +171,21 @@ record HeaderDetector(
     // pandas writes no comment. The default format has no header, and its ids continue from 0 and
     // 1.
     boolean hasDefaultShape = idCount > 0 && columns.length <= 2;
-    if (followsComment || (hasDefaultShape && hasSpaces)) {
+    if (followsComment) {
       return Verdict.DATA;
     }
-    return hasDefaultShape
-            && first.getDelimiter() == Delimiter.TAB
-            && (continuesNumbering(others) || continuesNumbering(largeSample.get()))
-        ? Verdict.NUMBERED_DATA
-        : Verdict.AMBIGUOUS;
+    if (hasDefaultShape
+        && (hasSpaces || first.getDelimiter() == Delimiter.TAB)
+        && (continuesNumbering(others) || continuesNumbering(largeSample.get()))) {
+      return hasSpaces ? Verdict.DATA : Verdict.NUMBERED_DATA;
+    }
+    return Verdict.AMBIGUOUS;
   }
 
-  /**
-   * Returns whether {@code rows} repeat 0 or 1, or start with a row that has 2. A vertex list
-   * repeats no id, so there any small id counts.
-   */
+  /** Returns whether {@code rows} repeat 0 or 1, or start with a row that has 2. */
   private boolean continuesNumbering(List<Fields> rows) {
-    boolean isList = first.getTrimmedCount() == 1;
     return hasNumber(rows.getFirst(), id -> id == 2)
-        || rows.stream()
-            .anyMatch(
-                row -> hasNumber(row, id -> isList ? Math.abs(id) < 1 << 20 : id == 0 || id == 1));
+        || rows.stream().anyMatch(row -> hasNumber(row, id -> id == 0 || id == 1));
   }
 
   private static boolean hasNumber(Fields row, DoublePredicate predicate) {

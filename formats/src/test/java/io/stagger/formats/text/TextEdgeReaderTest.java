@@ -148,7 +148,7 @@ class TextEdgeReaderTest {
         "0,1\n",
         "0\t1\n0\t1\n1\t0\n",
         "# source,target\n0,1\n57,12\n33,90\n",
-        "0 1\n57 12\n33 90\n",
+        "0 1\n57 12\n33 0\n",
         "0\t1\n57\t12\n33\t1\n",
         "0\t1\n2\t3\n4\t5\n"
       })
@@ -157,12 +157,10 @@ class TextEdgeReaderTest {
   }
 
   @Test
-  void readsZeroOneAboveUnrelatedIdsOnlyWithSpaces() {
-    String text = "0 1\n" + "5700 1200\n3300 9000\n".repeat(20);
-
-    assertThat(readText(text, RowShape.EDGE)).hasSize(41);
-    assertThatThrownBy(() -> readText(text.replace(' ', '\t'), RowShape.EDGE))
-        .hasMessageContaining("--header false");
+  void rejectsZeroAboveUnrelatedVertices() {
+    assertThat(readText("0\n12\n1\n", RowShape.VERTEX)).hasSize(3);
+    assertThatThrownBy(() -> readText("0\n11\n12\n", RowShape.VERTEX))
+        .hasMessageContaining("header");
   }
 
   @ParameterizedTest
@@ -173,6 +171,7 @@ class TextEdgeReaderTest {
         "0,1\n0,1\n0,2\n",
         "0,1\n57,12\n33,0\n",
         "0 1\na b\nb c\n",
+        "0 1\n57 12\n33 90\n",
         "0\t1\n57\t12\n33\t90\n",
         "0\t1\n7046029254386353131\t-4658895280553007687\n"
       })
