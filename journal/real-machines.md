@@ -1,7 +1,7 @@
 # From loopback to 800 workers
 
 Virtual machines with 8 workers each, a full share of the nightly for each worker, and one run for each
-figure. `docs/scaling.md` has the final results.
+figure. `docs/scaling.md` at 637f048 has the final results.
 
 ## The network
 

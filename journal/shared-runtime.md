@@ -79,3 +79,9 @@ Not all slices return to a recovered worker. In simulation, with a rebuild of fi
 | Sums rounded to the precision that float32 centroids need | About 20 bits a value instead of 40, but values near a rounding boundary need a second exact reduce |
 | Roots keep the sums and broadcast centroids | Halves the downward bytes and frees a table on each worker, but needs a row-wise `reduceGlobal`, and a lost root loses its sums |
 | A provisional total from the first half of each worker's slices | A late round's drift is mostly the sum of unrelated points, so half of them predicts little |
+
+## The series on 100 machines
+
+`docs/performance.md` has the results. A fourth cluster, at b0f3153, lost two machines in its third night, so it has no reference and no release run. Its
+unverified nights took 68.2 and 64.2 s. Its barrier PageRank completed through the first loss, and the next job was refused for that machine's shards.
+Five of 312 machines were lost in all, and the cause is unknown. Under `persistent`, one nightly took 62.4 s, against 65.7 s under `rotating` on the same machines.
