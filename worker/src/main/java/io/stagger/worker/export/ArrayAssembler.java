@@ -2,7 +2,7 @@ package io.stagger.worker.export;
 
 import io.stagger.api.result.ResultCodec;
 import io.stagger.formats.output.ResultWriter;
-import io.stagger.worker.stage.StageThreads;
+import io.stagger.worker.runtime.TaskExecutor;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ArrayAssembler {
   private static final int MAX_RUNNING_READ_COUNT = 8;
 
-  private final StageThreads threads;
+  private final TaskExecutor executor;
   private final ResultWriter writer;
   private final BiConsumer<ExportTask, Consumer<MemorySegment>> blockReader;
   private final Deque<ExportTask> queuedTasks = new ArrayDeque<>();
@@ -23,10 +23,10 @@ final class ArrayAssembler {
   private @Nullable Runnable onDurable;
 
   ArrayAssembler(
-      StageThreads threads,
+      TaskExecutor executor,
       ResultWriter writer,
       BiConsumer<ExportTask, Consumer<MemorySegment>> blockReader) {
-    this.threads = threads;
+    this.executor = executor;
     this.writer = writer;
     this.blockReader = blockReader;
   }
@@ -49,7 +49,7 @@ final class ArrayAssembler {
     }
     Runnable callback = onDurable;
     if (runningReadCount == 0 && callback != null) {
-      threads.runBlocking(
+      executor.runBlocking(
           () -> {
             writer.finish();
             return callback;
@@ -59,7 +59,7 @@ final class ArrayAssembler {
   }
 
   private void writeSlices(MemorySegment block) {
-    threads.runBlocking(
+    executor.runBlocking(
         () -> {
           writer.writeArraySlices(ResultCodec.decode(block));
           return block;

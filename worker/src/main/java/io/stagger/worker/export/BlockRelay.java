@@ -1,7 +1,9 @@
 package io.stagger.worker.export;
 
 import io.stagger.worker.export.proto.ExportMessage;
-import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.runtime.Channel;
+import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.stage.StageBlocks;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -18,28 +20,45 @@ final class BlockRelay {
   /** A block may exceed the limit on one message. */
   private static final int MAX_FRAGMENT_BYTES = 1 << 20;
 
+  /** Up to this many workers, a collector reads from the holders, which saves one transfer. */
+  private static final int MAX_DIRECT_READ_WORKER_COUNT = 32;
+
   private record PendingRead(ByteBuffer content, Consumer<MemorySegment> onContent) {}
 
-  private final StageContext context;
+  private final Topology topology;
+  private final Channel<ExportMessage> channel;
+  private final StageBlocks blocks;
   private final List<ExportTask> tasks;
   private final Map<Integer, PendingRead> readsByTask = new HashMap<>();
 
-  BlockRelay(StageContext context, List<ExportTask> tasks) {
-    this.context = context;
+  BlockRelay(
+      Topology topology,
+      Channel<ExportMessage> channel,
+      StageBlocks blocks,
+      List<ExportTask> tasks) {
+    this.topology = topology;
+    this.channel = channel;
+    this.blocks = blocks;
     this.tasks = tasks;
   }
 
   /** Reads the block of {@code task}, which must have no other running read on this worker. */
-  void readBlock(ExportTask task, int relayWorker, Consumer<MemorySegment> onContent) {
+  void readBlock(ExportTask task, Consumer<MemorySegment> onContent) {
+    int worker = topology.getLocalWorker();
+    int relayWorker =
+        ExportCollector.getRelayWorker(topology, worker, task.candidates().getFirst());
+    if (relayWorker == worker || topology.getWorkerCount() <= MAX_DIRECT_READ_WORKER_COUNT) {
+      blocks.read(task.block(), onContent);
+      return;
+    }
+
     ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(task.block().getLength()));
     readsByTask.put(task.index(), new PendingRead(content, onContent));
-    context.send(relayWorker, createMessage(ExportMessage.Kind.KIND_READ_BLOCK, task.index()));
+    channel.send(relayWorker, createMessage(ExportMessage.Kind.KIND_READ_BLOCK, task.index()));
   }
 
   void onReadRequest(int reader, int taskIndex) {
-    context
-        .getBlocks()
-        .read(tasks.get(taskIndex).block(), content -> sendFragments(reader, taskIndex, content));
+    blocks.read(tasks.get(taskIndex).block(), content -> sendFragments(reader, taskIndex, content));
   }
 
   /** Fragments need no offset, because messages from one worker arrive once and in order. */
@@ -54,7 +73,7 @@ final class BlockRelay {
   private void sendFragments(int reader, int taskIndex, MemorySegment remaining) {
     long fragmentBytes = Math.min(remaining.byteSize(), MAX_FRAGMENT_BYTES);
     if (fragmentBytes > 0) {
-      context.send(
+      channel.send(
           reader,
           createMessage(ExportMessage.Kind.KIND_BLOCK_FRAGMENT, taskIndex),
           remaining.asSlice(0, fragmentBytes).asByteBuffer(),

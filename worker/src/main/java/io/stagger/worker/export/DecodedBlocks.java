@@ -3,7 +3,8 @@ package io.stagger.worker.export;
 import io.stagger.api.result.ResultCodec;
 import io.stagger.api.result.ResultPart;
 import io.stagger.transport.proto.BlockRef;
-import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.stage.StageBlocks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,11 +22,13 @@ final class DecodedBlocks {
     }
   }
 
-  private final StageContext context;
+  private final StageBlocks blocks;
+  private final TaskExecutor executor;
   private @Nullable Entry latest;
 
-  DecodedBlocks(StageContext context) {
-    this.context = context;
+  DecodedBlocks(StageBlocks blocks, TaskExecutor executor) {
+    this.blocks = blocks;
+    this.executor = executor;
   }
 
   void readParts(BlockRef block, Consumer<List<ResultPart>> onParts) {
@@ -46,12 +49,14 @@ final class DecodedBlocks {
           entry.parts = parts;
           entry.waiting.forEach(consumer -> consumer.accept(parts));
         };
-    context
-        .getBlocks()
-        .read(
-            block,
-            content ->
-                context.compute("decode result", () -> ResultCodec.decode(content), onDecoded));
+    blocks.read(
+        block,
+        content ->
+            executor.submitTask(
+                TaskExecutor.Priority.NORMAL,
+                "decode result",
+                () -> ResultCodec.decode(content),
+                onDecoded));
     return entry;
   }
 }

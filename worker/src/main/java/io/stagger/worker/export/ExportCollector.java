@@ -1,16 +1,16 @@
 package io.stagger.worker.export;
 
-import io.stagger.formats.output.ResultWriter;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.export.proto.ExportMessage;
-import io.stagger.worker.stage.StageContext;
-import java.lang.foreign.MemorySegment;
+import io.stagger.worker.runtime.Channel;
+import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.stage.StageControl;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Ends an export: collects the reports of all tasks, writes the arrays and commits.
@@ -25,25 +25,32 @@ final class ExportCollector {
   private static final Duration MIN_BACKUP_DELAY = Duration.ofMillis(500);
   private static final int BACKUP_DELAY_NANOS_PER_BYTE = 10;
 
-  /** Up to this many workers, a collector reads from the holders, which saves one transfer. */
-  private static final int MAX_DIRECT_READ_WORKER_COUNT = 32;
-
-  private final StageContext context;
+  private final Topology topology;
+  private final Channel<ExportMessage> channel;
+  private final EventLoop loop;
+  private final StageControl control;
   private final List<ExportTask> tasks;
   private final ArrayAssembler assembler;
-  private final BlockRelay relay;
+
   private final int worker;
   private final BitSet reportedTasks = new BitSet();
   private final List<ExportTask> arrayTasks = new ArrayList<>();
   private boolean isActive;
 
   ExportCollector(
-      StageContext context, List<ExportTask> tasks, ResultWriter writer, BlockRelay relay) {
-    this.context = context;
+      Topology topology,
+      Channel<ExportMessage> channel,
+      EventLoop loop,
+      StageControl control,
+      List<ExportTask> tasks,
+      ArrayAssembler assembler) {
+    this.topology = topology;
+    this.channel = channel;
+    this.loop = loop;
+    this.control = control;
     this.tasks = tasks;
-    this.relay = relay;
-    worker = context.getWorkerIndex();
-    assembler = new ArrayAssembler(context, writer, this::readArrayBlock);
+    this.assembler = assembler;
+    worker = topology.getLocalWorker();
   }
 
   void start() {
@@ -59,20 +66,21 @@ final class ExportCollector {
             .setKind(ExportMessage.Kind.KIND_REPORT)
             .setTask(task.index())
             .setHasArrays(hasArrays);
-    for (int collector : new int[] {0, context.getAssignment().getMembersCount() - 1}) {
-      context.send(getRelayWorker(collector, worker), report.setCollector(collector).build());
+    for (int collector : new int[] {0, topology.getWorkerCount() - 1}) {
+      channel.send(
+          getRelayWorker(topology, collector, worker), report.setCollector(collector).build());
     }
   }
 
   /** Returns the relay of {@code collector} in the group of {@code groupWorker}. */
-  private int getRelayWorker(int collector, int groupWorker) {
-    int[] group = context.getGroups().listWorkers(context.getGroups().getGroup(groupWorker));
+  static int getRelayWorker(Topology topology, int collector, int groupWorker) {
+    int[] group = topology.listGroupWorkers(topology.getGroup(groupWorker));
     return group[collector == 0 ? 0 : group.length - 1];
   }
 
   void onReport(ExportMessage report) {
     if (report.getCollector() != worker) {
-      context.send(report.getCollector(), report);
+      channel.send(report.getCollector(), report);
     } else if (!reportedTasks.get(report.getTask())) {
       reportedTasks.set(report.getTask());
       ExportTask task = tasks.get(report.getTask());
@@ -82,7 +90,7 @@ final class ExportCollector {
       if (worker != 0 && reportedTasks.cardinality() == tasks.size()) {
         long arrayBytes = arrayTasks.stream().mapToLong(queued -> queued.block().getLength()).sum();
         Duration delay = MIN_BACKUP_DELAY.plusNanos(arrayBytes * BACKUP_DELAY_NANOS_PER_BYTE);
-        context.getEventLoop().schedule(delay, this::activate);
+        loop.schedule(delay, this::activate);
       }
       writeArrays();
     }
@@ -101,20 +109,10 @@ final class ExportCollector {
       assembler.writeLastArrays(
           arrayTasks,
           () ->
-              context.commit(CommitKind.COMMIT_KIND_FINAL, Manifest.getDefaultInstance(), _ -> {}));
+              control.commit(CommitKind.COMMIT_KIND_FINAL, Manifest.getDefaultInstance(), _ -> {}));
     } else {
       assembler.writeArrays(arrayTasks);
     }
     arrayTasks.clear();
-  }
-
-  private void readArrayBlock(ExportTask task, Consumer<MemorySegment> onBlock) {
-    int relayWorker = getRelayWorker(worker, task.candidates().getFirst());
-    if (relayWorker == worker
-        || context.getAssignment().getMembersCount() <= MAX_DIRECT_READ_WORKER_COUNT) {
-      context.getBlocks().read(task.block(), onBlock);
-    } else {
-      relay.readBlock(task, relayWorker, onBlock);
-    }
   }
 }

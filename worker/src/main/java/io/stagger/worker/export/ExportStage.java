@@ -1,15 +1,12 @@
 package io.stagger.worker.export;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.api.result.ResultPart;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ExportOptions;
-import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.transport.proto.ExportSpec;
-import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.export.proto.ExportMessage;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
@@ -27,16 +24,14 @@ import java.util.List;
  * of which it is the second and that nobody has started, or that have run too long. Running a task
  * twice is harmless, so the workers need no agreement.
  */
-public final class ExportStage implements Stage {
+public final class ExportStage extends ResultStage {
   private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(500);
   private static final int HEDGE_DELAY_FACTOR = 3;
 
-  private final StageContext context;
   private final ExportSpec spec;
-  private final int worker;
-  private final List<ExportTask> tasks;
+
   private final ResultWriter writer;
-  private final DecodedBlocks blocks;
+
   private final BlockRelay relay;
   private final ExportCollector collector;
 
@@ -53,14 +48,20 @@ public final class ExportStage implements Stage {
   private long longestTaskNanos;
 
   public ExportStage(StageContext context) {
-    this.context = context;
+    super(context);
     spec = context.getAssignment().getSpec().getExport();
-    worker = context.getWorkerIndex();
-    tasks = ExportTask.listTasks(context);
-    writer = createWriter(context, spec.getLocation());
-    blocks = new DecodedBlocks(context);
-    relay = new BlockRelay(context, tasks);
-    collector = new ExportCollector(context, tasks, writer, relay);
+
+    writer = createWriter(spec.getLocation());
+
+    relay = new BlockRelay(topology, channel, context.getBlocks(), tasks);
+    collector =
+        new ExportCollector(
+            topology,
+            channel,
+            context.getEventLoop(),
+            context,
+            tasks,
+            new ArrayAssembler(executor, writer, relay::readBlock));
   }
 
   /** Returns the stage for the options of the export. */
@@ -71,46 +72,30 @@ public final class ExportStage implements Stage {
         : new ExportStage(context);
   }
 
-  static ResultWriter createWriter(StageContext context, String stagingLocation) {
-    StageAssignment assignment = context.getAssignment();
-    var writer =
-        new ResultWriter(
-            context.getFiles(),
-            stagingLocation,
-            OutputFormat.parse(assignment.getSpec().getExport().getOptionsMap()),
-            assignment.getSource().getResultScale());
-    context.closeAfterAttempt(writer);
-    return writer;
-  }
-
   @Override
-  public void start() {
+  void startExport() {
     tasks.stream().filter(task -> task.candidates().indexOf(worker) == 0).forEach(queue::add);
     tasks.reversed().stream()
         .filter(task -> task.candidates().indexOf(worker) > 0)
         .forEach(queue::add);
     FileAccess files = context.getFiles();
-    context.runBlocking(
+    executor.runBlocking(
         () -> files.isWritable(spec.getLocation()),
         isWritable -> {
           if (!isWritable) {
             throw new StaggerException(
                 ErrorCode.PATH_NOT_VISIBLE,
                 "%s is missing, read-only or outside the allowed roots on %s"
-                    .formatted(
-                        spec.getLocation(),
-                        context.getAssignment().getMembers(worker).getNodeId()));
+                    .formatted(spec.getLocation(), topology.getWorker(worker).getNodeId()));
           }
-          idleThreadCount = context.getThreadCount();
+          idleThreadCount = executor.getThreadCount();
           collector.start();
           startTasks();
         });
   }
 
   @Override
-  public void onMessage(int sender, byte[] header, ByteBuffer payload)
-      throws InvalidProtocolBufferException {
-    ExportMessage message = ExportMessage.parseFrom(header);
+  void onExportMessage(int sender, ExportMessage message, ByteBuffer payload) {
     switch (message.getKind()) {
       case KIND_STARTED -> {
         claimedTasks.set(message.getTask());
@@ -120,7 +105,7 @@ public final class ExportStage implements Stage {
       case KIND_REPORT -> collector.onReport(message);
       case KIND_READ_BLOCK -> relay.onReadRequest(sender, message.getTask());
       case KIND_BLOCK_FRAGMENT -> relay.onFragment(message.getTask(), payload);
-      default -> throw new InvalidProtocolBufferException("unexpected kind " + message.getKind());
+      default -> throw new IllegalStateException("unexpected kind " + message.getKind());
     }
   }
 
@@ -150,17 +135,18 @@ public final class ExportStage implements Stage {
         idleThreadCount--;
         notifyCandidates(task, ExportMessage.Kind.KIND_STARTED);
         long startNanos = context.getEventLoop().nanoTime();
-        blocks.readParts(task.block(), parts -> writeTables(task, parts, startNanos));
+        blocks.readParts(task.block(), parts -> runTask(task, parts, startNanos));
       }
     }
   }
 
-  private void writeTables(ExportTask task, List<ResultPart> parts, long startNanos) {
-    context.compute(
-        "write result",
-        () -> writer.writeTables(parts, task.index(), task.chunk(), task.chunkCount()),
+  private void runTask(ExportTask task, List<ResultPart> parts, long startNanos) {
+    writeTables(
+        writer,
+        task,
+        parts,
         written -> {
-          context.runBlocking(
+          executor.runBlocking(
               () -> {
                 writer.commitFiles(written);
                 return parts.stream().anyMatch(ResultPart.ArraySlice.class::isInstance);
@@ -179,7 +165,7 @@ public final class ExportStage implements Stage {
   private void notifyCandidates(ExportTask task, ExportMessage.Kind kind) {
     for (int candidate : task.candidates()) {
       if (candidate != worker) {
-        context.send(
+        channel.send(
             candidate, ExportMessage.newBuilder().setKind(kind).setTask(task.index()).build());
       }
     }

@@ -4,7 +4,7 @@ import io.stagger.api.result.ResultCodec;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
-import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.StageBlocks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,8 +20,7 @@ record ExportTask(int index, BlockRef block, int chunk, int chunkCount, List<Int
   private static final int TARGET_CHUNK_COUNT = 128;
 
   /** The division ignores the workers, so that a restarted attempt writes the same files. */
-  static List<ExportTask> listTasks(StageContext context) {
-    StageAssignment assignment = context.getAssignment();
+  static List<ExportTask> listTasks(StageAssignment assignment, StageBlocks stageBlocks) {
     List<BlockRef> blocks =
         assignment.getSource().getEntriesList().stream()
             .filter(entry -> entry.getRole().equals(ResultCodec.ROLE))
@@ -36,7 +35,7 @@ record ExportTask(int index, BlockRef block, int chunk, int chunkCount, List<Int
           IntStream.of(blockIndex, blockIndex + 1)
               .map(index -> index % assignment.getMembersCount());
       List<Integer> candidates =
-          IntStream.concat(IntStream.of(context.getBlocks().listHolderWorkers(block)), substitutes)
+          IntStream.concat(IntStream.of(stageBlocks.listHolderWorkers(block)), substitutes)
               .distinct()
               .limit(2)
               .boxed()

@@ -1,18 +1,15 @@
 package io.stagger.worker.export;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.api.result.ResultPart;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.Manifest;
-import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.export.proto.ExportMessage;
 import io.stagger.worker.input.WorkerTree;
 import io.stagger.worker.stage.AbsentHostsException;
-import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.WorkQueue;
 import java.nio.ByteBuffer;
@@ -33,15 +30,12 @@ import org.jspecify.annotations.Nullable;
  * and learns of the newer generation. It cannot do so for an output without a generation, so
  * replacing one of those needs every host, unless the hosts share one directory.
  */
-final class PublishingExportStage implements Stage {
+final class PublishingExportStage extends ResultStage {
 
-  private final StageContext context;
-  private final StageAssignment assignment;
   private final WorkerOutput output;
-  private final int worker;
+
   private final WorkerTree tree;
-  private final DecodedBlocks blocks;
-  private final List<ExportTask> tasks;
+
   private final WorkQueue<ExportTask> queue;
   private long pathHash;
   private @Nullable ResultWriter arrayWriter;
@@ -57,38 +51,35 @@ final class PublishingExportStage implements Stage {
   private int publishingCount;
 
   PublishingExportStage(StageContext context) {
-    this.context = context;
-    assignment = context.getAssignment();
+    super(context);
+
     output = new WorkerOutput(context.getFiles(), assignment);
-    worker = context.getWorkerIndex();
+
     tree = new WorkerTree(context.getGroups());
-    blocks = new DecodedBlocks(context);
-    tasks = ExportTask.listTasks(context);
-    queue = new TaskStealing(context).createQueue(tasks);
-    writingCount = tree.listChildren(worker).length + context.getThreadCount();
+
+    queue = new TaskStealing(channel, worker).createQueue(tasks, executor.getThreadCount());
+    writingCount = tree.listChildren(worker).length + executor.getThreadCount();
     publishingCount = tree.listChildren(worker).length + 1;
   }
 
   @Override
-  public void start() {
+  void startExport() {
     context.closeAfterAttempt(output);
-    context.runBlocking(
+    executor.runBlocking(
         () -> output.createStaging(worker == WorkerTree.ROOT),
         staging -> {
           pathHash = staging.pathHash();
           addDirectories(staging.isCreator() ? 1 : 0, staging.hasEarlierOutput());
-          ResultWriter writer = ExportStage.createWriter(context, staging.location());
+          ResultWriter writer = createWriter(staging.location());
           arrayWriter = writer;
-          for (int thread = 0; thread < context.getThreadCount(); thread++) {
+          for (int thread = 0; thread < executor.getThreadCount(); thread++) {
             runNextTask(writer);
           }
         });
   }
 
   @Override
-  public void onMessage(int sender, byte[] header, ByteBuffer payload)
-      throws InvalidProtocolBufferException {
-    ExportMessage message = ExportMessage.parseFrom(header);
+  void onExportMessage(int sender, ExportMessage message, ByteBuffer payload) {
     switch (message.getKind()) {
       case KIND_WRITTEN -> {
         addDirectories(message.getDirectoryCount(), message.getReplacesOutput());
@@ -101,7 +92,7 @@ final class PublishingExportStage implements Stage {
       case KIND_DRAINED -> queue.onDrained(sender);
       case KIND_PUBLISH -> publishOutput();
       case KIND_PUBLISHED -> onPublished();
-      default -> throw new InvalidProtocolBufferException("unexpected kind " + message.getKind());
+      default -> throw new IllegalStateException("unexpected kind " + message.getKind());
     }
   }
 
@@ -126,12 +117,13 @@ final class PublishingExportStage implements Stage {
     if (output.isShared() && !arrays.isEmpty()) {
       written.addArrayTasks(task.index());
     }
-    context.compute(
-        "write result",
-        () -> writer.writeTables(parts, task.index(), task.chunk(), task.chunkCount()),
+    writeTables(
+        writer,
+        task,
+        parts,
         tables -> {
           writingCount++;
-          context.runBlocking(
+          executor.runBlocking(
               () -> {
                 writer.commitFiles(tables);
                 writer.writeArrayParts(output.isShared() ? List.of() : arrays);
@@ -151,7 +143,7 @@ final class PublishingExportStage implements Stage {
     } else if (worker == WorkerTree.ROOT) {
       commitPublication();
     } else {
-      context.send(tree.getParent(worker), written.build());
+      channel.send(tree.getParent(worker), written.build());
     }
   }
 
@@ -166,7 +158,7 @@ final class PublishingExportStage implements Stage {
               .formatted(assignment.getSpec().getExport().getLocation()));
     }
     new ArrayAssembler(
-            context,
+            executor,
             Objects.requireNonNull(arrayWriter),
             (task, onBlock) -> context.getBlocks().read(task.block(), onBlock))
         .writeLastArrays(
@@ -212,7 +204,7 @@ final class PublishingExportStage implements Stage {
     for (int child : tree.listChildren(worker)) {
       sendMessage(child, ExportMessage.Kind.KIND_PUBLISH);
     }
-    context.runBlocking(
+    executor.runBlocking(
         () -> {
           output.publishStaging();
           return output;
@@ -233,7 +225,7 @@ final class PublishingExportStage implements Stage {
   }
 
   private void sendMessage(int receiver, ExportMessage.Kind kind) {
-    context.send(receiver, ExportMessage.newBuilder().setKind(kind).build());
+    channel.send(receiver, ExportMessage.newBuilder().setKind(kind).build());
   }
 
   private Manifest.Builder createManifest() {

@@ -1,28 +1,27 @@
 package io.stagger.worker.export;
 
 import io.stagger.worker.export.proto.ExportMessage;
-import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.runtime.Channel;
 import io.stagger.worker.stage.WorkQueue;
 import java.util.List;
 
 /**
  * The peers and messages of a {@link WorkQueue} in which a task's second candidate may steal it.
  */
-record TaskStealing(StageContext context) implements WorkQueue.Peers<ExportTask> {
-  WorkQueue<ExportTask> createQueue(List<ExportTask> tasks) {
+record TaskStealing(Channel<ExportMessage> channel, int worker)
+    implements WorkQueue.Peers<ExportTask> {
+  WorkQueue<ExportTask> createQueue(List<ExportTask> tasks, int threadCount) {
     List<ExportTask> ownTasks = selectTasks(tasks, 0);
     return new WorkQueue<>(
         ownTasks,
         listCandidates(ownTasks, 1),
         listCandidates(selectTasks(tasks, 1), 0),
-        context.getThreadCount(),
+        threadCount,
         this);
   }
 
   private List<ExportTask> selectTasks(List<ExportTask> tasks, int candidateIndex) {
-    return tasks.stream()
-        .filter(task -> task.candidates().get(candidateIndex) == context.getWorkerIndex())
-        .toList();
+    return tasks.stream().filter(task -> task.candidates().get(candidateIndex) == worker).toList();
   }
 
   private static int[] listCandidates(List<ExportTask> tasks, int candidateIndex) {
@@ -39,7 +38,7 @@ record TaskStealing(StageContext context) implements WorkQueue.Peers<ExportTask>
 
   @Override
   public void sendRequest(int peer) {
-    context.send(
+    channel.send(
         peer, ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_STEAL_REQUEST).build());
   }
 
@@ -48,11 +47,11 @@ record TaskStealing(StageContext context) implements WorkQueue.Peers<ExportTask>
     ExportMessage.Builder grant =
         ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_STEAL_GRANT);
     tasks.forEach(task -> grant.addGrantedTasks(task.index()));
-    context.send(peer, grant.build());
+    channel.send(peer, grant.build());
   }
 
   @Override
   public void sendDrained(int peer) {
-    context.send(peer, ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_DRAINED).build());
+    channel.send(peer, ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_DRAINED).build());
   }
 }
