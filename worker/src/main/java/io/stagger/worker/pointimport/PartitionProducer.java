@@ -3,6 +3,7 @@ package io.stagger.worker.pointimport;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.file.FileSplit;
+import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageProgress;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.StageInput;
@@ -10,7 +11,9 @@ import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.pointimport.proto.ImportedPartition;
 import io.stagger.worker.pointimport.proto.PointImportMessage;
 import io.stagger.worker.runtime.Channel;
-import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.TaskExecutor.Priority;
+import io.stagger.worker.stage.StageControl;
 import io.stagger.worker.stage.TuningSwitches;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -39,7 +42,10 @@ final class PartitionProducer {
     void onIdle(boolean isExhausted);
   }
 
-  private final StageContext context;
+  private final TaskExecutor executor;
+  private final StageControl control;
+  private final Consumer<AutoCloseable> closeAfterAttempt;
+  private final int localWorker;
   private final StageInput input;
   private final InputListing listing;
   private final long maxPartitionBytes;
@@ -56,45 +62,51 @@ final class PartitionProducer {
   private long badRowCount;
 
   PartitionProducer(
-      StageContext context,
+      StageAssignment assignment,
+      int localWorker,
+      TaskExecutor executor,
+      StageControl control,
+      Consumer<AutoCloseable> closeAfterAttempt,
       Channel<PointImportMessage> channel,
       StageInput input,
       InputListing listing,
       Listener listener) {
-    this.context = context;
+    this.localWorker = localWorker;
+    this.executor = executor;
+    this.control = control;
+    this.closeAfterAttempt = closeAfterAttempt;
     this.input = input;
     this.listing = listing;
-    long memoryBytes =
-        context.getAssignment().getMembers(context.getWorkerIndex()).getMemoryBytes();
+    long memoryBytes = assignment.getMembers(localWorker).getMemoryBytes();
     maxPartitionBytes =
         Math.min(
-            MAX_PARTITION_BYTES, memoryBytes / context.getThreadCount() / MIN_PARTITIONS_IN_MEMORY);
+            MAX_PARTITION_BYTES,
+            memoryBytes / executor.getThreadCount() / MIN_PARTITIONS_IN_MEMORY);
     this.listener = listener;
     options = listing.getReadOptions(0);
-    workerCount = context.getAssignment().getMembersCount();
-    int worker = context.getWorkerIndex();
+    workerCount = assignment.getMembersCount();
     double[] readBytes =
         IntStream.range(0, workerCount).mapToDouble(listing::getAssignedBytes).toArray();
     double[] capacities =
-        context.getAssignment().getMembersList().stream()
+        assignment.getMembersList().stream()
             .mapToDouble(info -> Math.max(1, info.getThreadCount()))
             .toArray();
-    double shareCount = readBytes[worker] * workerCount / Math.max(1, listing.getTotalBytes());
+    double shareCount = readBytes[localWorker] * workerCount / Math.max(1, listing.getTotalBytes());
     int partitionsPerWorker =
-        TuningSwitches.parse(context.getAssignment().getSpec())
+        TuningSwitches.parse(assignment.getSpec())
             .getInt(
                 InputListing.PARTITIONS_PER_WORKER,
-                Math.max(PARTITIONS_PER_WORKER, 2 * context.getThreadCount()));
+                Math.max(PARTITIONS_PER_WORKER, 2 * executor.getThreadCount()));
     long runCount = Math.max(1, Math.round(partitionsPerWorker * shareCount));
-    List<List<FileRange>> runs = listing.listRuns(worker, runCount);
+    List<List<FileRange>> runs = listing.listRuns(localWorker, runCount);
     initialRunCount = runs.size();
-    unreadRuns = new UnreadRuns(context, channel, listing, runs);
+    unreadRuns = new UnreadRuns(assignment, localWorker, channel, listing, runs);
     List<String> names = listing.listFileNames();
     // The row groups of a few files fall to few workers, whatever their byte ranges are.
     owners =
         names.size() < 4 * workerCount && hasRowGroups(names.getFirst())
             ? OwnerSelector.createScattering(capacities)
-            : OwnerSelector.createBalancing(worker, readBytes, capacities);
+            : OwnerSelector.createBalancing(localWorker, readBytes, capacities);
     initialPartitionBytes =
         listing.hasUnevenSplits()
             ? Math.max(
@@ -110,7 +122,7 @@ final class PartitionProducer {
 
   /** Gives runs to the idle threads. */
   void startRuns() {
-    while (activeRunCount < context.getThreadCount()) {
+    while (activeRunCount < executor.getThreadCount()) {
       List<FileRange> run = unreadRuns.pollRun();
       if (run == null) {
         break;
@@ -129,8 +141,7 @@ final class PartitionProducer {
   }
 
   boolean canRead(ImportedPartition partition) {
-    return partition.getRunList().stream()
-        .allMatch(range -> listing.canRead(context.getWorkerIndex(), range));
+    return partition.getRunList().stream().allMatch(range -> listing.canRead(localWorker, range));
   }
 
   /** Reads a partition of another worker again, and checks that its block is unchanged. */
@@ -139,14 +150,18 @@ final class PartitionProducer {
         partition.getRunList(),
         new ArrayList<>(),
         reader ->
-            context.compute("read points", () -> reader.rereadPartition(partition), onContent));
+            executor.submitTask(
+                Priority.NORMAL,
+                "read points",
+                () -> reader.rereadPartition(partition),
+                onContent));
   }
 
   private void openReader(
       List<FileRange> run, List<FileSplit> splits, Consumer<RunReader> onOpened) {
     if (splits.size() == run.size()) {
       RunReader reader = new RunReader(run, splits, options);
-      context.closeAfterAttempt(reader);
+      closeAfterAttempt.accept(reader);
       onOpened.accept(reader);
       return;
     }
@@ -162,7 +177,8 @@ final class PartitionProducer {
     // Growth keeps the partition count low when a file expands far more than estimated.
     long grownBytes = producedBytes * 2 / PARTITIONS_PER_WORKER / workerCount;
     long maxBytes = Math.min(maxPartitionBytes, Math.max(initialPartitionBytes, grownBytes));
-    context.compute(
+    executor.submitTask(
+        Priority.NORMAL,
         "read points",
         () -> reader.readPartition(maxBytes),
         result ->
@@ -173,7 +189,7 @@ final class PartitionProducer {
   private void emitPartition(RunReader.Partition partition, RunReader reader) {
     long byteCount = partition.block().byteSize();
     producedBytes += byteCount;
-    int owner = owners.chooseOwner(context.getWorkerIndex(), byteCount);
+    int owner = owners.chooseOwner(localWorker, byteCount);
     listener.onPartition(partition, owner, () -> readNextPartition(reader));
   }
 
@@ -184,7 +200,7 @@ final class PartitionProducer {
   private void finishRun(RunReader reader) {
     badRowCount += reader.getBadRowCount();
     double fraction = Math.min(1, (double) ++finishedRunCount / initialRunCount);
-    context.reportProgress(StageProgress.newBuilder().setFraction(fraction).build());
+    control.reportProgress(StageProgress.newBuilder().setFraction(fraction).build());
     activeRunCount--;
     startRuns();
   }

@@ -123,7 +123,17 @@ public final class PointImportStage extends RuntimeStage {
     if (context.getAssignment().getSpec().getAlgorithm().isEmpty()) {
       replication.startStreaming();
     }
-    producer = new PartitionProducer(context, channel, input, listing, new ProducerListener());
+    producer =
+        new PartitionProducer(
+            context.getAssignment(),
+            localWorker,
+            executor,
+            context,
+            context::closeAfterAttempt,
+            channel,
+            input,
+            listing,
+            new ProducerListener());
     producer.startRuns();
     messenger.setReceiver(
         Envelope.Channel.CONTROL, PointImportMessage.parser(), this::handleMessage);

@@ -1,13 +1,13 @@
 package io.stagger.worker.pointimport;
 
 import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.pointimport.proto.PointImportMessage;
 import io.stagger.worker.pointimport.proto.UnreadSlice;
 import io.stagger.worker.runtime.Channel;
-import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.TuningSwitches;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -44,7 +44,8 @@ final class UnreadRuns {
   /** Shares stay even if the points need more than this share of the memory. */
   private static final int MAX_MEMORY_PERCENT = 22;
 
-  private final StageContext context;
+  private final StageAssignment assignment;
+  private final int localWorker;
   private final Channel<PointImportMessage> channel;
   private final InputListing listing;
   private final Deque<List<FileRange>> runs;
@@ -55,11 +56,13 @@ final class UnreadRuns {
   private boolean hasHandedOver;
 
   UnreadRuns(
-      StageContext context,
+      StageAssignment assignment,
+      int localWorker,
       Channel<PointImportMessage> channel,
       InputListing listing,
       List<List<FileRange>> initialRuns) {
-    this.context = context;
+    this.assignment = assignment;
+    this.localWorker = localWorker;
     this.channel = channel;
     this.listing = listing;
     runs = new ArrayDeque<>(initialRuns);
@@ -99,7 +102,7 @@ final class UnreadRuns {
   }
 
   private void handOverRuns() {
-    long[] gainedBytes = new long[context.getAssignment().getMembersCount()];
+    long[] gainedBytes = new long[assignment.getMembersCount()];
     for (List<FileRange> run : List.copyOf(runs).reversed()) {
       long byteCount = run.stream().mapToLong(range -> range.getEnd() - range.getStart()).sum();
       drainedNeighbors.stream()
@@ -126,13 +129,13 @@ final class UnreadRuns {
    * admission reserves memory for even ones.
    */
   private boolean allowsUnevenShares() {
-    JobSpec spec = context.getAssignment().getSpec();
+    JobSpec spec = assignment.getSpec();
     long memoryBytes =
-        context.getAssignment().getMembersList().stream()
+        assignment.getMembersList().stream()
                 .mapToLong(WorkerInfo::getMemoryBytes)
                 .min()
                 .orElseThrow()
-            * context.getAssignment().getMembersCount();
+            * assignment.getMembersCount();
     return !spec.getAlgorithm().isEmpty()
         && spec.getDatasetName().isEmpty()
         && TuningSwitches.allowsReassignment(spec)
@@ -143,15 +146,14 @@ final class UnreadRuns {
 
   /** Lists the nearest first. The relation is symmetric. */
   private List<Integer> listNeighbors() {
-    int self = context.getWorkerIndex();
     return IntStream.rangeClosed(1, MAX_NEIGHBOR_DISTANCE)
-        .flatMap(distance -> IntStream.of(self + distance, self - distance))
-        .map(index -> Math.floorMod(index, context.getAssignment().getMembersCount()))
+        .flatMap(distance -> IntStream.of(localWorker + distance, localWorker - distance))
+        .map(index -> Math.floorMod(index, assignment.getMembersCount()))
         .distinct()
         .filter(worker ->
-            worker != self
-                && listing.canReadAnyRange(worker, self)
-                && listing.canReadAnyRange(self, worker))
+            worker != localWorker
+                && listing.canReadAnyRange(worker, localWorker)
+                && listing.canReadAnyRange(localWorker, worker))
         .boxed()
         .toList();
   }

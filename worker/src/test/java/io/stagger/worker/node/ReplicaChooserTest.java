@@ -17,11 +17,7 @@ class ReplicaChooserTest {
   @ParameterizedTest
   @CsvSource({"24, 1", "3, 8", "13, 8", "100, 8"})
   void everyWorkerHoldsAnEqualShareFromOtherDomains(int domainCount, int domainSize) {
-    List<WorkerInfo> workers =
-        IntStream.range(0, domainCount * domainSize)
-            .mapToObj(worker ->
-                WorkerInfo.newBuilder().setFailureDomain("host-" + worker / domainSize).build())
-            .toList();
+    List<WorkerInfo> workers = createWorkers(domainCount, domainSize);
     Placement placement = Placement.of(StageAssignment.newBuilder().addAllMembers(workers).build());
     ReplicaChooser chooser = new ReplicaChooser(workers);
     int[] copyCounts = new int[workers.size()];
@@ -44,5 +40,28 @@ class ReplicaChooserTest {
     }
 
     assertThat(copyCounts).containsOnly(PARTITIONS_PER_WORKER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 20", "300, 20", "797, 40", "800, 40", "1000, 40"})
+  void copiesSpreadOverUndeclaredRacksOfConsecutiveNames(int machineCount, int rackSize) {
+    List<WorkerInfo> workers = createWorkers(machineCount, 1);
+    Placement placement = Placement.of(StageAssignment.newBuilder().addAllMembers(workers).build());
+    ReplicaChooser chooser = new ReplicaChooser(workers);
+
+    for (int owner : IntStream.range(0, machineCount).toArray()) {
+      assertThat(
+              IntStream.range(0, PARTITIONS_PER_WORKER)
+                  .map(ordinal -> chooser.chooseWorker(owner, ordinal, placement) / rackSize)
+                  .distinct())
+          .hasSizeGreaterThanOrEqualTo(Math.min(10, machineCount / rackSize));
+    }
+  }
+
+  private static List<WorkerInfo> createWorkers(int domainCount, int domainSize) {
+    return IntStream.range(0, domainCount * domainSize)
+        .mapToObj(worker ->
+            WorkerInfo.newBuilder().setFailureDomain("host-" + worker / domainSize).build())
+        .toList();
   }
 }
