@@ -68,6 +68,16 @@ public record Column(String name, Kind kind, Role role, double spread, double ro
     return new Column(name, kind, role, Math.max(0, max - min), roundingError);
   }
 
+  /** Returns this column with the sample of {@code other}, the same column in another file. */
+  public Column addSample(Column other) {
+    return new Column(
+        name,
+        kind == Kind.NUMBER ? other.kind : kind,
+        role,
+        Math.max(spread, other.spread),
+        Math.max(roundingError, other.spread > 0 ? other.roundingError : 0));
+  }
+
   /**
    * Returns whether {@code sample} is a run of consecutive integers that is too long for chance.
    */

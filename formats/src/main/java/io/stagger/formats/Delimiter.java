@@ -2,6 +2,8 @@ package io.stagger.formats;
 
 /** The separator of a text file's columns. Detection prefers earlier constants. */
 public enum Delimiter {
+  /** The default of Hive. */
+  CTRL_A('\1'),
   TAB('\t'),
   SEMICOLON(';'),
   COMMA(','),

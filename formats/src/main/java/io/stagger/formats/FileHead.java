@@ -11,18 +11,20 @@ import org.jspecify.annotations.Nullable;
  * file.
  *
  * @param delimiter null unless the file is text
+ * @param rowHashes the hashes of the first two rows of text, including a header
  */
 public record FileHead(
     String fileName,
     Evidence evidence,
     Header header,
     List<Column> columns,
-    @Nullable Delimiter delimiter) {
+    @Nullable Delimiter delimiter,
+    List<Long> rowHashes) {
   /** The head of an input without files. */
   public static final FileHead EMPTY = new FileHead("", Evidence.NO_ROWS, Header.NONE, List.of());
 
   public FileHead(String fileName, Evidence evidence, Header header, List<Column> columns) {
-    this(fileName, evidence, header, columns, null);
+    this(fileName, evidence, header, columns, null, List.of());
   }
 
   /** What the description rests on, from the most to the least reliable. */
@@ -36,8 +38,6 @@ public record FileHead(
   /** The origin of the column names. */
   public enum Header {
     NONE,
-    /** No names, but the first row is {@code 0 1}, which pandas also writes as a header. */
-    NUMBERED_ROW,
     /** A comment above the rows, whose words need not be names. */
     COMMENT,
     DECLARED

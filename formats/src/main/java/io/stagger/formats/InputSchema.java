@@ -59,9 +59,7 @@ public record InputSchema(
     if (hasAllNames && Set.copyOf(indexes).equals(Set.copyOf(ownIndexes))) {
       return indexes;
     }
-    if (!options.columns().isEmpty()
-        || file.header() == FileHead.Header.COMMENT
-        || schema.head.header() == FileHead.Header.COMMENT) {
+    if (!options.columns().isEmpty()) {
       return ownIndexes;
     }
     boolean mayHaveSameOrder =

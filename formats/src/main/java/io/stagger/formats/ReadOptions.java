@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to read the files of one input. Readers detect each null option from the content.
  *
+ * @param trimsIds whether to drop the blanks around an unquoted string id
  * @param columnNames the names of all columns of a text file without a header; may be empty
  * @param columns names or 1-based indexes of the columns to read; empty for all columns
  * @param idColumn the name or 1-based index of the column that identifies a point
@@ -26,6 +27,7 @@ public record ReadOptions(
     @Nullable Delimiter delimiter,
     @Nullable Quoting quoting,
     @Nullable Boolean hasComments,
+    @Nullable Boolean trimsIds,
     List<String> columnNames,
     List<String> columns,
     @Nullable String idColumn,
@@ -47,6 +49,7 @@ public record ReadOptions(
   private static final Map<String, Delimiter> DELIMITERS =
       Map.of(
           "tab", Delimiter.TAB,
+          "ctrl-a", Delimiter.CTRL_A,
           "space", Delimiter.SPACE,
           "comma", Delimiter.COMMA,
           ",", Delimiter.COMMA,
@@ -82,6 +85,7 @@ public record ReadOptions(
         findChoice(options, "delimiter", DELIMITERS),
         findChoice(options, "quotes", QUOTINGS),
         findChoice(options, "comments", BOOLEANS),
+        findChoice(options, "trim", BOOLEANS),
         splitList(options.get("column-names")),
         splitList(options.get("columns")),
         options.get("id-column"),
@@ -101,7 +105,7 @@ public record ReadOptions(
   public static ReadOptions parseSideInput(
       String name, Map<String, String> options, Map<String, String> mainOptions) {
     Map<String, String> merged = new HashMap<>(mainOptions);
-    merged.keySet().retainAll(Set.of("ids", "quotes", "comments"));
+    merged.keySet().retainAll(Set.of("ids", "quotes", "comments", "trim"));
     merged.putAll(options);
     return parse(merged, new SideInput(name, parse(mainOptions)));
   }
@@ -113,6 +117,7 @@ public record ReadOptions(
         delimiter,
         quoting,
         hasComments,
+        trimsIds,
         columnNames,
         columns,
         idColumn,

@@ -18,7 +18,9 @@ import io.stagger.reference.pagerank.PageRankReference;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +94,9 @@ public final class VerifyCommands {
     @Option(names = "--teleport", paramLabel = "FILE", description = "The job's teleport weights.")
     @Nullable String teleport;
 
+    @Option(names = "--undirected", description = "The job read each edge in both directions.")
+    boolean undirected;
+
     @Option(names = "--tolerance", paramLabel = "L1", description = "Default: the job's.")
     @Nullable Double tolerance;
 
@@ -104,6 +109,8 @@ public final class VerifyCommands {
         throw StaggerException.invalidInput("pass exactly one of --input and --expected");
       }
 
+      Map<String, String> inputOptions = new HashMap<>(formatOptions.toMap());
+      inputOptions.put("undirected", Boolean.toString(undirected));
       List<InputFile> rankFiles = listFiles(result.resolve("ranks"));
       ExpectedRanks ranks =
           expected != null
@@ -111,7 +118,7 @@ public final class VerifyCommands {
                   listFiles(expected.resolve("ranks")), findErrorBound(expected).orElse(0))
               : new PageRankReference(
                       listFiles(input),
-                      ReadOptions.parse(formatOptions.toMap()),
+                      ReadOptions.parse(inputOptions),
                       listFiles(vertexList),
                       listFiles(teleport),
                       getParameter(damping, "damping", 0.85),

@@ -29,7 +29,7 @@ public final class InputFormatOptions extends NamedOptions {
   @Option(
       names = "--delimiter",
       paramLabel = "NAME",
-      description = "tab, space, comma, semicolon or pipe. Default: detected.")
+      description = "tab, space, comma, semicolon, pipe or ctrl-a. Default: detected.")
   @Nullable String delimiter;
 
   @Option(
@@ -45,6 +45,13 @@ public final class InputFormatOptions extends NamedOptions {
       paramLabel = "true|false",
       description = "Whether a line that starts with # is a comment. Default: detected.")
   @Nullable Boolean hasComments;
+
+  @Option(
+      names = "--trim",
+      arity = "1",
+      paramLabel = "true|false",
+      description = "Whether to drop the blanks around string ids. Default: if all have the same.")
+  @Nullable Boolean trimsIds;
 
   @Option(
       names = "--max-bad-rows",

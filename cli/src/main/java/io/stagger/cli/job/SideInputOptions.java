@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 /** Format options for the files other than {@code --input}. */
 public final class SideInputOptions {
   private static final List<String> OPTION_NAMES =
-      List.of("column-names", "columns", "comments", "delimiter", "header", "quotes");
+      List.of("column-names", "columns", "comments", "delimiter", "header", "quotes", "trim");
 
   @Option(
       names = "--file-option",

@@ -42,6 +42,7 @@ final class JobSpecs {
           "delimiter",
           "quotes",
           "comments",
+          "trim",
           "max-bad-rows",
           "allow-rounding",
           "header",

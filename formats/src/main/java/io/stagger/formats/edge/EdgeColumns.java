@@ -79,6 +79,13 @@ public final class EdgeColumns {
   public static List<Integer> matchColumns(
       FileHead file, RowShape shape, IdType idType, ReadOptions options) {
     List<Integer> indexes = file.listIndexes(Column.Role.DATA);
+    InputSchema schema = options.schema();
+    if (schema != null
+        && options.columns().isEmpty()
+        && namesIds(file, shape, indexes)
+        && namesIds(schema.head(), shape, schema.selection())) {
+      return resolveSchema(file, shape, idType, options).selection();
+    }
     if (!namesIds(file, shape, indexes)
         || !moveNamedIdsFirst(file, shape, indexes).equals(indexes)) {
       InputSchema.checkSchemaHasNames(file, options);

@@ -38,7 +38,8 @@ public final class ParquetFormat implements EdgeFormat, PointFormat {
 
   @Override
   public FileHead readPointHead(OpenSplit file, ReadOptions options) {
-    return ParquetTable.translateErrors(file, () -> ParquetRowDecoder.readHead(file));
+    return ParquetTable.translateErrors(
+        file, () -> ParquetRowDecoder.readHead(new ParquetTable(file), _ -> true));
   }
 
   @Override

@@ -12,6 +12,8 @@ import io.stagger.formats.point.RoundingCheck;
 import io.stagger.formats.point.RowDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ final class ParquetRowDecoder implements RowDecoder {
     rounding = new RoundingCheck(options);
     table = new ParquetTable(split);
     List<Integer> selection = PointColumns.matchColumns(table.createHead(), options);
+    PointColumns.checkSample(readHead(table, Set.copyOf(selection)::contains), selection, options);
     idColumn =
         options.idColumn() == null || selection.isEmpty()
             ? null
@@ -64,14 +67,14 @@ final class ParquetRowDecoder implements RowDecoder {
     return 1;
   }
 
-  /** Returns the head with a sample of each column that is wider than float32. */
-  static FileHead readHead(OpenSplit file) {
-    ParquetTable table = new ParquetTable(file);
+  /** Returns the head with a sample of each selected column that is wider than float32. */
+  static FileHead readHead(ParquetTable table, IntPredicate isSelected) {
     FileHead head = table.createHead();
     List<Column> columns = new ArrayList<>(head.columns());
     for (int index = 0; index < columns.size(); index++) {
       ParquetField field = table.listFields().get(index);
-      if ((field.kind().isNumeric() || field.kind() == Column.Kind.VECTOR)
+      if (isSelected.test(index)
+          && (field.kind().isNumeric() || field.kind() == Column.Kind.VECTOR)
           && field.leaves().getLast().getType() != Type.FLOAT) {
         columns.set(
             index,

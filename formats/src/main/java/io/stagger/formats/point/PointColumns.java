@@ -27,8 +27,15 @@ public final class PointColumns {
   /** Returns the schema of an input whose first file with rows has {@code head}. */
   public static InputSchema resolveSchema(FileHead head, ReadOptions options) {
     InputSchema schema = selectColumns(head, options);
+    checkCoordinates(head, schema.selection(), options);
+    return schema;
+  }
+
+  /** Throws if a selected coordinate may be an id, or if float32 distorts it. */
+  private static void checkCoordinates(
+      FileHead head, List<Integer> selection, ReadOptions options) {
     List<Integer> coordinates =
-        schema.selection().stream().skip(options.idColumn() == null ? 0 : 1).toList();
+        selection.stream().skip(options.idColumn() == null ? 0 : 1).toList();
     if (options.columns().isEmpty()) {
       checkNoKeyColumn(head, coordinates, options);
     }
@@ -42,7 +49,6 @@ public final class PointColumns {
                   head.describeColumn(coordinates.get(distorted)),
                   columns.get(distorted).roundingError()));
     }
-    return schema;
   }
 
   /**
@@ -51,6 +57,26 @@ public final class PointColumns {
   public static List<Integer> matchColumns(FileHead file, ReadOptions options) {
     InputSchema.checkSchemaHasNames(file, options);
     return InputSchema.matchColumns(file, options, head -> selectColumns(head, options));
+  }
+
+  /** Repeats the checks of {@link #resolveSchema} on the matched columns of a later file. */
+  public static void checkSample(FileHead file, List<Integer> selection, ReadOptions options) {
+    InputSchema schema = options.schema();
+    if (schema != null
+        && !schema.head().fileName().equals(file.fileName())
+        && selection.size() == schema.selection().size()) {
+      // The few rows of one file may differ by chance, so they only extend the schema's sample.
+      List<Column> columns = new ArrayList<>(file.columns());
+      for (int position = 0; position < selection.size(); position++) {
+        int index = selection.get(position);
+        Column expected = schema.head().columns().get(schema.selection().get(position));
+        columns.set(index, expected.addSample(columns.get(index)));
+      }
+      checkCoordinates(
+          new FileHead(file.fileName(), file.evidence(), file.header(), columns),
+          selection,
+          options);
+    }
   }
 
   /** Returns the schema of one file, without the checks of {@link #resolveSchema}. */

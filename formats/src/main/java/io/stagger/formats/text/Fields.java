@@ -11,7 +11,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /**
  * The fields of one line, as ranges of its bytes. Reusable.
@@ -217,7 +217,34 @@ final class Fields {
 
   /** Returns the first {@link #getTrimmedCount} fields. */
   List<String> listTexts() {
-    return IntStream.range(0, getTrimmedCount()).mapToObj(this::getText).toList();
+    String[] texts = new String[getTrimmedCount()];
+    Arrays.setAll(texts, this::getText);
+    return List.of(texts);
+  }
+
+  long computeHash() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(String.join("\n", listTexts()).getBytes(UTF_8));
+    return checksum.getValue();
+  }
+
+  /** Returns the number of blanks that were dropped before an unquoted field. */
+  int countLeadingBlanks(int field) {
+    int start = starts[field];
+    while (start > 0 && isBlank(bytes[start - 1])) {
+      start--;
+    }
+    return starts[field] - start;
+  }
+
+  /** Returns the number of blanks that were dropped after an unquoted field. */
+  int countTrailingBlanks(int field) {
+    return skipBlanks(ends[field]) - ends[field];
+  }
+
+  /** Returns whether blanks beside the field may belong to it, and not to the syntax. */
+  boolean mayOwnBlanks(int field) {
+    return separator != ' ' && !hasBrackets && !quotedFlags[field];
   }
 
   boolean hasContent(int field, byte[] expected) {

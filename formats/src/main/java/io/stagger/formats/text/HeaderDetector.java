@@ -7,82 +7,217 @@ import io.stagger.formats.IdType;
 import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.DoublePredicate;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether the first row of a file holds column names, by comparing it with the rows below.
- * journal/input-schema.md has the reasons.
+ * Decides whether the first row of a file holds column names. journal/first-row-evidence.md has the
+ * reasons.
  *
  * @param shape null for points
- * @param largeSample more rows below {@code first}, which are read on demand
  */
 record HeaderDetector(
+    String fileName,
     Fields first,
     List<Fields> others,
-    Supplier<List<Fields>> largeSample,
+    FirstRowEvidence evidence,
     @Nullable RowShape shape,
     ReadOptions options) {
   enum Verdict {
     DATA,
-    /** Data, unless another file of the input starts with the same {@code 0 1}. */
-    NUMBERED_DATA,
     HEADER,
     AMBIGUOUS
   }
 
-  private static final Pattern ID_COLUMN_NAME =
+  static final Predicate<String> USUAL_NAME =
       Pattern.compile(
-          "(?i)(?=.)(source|src|from|target|dst|dest|destination|to)?[ _.-]?"
-              + "(node|vertex|page|url|host|domain|user)?[ _.-]?(id|name)?");
-  private static final Pattern NUMBER = Pattern.compile("\\d+");
-  private static final Pattern TWO_DIGITS = Pattern.compile("\\d\\D*\\d");
+              "(?i)(?=.)(source|src|from|target|dst|dest|destination|to)?[ _.-]?"
+                  + "(node|vertex|page|url|host|domain|user)?[ _.-]?(id|name)?")
+          .asMatchPredicate();
   private static final Pattern ADDRESS = Pattern.compile("^/|://|\\w@\\w");
 
   Verdict classifyRow(boolean followsComment) {
-    List<String> texts = first.listTexts();
-    int[] numberColumns = listColumns(column -> Numbers.classifyField(first, column).isNumeric());
-    if (namesSchemaColumns(texts)
-        || IntStream.range(0, texts.size()).anyMatch(this::isNamedByOption)) {
+    if (hasKnownNames()) {
       return Verdict.HEADER;
     }
-    if (numberColumns.length > 0) {
-      return classifyNumbers(numberColumns, followsComment);
-    }
-    if (texts.stream().limit(2).allMatch(ID_COLUMN_NAME.asMatchPredicate())) {
-      return listOtherTexts(others).containsAll(texts) ? Verdict.AMBIGUOUS : Verdict.HEADER;
-    }
-    if (shape != null && (hasFormOfIds() || recursIn(others))) {
+    double[] numbers = FirstRowEvidence.parseNumbers(first);
+    if (hasAddress() || Arrays.stream(numbers).distinct().count() < numbers.length) {
       return Verdict.DATA;
     }
+    boolean isNumbering =
+        listColumns(first::parseInteger).length == numbers.length
+            && IntStream.range(0, numbers.length).allMatch(index -> numbers[index] == index);
+    if (!isNumbering) {
+      return !followsComment && mayHaveLabels() ? Verdict.AMBIGUOUS : Verdict.DATA;
+    }
+    Verdict verdict = numbers.length == 0 ? classifyWords() : classifyNumbering(followsComment);
+    return verdict == Verdict.DATA && !followsComment && repeatsSchemaRow()
+        ? Verdict.AMBIGUOUS
+        : verdict;
+  }
+
+  /**
+   * Returns whether the row contradicts {@code --header}. The user may have stated that option for
+   * the schema's file, without knowing that another file differs.
+   */
+  boolean contradictsOption(boolean hasHeader) {
+    boolean hasData = hasAddress() || FirstRowEvidence.parseNumbers(first).length > 0;
+    if (hasHeader) {
+      return isLaterFile()
+          && !hasKnownNames()
+          && !evidence.hasYears()
+          && (hasData || evidence.hasFormOfIds() || evidence.hasRecurringWords());
+    }
+    if (hasData || shape == null) {
+      return false;
+    }
+    if (!options.columnNames().isEmpty()) {
+      return hasKnownNames();
+    }
+    return hasUsualNames()
+        ? !evidence.hasRecurringWords()
+        : isLaterFile() && !evidence.hasFormOfIds() && evidence.isIsolated();
+  }
+
+  private Verdict classifyWords() {
+    if (hasUsualNames()) {
+      return holdsNumbers(0) || !evidence.hasOnlyRecurringWords()
+          ? Verdict.HEADER
+          : Verdict.AMBIGUOUS;
+    }
     int[] namedNumbers = listColumns(column -> isName(column) && holdsNumbers(column));
+    if (shape != null && evidence.hasFormOfIds()) {
+      return isSchemaFile() && evidence.isIsolated() ? Verdict.AMBIGUOUS : Verdict.DATA;
+    }
+    if (shape != null && evidence.hasRecurringWords()) {
+      return evidence.hasRarestIds() ? Verdict.AMBIGUOUS : Verdict.DATA;
+    }
     if (shape == null || shape.hasValue()) {
       Verdict withoutNumbers =
-          others.isEmpty() && texts.getLast().matches("[\\p{L}_].*")
+          others.isEmpty() && first.listTexts().getLast().matches("[\\p{L}_].*")
               ? Verdict.AMBIGUOUS
               : Verdict.DATA;
       return namedNumbers.length > 0 ? Verdict.HEADER : withoutNumbers;
     }
-    if (namedNumbers.length > 0 && texts.get(namedNumbers[0]).isEmpty()) {
+    if (namedNumbers.length > 0 && first.getLength(namedNumbers[0]) == 0) {
       return Verdict.HEADER;
     }
     boolean namesIntegerIds =
         namedNumbers.length >= shape.getIdCount()
             && options.idType() != IdType.STRING
             && IntStream.of(namedNumbers)
-                .noneMatch(column -> TWO_DIGITS.matcher(texts.get(column)).find());
-    if (recursIn(largeSample.get())) {
+                .mapToObj(first::getText)
+                .noneMatch(FirstRowEvidence::isCode);
+    return namesIntegerIds ? Verdict.HEADER : Verdict.AMBIGUOUS;
+  }
+
+  /**
+   * Returns whether a row with numbers stands out from the others. Only the schema's file is
+   * tested, since some first row among hundreds of files stands out by chance.
+   */
+  private boolean mayHaveLabels() {
+    boolean holdsEdges = shape != null && shape.getIdCount() == 2;
+    if (!isSchemaFile()) {
+      return holdsEdges && repeatsSchemaRow() && !evidence.recursInNextRows();
+    }
+    return evidence.hasYears()
+        || (shape == null && evidence.hasLabelsOfCoordinates())
+        || (holdsEdges && (hasUsualNames() || evidence.hasLabelsOfIds()));
+  }
+
+  /** pandas names columns 0, 1, 2 and so on, which is also a common first row. */
+  private Verdict classifyNumbering(boolean followsComment) {
+    int[] columns = listColumns(first::parseInteger);
+    boolean namesReals =
+        IntStream.of(columns).anyMatch(column -> isColumnOf(Column.Kind.REAL, column));
+    int idCount = shape == null ? 0 : shape.getIdCount();
+    if (columns.length < first.getTrimmedCount()) {
+      IntPredicate namesIndex =
+          column -> isName(column) && (first.getLength(column) == 0 || holdsNumbers(column));
+      // With two ids, ",0" may be an edge that lacks its source.
+      if (columns.length >= idCount && listColumns(namesIndex).length > 0) {
+        return Verdict.HEADER;
+      }
+      boolean isFirstId = columns.length == 1 && columns[0] == 0;
+      return !namesReals
+              && (isFirstId
+                  || others.isEmpty()
+                  || evidence.hasFormOfIds()
+                  || evidence.hasRecurringWords())
+          ? Verdict.DATA
+          : Verdict.AMBIGUOUS;
+    }
+    if (others.isEmpty()) {
       return Verdict.DATA;
     }
-    return namesIntegerIds ? Verdict.HEADER : Verdict.AMBIGUOUS;
+    boolean hasSpaces = first.getDelimiter() == Delimiter.SPACE && columns.length > 1;
+    if (IntStream.range(0, idCount).anyMatch(column -> isColumnOf(Column.Kind.TEXT, column))) {
+      return others.size() > 1 && !followsComment && !hasSpaces
+          ? Verdict.HEADER
+          : Verdict.AMBIGUOUS;
+    }
+    if (namesReals || columns.length > RowShape.WEIGHTED_EDGE.getColumnCount()) {
+      return Verdict.AMBIGUOUS;
+    }
+    // pandas writes no comment, and the default format has no header.
+    boolean hasDefaultFormat =
+        idCount > 0 && columns.length <= 2 && (hasSpaces || first.getDelimiter() == Delimiter.TAB);
+    return followsComment || (hasDefaultFormat && evidence.continuesNumbering())
+        ? Verdict.DATA
+        : Verdict.AMBIGUOUS;
+  }
+
+  private boolean isSchemaFile() {
+    return options.schema() != null && options.schema().head().fileName().equals(fileName);
+  }
+
+  private boolean isLaterFile() {
+    return options.schema() != null && !isSchemaFile();
+  }
+
+  /** Files with the same first row and different second rows probably share a header. */
+  private boolean repeatsSchemaRow() {
+    if (options.schema() == null || isSchemaFile()) {
+      return false;
+    }
+    List<Long> hashes = options.schema().head().rowHashes();
+    return hashes.size() == 2
+        && hashes.getFirst() == first.computeHash()
+        && (others.isEmpty() || hashes.getLast() != others.getFirst().computeHash());
+  }
+
+  /** Returns whether the row has names from an option or from the schema. */
+  private boolean hasKnownNames() {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    names.addAll(first.listTexts());
+    InputSchema schema = options.schema();
+    return first.listTexts().stream().anyMatch(this::isNamedByOption)
+        || (!options.columnNames().isEmpty() && names.containsAll(options.columnNames()))
+        || (schema != null
+            && schema.head().hasNames()
+            && !(isSchemaFile() && schema.head().header() == FileHead.Header.COMMENT)
+            && schema.selection().stream()
+                .allMatch(index -> names.contains(schema.head().columns().get(index).name())));
+  }
+
+  private boolean isNamedByOption(String text) {
+    return (options.columns().contains(text) || text.equals(options.idColumn()))
+        && !text.matches("[\\d-]*");
+  }
+
+  private boolean hasUsualNames() {
+    return first.listTexts().stream().limit(2).allMatch(USUAL_NAME);
+  }
+
+  private boolean hasAddress() {
+    return first.listTexts().stream().anyMatch(ADDRESS.asPredicate());
   }
 
   /** Also true for malformed numbers, so that the error is about them and not about their name. */
@@ -91,165 +226,15 @@ record HeaderDetector(
     return kind.isNumeric() || kind == Column.Kind.OTHER;
   }
 
-  private boolean namesSchemaColumns(List<String> texts) {
-    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    names.addAll(texts);
-    if (!options.columnNames().isEmpty() && names.containsAll(options.columnNames())) {
-      return true;
-    }
-    InputSchema schema = options.schema();
-    if (schema == null || schema.head().header() != FileHead.Header.DECLARED) {
-      return false;
-    }
-    return schema.selection().stream()
-        .allMatch(index -> names.contains(schema.head().columns().get(index).name()));
-  }
-
-  private boolean isNamedByOption(int column) {
-    String text = first.getText(column);
-    return (options.columns().contains(text) || text.equals(options.idColumn()))
-        && !text.matches("[\\d-]*");
-  }
-
   /** Only the first column, the index of a data frame, may have an empty name. */
   private boolean isName(int column) {
     return Numbers.classifyField(first, column) == Column.Kind.TEXT
         || (column == 0 && first.getLength(0) == 0);
   }
 
-  /** pandas names columns 0, 1, 2 and so on, which is also a common first row. */
-  private Verdict classifyNumbers(int[] columns, boolean followsComment) {
-    double[] numbers = IntStream.of(columns).mapToDouble(first::parseDouble).toArray();
-    for (int index = 0; index < columns.length; index++) {
-      if (!first.parseInteger(columns[index])
-          || (index > 0 && numbers[index] <= numbers[index - 1])) {
-        return Verdict.DATA;
-      }
-    }
-    long realColumnCount =
-        IntStream.of(columns).filter(column -> isColumnOf(Column.Kind.REAL, column)).count();
-    if (numbers[0] != 0 || numbers[numbers.length - 1] != numbers.length - 1) {
-      // Increasing integers above floating-point columns may be names, such as years.
-      return shape == null
-              && columns.length > 2
-              && others.size() > 2
-              && realColumnCount == columns.length
-          ? Verdict.AMBIGUOUS
-          : Verdict.DATA;
-    }
-    int idCount = shape == null ? 0 : shape.getIdCount();
-    if (columns.length < first.getTrimmedCount()) {
-      // With two ids, ",0" may be an edge that lacks its source.
-      if (columns.length >= idCount
-          && listColumns(column ->
-                  isName(column)
-                      && (first.getLength(column) == 0
-                          || Numbers.classifyColumn(others, column).isNumeric()))
-                  .length
-              > 0) {
-        return Verdict.HEADER;
-      }
-      boolean isFirstId = columns.length == 1 && columns[0] == 0;
-      return realColumnCount == 0
-              && (isFirstId || others.isEmpty() || hasFormOfIds() || recursIn(largeSample.get()))
-          ? Verdict.DATA
-          : Verdict.AMBIGUOUS;
-    }
-    if (others.isEmpty()) {
-      return Verdict.NUMBERED_DATA;
-    }
-    boolean hasSpaces = first.getDelimiter() == Delimiter.SPACE && columns.length > 1;
-    if (idCount > 0
-        && IntStream.range(0, idCount).anyMatch(column -> isColumnOf(Column.Kind.TEXT, column))) {
-      return others.size() > 1 && !followsComment && !hasSpaces
-          ? Verdict.HEADER
-          : Verdict.AMBIGUOUS;
-    }
-    if (realColumnCount > 0 || columns.length > RowShape.WEIGHTED_EDGE.getColumnCount()) {
-      return Verdict.AMBIGUOUS;
-    }
-    // pandas writes no comment. The default format has no header, and its ids continue from 0 and
-    // 1.
-    boolean hasDefaultShape = idCount > 0 && columns.length <= 2;
-    if (followsComment) {
-      return Verdict.DATA;
-    }
-    if (hasDefaultShape
-        && (hasSpaces || first.getDelimiter() == Delimiter.TAB)
-        && (continuesNumbering(others) || continuesNumbering(largeSample.get()))) {
-      return hasSpaces ? Verdict.DATA : Verdict.NUMBERED_DATA;
-    }
-    return Verdict.AMBIGUOUS;
-  }
-
-  /** Returns whether {@code rows} repeat 0 or 1, or start with a row that has 2. */
-  private boolean continuesNumbering(List<Fields> rows) {
-    return hasNumber(rows.getFirst(), id -> id == 2)
-        || rows.stream().anyMatch(row -> hasNumber(row, id -> id == 0 || id == 1));
-  }
-
-  private static boolean hasNumber(Fields row, DoublePredicate predicate) {
-    return IntStream.range(0, row.getCount()).mapToDouble(row::parseDouble).anyMatch(predicate);
-  }
-
   private boolean isColumnOf(Column.Kind kind, int column) {
     return !others.isEmpty()
         && others.stream().allMatch(row -> Numbers.classifyField(row, column) == kind);
-  }
-
-  /** A text that another row repeats is an id, unless it is a usual column name. */
-  private boolean recursIn(List<Fields> rows) {
-    return IntStream.of(listTextColumns())
-        .mapToObj(first::getText)
-        .filter(ID_COLUMN_NAME.asMatchPredicate().negate())
-        .anyMatch(listOtherTexts(rows)::contains);
-  }
-
-  /**
-   * Returns the fields of {@code rows}, without a copy of the first row, which concatenated files
-   * have.
-   */
-  private Set<String> listOtherTexts(List<Fields> rows) {
-    List<String> texts = first.listTexts();
-    return rows.stream()
-        .map(Fields::listTexts)
-        .filter(row -> !row.equals(texts))
-        .flatMap(List::stream)
-        .collect(Collectors.toSet());
-  }
-
-  private boolean hasFormOfIds() {
-    int[] columns = listTextColumns();
-    return IntStream.of(columns).anyMatch(column -> ADDRESS.matcher(first.getText(column)).find())
-        || IntStream.of(columns)
-            .allMatch(column ->
-                others.stream()
-                    .flatMap(row -> row.listTexts().stream())
-                    .anyMatch(text -> hasSameForm(first.getText(column), text)));
-  }
-
-  /**
-   * Returns whether two texts are hosts of one top-level domain, or codes such as {@code Q42} and
-   * hashes.
-   */
-  private static boolean hasSameForm(String text, String other) {
-    int dot = text.lastIndexOf('.');
-    if (text.equals(other) || NUMBER.matcher(other).matches()) {
-      return false;
-    }
-    return (dot > 0 && other.endsWith(text.substring(dot)))
-        || (text.contains("/") && other.contains("/"))
-        || (TWO_DIGITS.matcher(text).find()
-            && NUMBER.matcher(other).find()
-            && (text.length() == other.length()
-                || NUMBER
-                    .matcher(text)
-                    .replaceAll("0")
-                    .equals(NUMBER.matcher(other).replaceAll("0"))));
-  }
-
-  private int[] listTextColumns() {
-    return listColumns(column -> Numbers.classifyField(first, column) == Column.Kind.TEXT);
   }
 
   private int[] listColumns(IntPredicate predicate) {

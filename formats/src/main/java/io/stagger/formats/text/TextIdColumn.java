@@ -33,6 +33,7 @@ final class TextIdColumn {
   private final boolean checksQuotes;
 
   private final boolean quotesAllIds;
+  private final IdPadding padding;
 
   TextIdColumn(
       RowCursor rows, int column, List<Fields> sampleRows, IdType idType, ReadOptions options) {
@@ -52,6 +53,7 @@ final class TextIdColumn {
         options.quoting() == null
             && (fields.getDelimiter() == Delimiter.TAB || fields.getDelimiter() == Delimiter.SPACE);
     quotesAllIds = sampleRows.stream().allMatch(TextIdColumn::quotesAllText);
+    padding = IdPadding.detect(sampleRows, column);
   }
 
   private static boolean quotesAllText(Fields row) {
@@ -69,7 +71,7 @@ final class TextIdColumn {
   void readId(int idIndex, IdSink sink) {
     if (idType == IdType.STRING) {
       checkTextId();
-      sink.appendTextId(fields.getBytes(), fields.getStart(column), fields.getLength(column));
+      appendTextId(sink);
     } else if (acceptsIntegers && fields.parseInteger(column)) {
       long id = fields.getParsedInteger();
       sink.setId(idIndex, id, IdSigns.of(id, fields.getBytes()[fields.getStart(column)] != '-'));
@@ -77,6 +79,25 @@ final class TextIdColumn {
       BigInteger id = parseOtherSpelling();
       sink.setId(idIndex, id.longValue(), IdSigns.of(id.longValue(), id.signum() > 0));
     }
+  }
+
+  private void appendTextId(IdSink sink) {
+    int start = fields.getStart(column);
+    int end = start + fields.getLength(column);
+    if (fields.mayOwnBlanks(column)) {
+      if (Boolean.FALSE.equals(options.trimsIds())) {
+        start -= fields.countLeadingBlanks(column);
+        end += fields.countTrailingBlanks(column);
+      } else if (options.trimsIds() == null && !padding.matchesField(fields, column)) {
+        throw rows.createError(
+            "the blanks around the id %s differ from those around other ids; pass %s if blanks are part of an id, or else %s"
+                .formatted(
+                    fields.quoteField(column),
+                    options.formatOption("trim", "false"),
+                    options.formatOption("trim", "true")));
+      }
+    }
+    sink.appendTextId(fields.getBytes(), start, end - start);
   }
 
   private BigInteger parseOtherSpelling() {

@@ -45,34 +45,34 @@ final class TextLayout {
     verdict = classifyFirstRow();
   }
 
-  private Verdict classifyFirstRow() {
-    if (rows.isEmpty()
-        || rows.getFirst().getCount() == 0
-        || sample.listLeadingComments().contains(NO_HEADER_COMMENT)) {
-      return Verdict.DATA;
-    }
-    if (Boolean.TRUE.equals(options.hasHeader()) && followsCommentHeader(rows.getFirst())) {
-      return Verdict.DATA;
-    }
-    if (options.hasHeader() != null || dialect.hasBrackets()) {
-      return Boolean.TRUE.equals(options.hasHeader()) ? Verdict.HEADER : Verdict.DATA;
-    }
-    Supplier<List<Fields>> largeSample =
+  private boolean mayHaveHeader() {
+    return !rows.isEmpty()
+        && rows.getFirst().getCount() > 0
+        && !sample.listLeadingComments().contains(NO_HEADER_COMMENT);
+  }
+
+  private HeaderDetector createDetector() {
+    List<Fields> others = rows.subList(1, rows.size());
+    Supplier<List<Fields>> sampleReader =
         () ->
             new TextSample(file, options, Integer.MAX_VALUE)
                 .splitRows(dialect).stream().skip(1).toList();
-    Verdict detected =
-        new HeaderDetector(
-                rows.getFirst(), rows.subList(1, rows.size()), largeSample, shape, options)
-            .classifyRow(!sample.listLeadingComments().isEmpty());
-    if (detected != Verdict.HEADER && !options.columnNames().isEmpty()) {
+    var evidence = new FirstRowEvidence(rows.getFirst(), others, sampleReader);
+    return new HeaderDetector(file.getName(), rows.getFirst(), others, evidence, shape, options);
+  }
+
+  private Verdict classifyFirstRow() {
+    if (!mayHaveHeader()) {
       return Verdict.DATA;
     }
-    FileHead schemaHead = options.schema() == null ? FileHead.EMPTY : options.schema().head();
-    if (detected == Verdict.NUMBERED_DATA
-        && schemaHead.header() == FileHead.Header.NUMBERED_ROW
-        && !schemaHead.fileName().equals(file.getName())) {
-      detected = Verdict.AMBIGUOUS;
+    if (options.hasHeader() != null || dialect.hasBrackets()) {
+      return Boolean.TRUE.equals(options.hasHeader()) && !followsCommentHeader(rows.getFirst())
+          ? Verdict.HEADER
+          : Verdict.DATA;
+    }
+    Verdict detected = createDetector().classifyRow(!sample.listLeadingComments().isEmpty());
+    if (detected != Verdict.HEADER && !options.columnNames().isEmpty()) {
+      return Verdict.DATA;
     }
     Boolean inherited =
         options.sideInput() == null ? null : options.sideInput().mainOptions().hasHeader();
@@ -101,9 +101,10 @@ final class TextLayout {
           "the first line, %s, has 1 column, unlike the rows below; remove it, or put '# ' before it"
               .formatted(rows.getFirst().quoteField(0)));
     }
+    checkStatedHeader();
     if (verdict == Verdict.AMBIGUOUS) {
       Fields first = rows.getFirst();
-      boolean isNumbered = first.parseInteger(first.getTrimmedCount() - 1);
+      boolean isNumbered = first.listTexts().contains("0");
       boolean needsStringIds =
           shape != null
               && options.sideInput() == null
@@ -119,6 +120,21 @@ final class TextLayout {
                   options.formatOption("header", "true"),
                   options.formatOption("header", "false"),
                   needsStringIds ? " --ids string" : "",
+                  options.formatOption("column-names", "NAMES")));
+    }
+  }
+
+  private void checkStatedHeader() {
+    boolean hasHeader = verdict == Verdict.HEADER;
+    if (Boolean.valueOf(hasHeader).equals(options.hasHeader())
+        && mayHaveHeader()
+        && createDetector().contradictsOption(hasHeader)) {
+      throw file.createError(
+          "the first row, which starts with %s, looks like %s, despite %s; pass %s instead, so that only a row with those names is a header"
+              .formatted(
+                  rows.getFirst().quoteField(0),
+                  hasHeader ? "data" : "a header",
+                  options.formatOption("header", Boolean.toString(hasHeader)),
                   options.formatOption("column-names", "NAMES")));
     }
   }
@@ -156,7 +172,6 @@ final class TextLayout {
     FileHead.Header header =
         switch (verdict) {
           case HEADER -> FileHead.Header.DECLARED;
-          case NUMBERED_DATA -> FileHead.Header.NUMBERED_ROW;
           case DATA, AMBIGUOUS -> names.isEmpty() ? FileHead.Header.NONE : FileHead.Header.COMMENT;
         };
     FileHead.Evidence evidence =
@@ -166,7 +181,8 @@ final class TextLayout {
         dataRows.isEmpty() ? FileHead.Evidence.NO_ROWS : evidence,
         hasStatedNames ? FileHead.Header.DECLARED : header,
         columns,
-        dialect.delimiter());
+        dialect.delimiter(),
+        rows.stream().limit(2).map(Fields::computeHash).toList());
   }
 
   /**
@@ -207,7 +223,7 @@ final class TextLayout {
         .filter(row ->
             columnCount > 0
                 && row.getTrimmedCount() == columnCount
-                && !Numbers.classifyField(row, 0).isNumeric())
+                && FirstRowEvidence.parseNumbers(row).length == 0)
         .map(Fields::listTexts)
         .findFirst()
         .orElse(List.of());

@@ -30,6 +30,7 @@ final class TextRowDecoder implements RowDecoder {
     layout.checkFirstRow();
     FileHead head = layout.createHead();
     List<Integer> selection = PointColumns.matchColumns(head, options);
+    PointColumns.checkSample(head, selection, options);
     rows =
         new RowCursor(
             split,

@@ -165,7 +165,8 @@ final class TextSample {
         options.schema() == null ? inherited : options.schema().head().delimiter();
     if (preferred != null) {
       // A space also matches a tab, and would split the ids of a file with tabs.
-      candidates.add(preferred == Delimiter.SPACE ? 1 : 0, preferred);
+      candidates.add(
+          preferred == Delimiter.SPACE ? candidates.indexOf(Delimiter.TAB) + 1 : 0, preferred);
     }
     Dialect best = new Dialect(Delimiter.TAB, quoting, false);
     int bestCount = minColumnCount > 1 ? 0 : lines.size() - 1;

@@ -20,15 +20,22 @@ final class TransitionMatrix {
     IntArrayList edgeSources = new IntArrayList();
     IntArrayList edgeTargets = new IntArrayList();
     DoubleArrayList edgeWeights = new DoubleArrayList();
-    index.readRows(
-        files,
-        shape,
-        options,
+    VertexIndex.RowConsumer edges =
         (source, target, weight) -> {
           edgeSources.add(source);
           edgeTargets.add(target);
           if (shape.hasValue()) {
             edgeWeights.add(weight);
+          }
+        };
+    index.readRows(
+        files,
+        shape,
+        options,
+        (source, target, weight) -> {
+          edges.acceptRow(source, target, weight);
+          if (options.undirected() && source != target) {
+            edges.acceptRow(/* source= */ target, /* target= */ source, weight);
           }
         });
     offsets = new int[index.getVertexCount() + 1];

@@ -50,6 +50,15 @@ class PageRankReferenceTest {
     assertThat(reference.computeRanks().verifyResult(result, 1e-12, 0).match()).isTrue();
   }
 
+  // With damping 0.5, x9 = 0.25 + x7 / 4 and x7 + x9 = 1.
+  @Test
+  void readsAnUndirectedEdgeTwiceAndASelfLoopOnce() throws IOException {
+    ReadOptions options = ReadOptions.parse(Map.of("undirected", "true"));
+    var reference = new PageRankReference(writeRows("7 9;7 7"), options, List.of(), List.of(), 0.5);
+    assertThat(reference.computeRanks().verifyResult(writeRows("7 0.6;9 0.4"), 1e-9, 0).match())
+        .isTrue();
+  }
+
   @Test
   void savedRanksFindAVertexThatTwoFilesRepeat() throws IOException {
     Path file = directory.resolve("ranks");

@@ -109,7 +109,8 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
         ListedHead.newBuilder()
             .setFileName(head.fileName())
             .setEvidence(head.evidence().name())
-            .setHeader(head.header().name());
+            .setHeader(head.header().name())
+            .addAllRowHashes(head.rowHashes());
     if (head.delimiter() != null) {
       encoded.setDelimiter(head.delimiter().name());
     }
@@ -143,6 +144,7 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
                     column.getSpread(),
                     column.getRoundingError()))
             .toList(),
-        head.getDelimiter().isEmpty() ? null : Delimiter.valueOf(head.getDelimiter()));
+        head.getDelimiter().isEmpty() ? null : Delimiter.valueOf(head.getDelimiter()),
+        head.getRowHashesList());
   }
 }
