@@ -1,5 +1,7 @@
 package io.stagger.coordinator.core;
 
+import static io.stagger.coordinator.metadata.WorkerTable.computeMemoryCapacity;
+
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.coordinator.metadata.JobStage;
@@ -21,11 +23,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether the workers have the memory and disk for a job. Only a job that is not accepted
  * can be refused. Jobs that do not fit together run in submission order: the earliest never waits
- * for memory, on however few workers, and a later one yields to it.
+ * for an estimate to fit, on however few workers, and a later one yields to it.
  */
 final class Admission {
   private final Term term;
   private final WorkerSessions sessions;
+  private final OutOfMemoryPolicy outOfMemory = new OutOfMemoryPolicy();
 
   /** The newest reservations, whose log entries may still be in flight. */
   private final Map<String, ResourceEstimate> reservationsByJob = new HashMap<>();
@@ -37,6 +40,11 @@ final class Admission {
 
   void retainJobs(Collection<String> jobIds) {
     reservationsByJob.keySet().retainAll(jobIds);
+    outOfMemory.retainJobs(jobIds);
+  }
+
+  OutOfMemoryPolicy getOutOfMemoryPolicy() {
+    return outOfMemory;
   }
 
   /** Refuses a job on a stored dataset that the current workers cannot hold in memory. */
@@ -85,7 +93,7 @@ final class Admission {
     }
     int survivorCount =
         workers.size() - workersByDomain.values().stream().mapToInt(List::size).max().orElseThrow();
-    long capacityBytes = getMemoryCapacity(workers) / workers.size() * survivorCount;
+    long capacityBytes = computeMemoryCapacity(workers) / workers.size() * survivorCount;
     return estimate.getMemoryBytes() <= capacityBytes
         ? null
         : "the job needs about %s of memory, but its %d workers have %s after the loss of one failure domain"
@@ -138,7 +146,8 @@ final class Admission {
 
   private Stream<JobRecord> streamEarlierJobs(JobRecord job) {
     return term.getState().getJobs().listActiveJobs().stream()
-        .takeWhile(other -> !other.getId().equals(job.getId()));
+        .takeWhile(other -> !other.getId().equals(job.getId()))
+        .filter(other -> !outOfMemory.isSuspended(other));
   }
 
   private @Nullable String findWaitReason(
@@ -151,33 +160,30 @@ final class Admission {
         others.mapToLong(other -> sumMemory(other, getReservation(other), workers)).sum();
     if (neededBytes == 0
         || otherBytes == 0
-        || neededBytes + otherBytes <= getMemoryCapacity(workers)) {
+        || neededBytes + otherBytes <= computeMemoryCapacity(workers)) {
       return null;
     }
     return "waiting for %s of memory; other jobs hold %s of %s"
         .formatted(
             formatBytes(neededBytes),
             formatBytes(otherBytes),
-            formatBytes(getMemoryCapacity(workers)));
+            formatBytes(computeMemoryCapacity(workers)));
   }
 
-  private static long sumMemory(
-      JobRecord job, ResourceEstimate estimate, List<WorkerInfo> workers) {
+  private long sumMemory(JobRecord job, ResourceEstimate estimate, List<WorkerInfo> workers) {
+    if (outOfMemory.isIsolated(job)) {
+      return computeMemoryCapacity(workers);
+    }
     return Math.max(estimate.getMemoryBytes(), estimate.getPreferredMemoryBytes())
         + workers.size() * job.getModelBytes();
   }
 
   private static @Nullable String findMemoryShortage(long neededBytes, List<WorkerInfo> workers) {
-    long capacityBytes = getMemoryCapacity(workers);
+    long capacityBytes = computeMemoryCapacity(workers);
     return neededBytes <= capacityBytes
         ? null
         : "the job needs about %s of memory, but its %d workers have %s"
             .formatted(formatBytes(neededBytes), workers.size(), formatBytes(capacityBytes));
-  }
-
-  /** Workers get equal shares of a job, so the smallest one decides. */
-  private static long getMemoryCapacity(List<WorkerInfo> workers) {
-    return workers.size() * workers.stream().mapToLong(WorkerInfo::getMemoryBytes).min().orElse(0);
   }
 
   private static String formatBytes(long byteCount) {

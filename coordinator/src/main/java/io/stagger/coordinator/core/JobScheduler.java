@@ -42,6 +42,7 @@ final class JobScheduler {
   private final WorkerSessions sessions;
   private final JobMonitor monitor;
   private final Admission admission;
+  private final OutOfMemoryPolicy outOfMemory;
   private final JobAborter aborter;
   private final ResultConfirmer confirmer;
   private final LateWorkerPolicy lateWorkers;
@@ -66,6 +67,7 @@ final class JobScheduler {
     this.aborter = aborter;
     this.confirmer = confirmer;
     this.maxRunningJobs = maxRunningJobs;
+    outOfMemory = admission.getOutOfMemoryPolicy();
     lateWorkers = new LateWorkerPolicy(sessions, admission);
     jobs = term.getState().getJobs();
   }
@@ -83,7 +85,8 @@ final class JobScheduler {
     List<WorkerInfo> responsive = sessions.listResponsive();
     int earlierJobCount = 0;
     for (JobRecord job : activeJobs) {
-      advanceJob(job, responsive, JobTable.isAuxiliary(job) ? 0 : earlierJobCount++);
+      boolean isQueued = !JobTable.isAuxiliary(job) && !outOfMemory.isSuspended(job);
+      advanceJob(job, responsive, isQueued ? earlierJobCount++ : 0);
     }
   }
 
@@ -149,12 +152,16 @@ final class JobScheduler {
             ? stage.getSource().getEstimate()
             : admission.getReservation(job);
     if (!monitor.proceedUnlessBlocked(job, deferredFailures.updateWaitReason(job.getId()))
+        || !monitor.proceedUnlessBlocked(job, outOfMemory.updateWaitReason(job, responsive))
         || !stage.listRequiredInputs().stream().allMatch(input -> aborter.checkReadable(job, input))
         || !monitor.proceedUnlessBlocked(job, admission.reserveMemory(job, estimate, responsive))) {
       return;
     }
     StartAttempt.Builder start =
-        StartAttempt.newBuilder().setJobId(job.getId()).setKind(stage.getKind());
+        StartAttempt.newBuilder()
+            .setJobId(job.getId())
+            .setKind(stage.getKind())
+            .setDisablesReassignment(outOfMemory.isIsolated(job));
     Set<WorkerInfo> late = lateWorkers.selectExcluded(stage, responsive);
     term.getState().getWorkers().listSchedulable().stream()
         .filter(worker -> !sessions.isResponsive(worker) || late.contains(worker))
@@ -178,13 +185,19 @@ final class JobScheduler {
       }
       if (!report.getClosed()) {
         admitModel(stage, report.getModelBytes());
+      } else if (report.getOutOfMemory() && outOfMemory.tryDeferError(stage)) {
+        restartAttempt(stage, report.getFailure().getMessage());
       } else if (report.hasFailure()) {
         aborter.failAttempt(stage, report.getFailure(), report.getNeedsAbsentHosts());
       } else {
-        getTimers(stage.job()).earliestStartNanos = term.getLoop().nanoTime() + RESTART_DELAY_NANOS;
-        aborter.abortAttempt(stage, report.getRestartReason());
+        restartAttempt(stage, report.getRestartReason());
       }
     }
+  }
+
+  private void restartAttempt(JobStage stage, String reason) {
+    getTimers(stage.job()).earliestStartNanos = term.getLoop().nanoTime() + RESTART_DELAY_NANOS;
+    aborter.abortAttempt(stage, reason);
   }
 
   private void admitModel(JobStage stage, long modelBytes) {

@@ -43,7 +43,11 @@ final class AttemptTransitions {
       if (stage.getKind() == command.getKind() && stage.isStartable()) {
         List<WorkerInfo> members = chooseMembers(stage, excluded);
         if (WorkerTable.countFailureDomains(members) >= BlockClient.DURABLE_COPY_COUNT) {
-          recordAttempt(stage, createAssignment(stage, members, excluded));
+          StageAssignment.Builder assignment = createAssignment(stage, members, excluded);
+          if (command.getDisablesReassignment()) {
+            assignment.setSpec(assignment.getSpec().toBuilder().putTuning("reassignment", "false"));
+          }
+          recordAttempt(stage, assignment.build());
         }
       }
     }
@@ -60,7 +64,7 @@ final class AttemptTransitions {
         .toList();
   }
 
-  private StageAssignment createAssignment(
+  private StageAssignment.Builder createAssignment(
       JobStage stage, List<WorkerInfo> members, Set<Long> excluded) {
     JobRecord job = stage.job();
     Set<String> absentHosts = new TreeSet<>();
@@ -100,7 +104,7 @@ final class AttemptTransitions {
     } else {
       state.getOutputs().addToAssignment(assignment);
     }
-    return assignment.build();
+    return assignment;
   }
 
   private void recordAttempt(JobStage stage, StageAssignment assignment) {

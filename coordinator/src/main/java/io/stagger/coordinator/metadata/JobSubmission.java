@@ -50,6 +50,8 @@ final class JobSubmission {
         JobRecord.newBuilder()
             .setSpec(spec)
             .setSubmitMillis(state.getEntryMillis())
+            .setSubmitCapacityBytes(
+                WorkerTable.computeMemoryCapacity(state.getWorkers().listSchedulable()))
             .setUploads(collectUploads(spec));
     planStages(job);
     if (checksModel

@@ -67,4 +67,9 @@ public final class WorkerTable {
       byIncarnation.remove(removed.getInfo().getIncarnation());
     }
   }
+
+  /** Workers get equal shares of a job, so the smallest one decides. */
+  public static long computeMemoryCapacity(List<WorkerInfo> workers) {
+    return workers.size() * workers.stream().mapToLong(WorkerInfo::getMemoryBytes).min().orElse(0);
+  }
 }

@@ -85,6 +85,7 @@ public final class CheckPromisesMain implements Callable<Integer> {
 
   @Option(
       names = "--large",
+      scope = ScopeType.INHERIT,
       paramLabel = "WORKLOAD",
       description = "Run this LARGE_ workload at 70 to 95%% of the size that the cluster admits.")
   @Nullable Workload largeWorkload;
@@ -123,10 +124,7 @@ public final class CheckPromisesMain implements Callable<Integer> {
         shards.distributeFiles(cluster.getWorkers());
         recorder.setShards(shards);
       }
-      try (var load =
-          largeWorkload == null
-              ? new ClientLoad(recorder, seed, clientCount, true)
-              : new ClientLoad(recorder, seed, largeWorkload)) {
+      try (var load = startClients(recorder, /* sharesFileSystem= */ true)) {
         new FaultSchedule(cluster, recorder, seed, coordinatorsOnly).injectFaults(faultCount, load);
       } catch (ExecutionException | TimeoutException e) {
         recorder.getHistory().appendFailure(e.toString());
@@ -146,7 +144,7 @@ public final class CheckPromisesMain implements Callable<Integer> {
       @Option(names = "--cluster", required = true, paramLabel = "DIR") Path clusterDirectory,
       @Option(names = "--duration", required = true, paramLabel = "DURATION") Duration duration)
       throws Exception {
-    try (var _ = new ClientLoad(startRecording(clusterDirectory), seed, clientCount, false)) {
+    try (var _ = startClients(startRecording(clusterDirectory), /* sharesFileSystem= */ false)) {
       Thread.sleep(duration);
     }
   }
@@ -180,6 +178,12 @@ public final class CheckPromisesMain implements Callable<Integer> {
     recorder.runFaultFreeJob();
     System.err.printf("Recording seed %d in %s%n", seed, directory);
     return recorder;
+  }
+
+  private ClientLoad startClients(Recorder recorder, boolean sharesFileSystem) {
+    return largeWorkload == null
+        ? new ClientLoad(recorder, seed, clientCount, sharesFileSystem)
+        : new ClientLoad(recorder, seed, largeWorkload);
   }
 
   private static int finishRecording(Recorder recorder) throws Exception {

@@ -2,7 +2,10 @@ package io.stagger.testing.promises;
 
 import io.stagger.testing.promises.Event.Call;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -34,6 +37,7 @@ final class HistoryReport {
     printCounts("Their sources", completePlans.stream().map(plan -> plan.source().name()));
     printCounts(
         "Jobs with reassignment", reassignedPlans.stream().map(plan -> plan.workload().name()));
+    printLargeJobDurations(calls);
     printCounts("Violations", violations.stream().map(violation -> violation.rule().name()));
     System.out.printf(
         "%d faults, %d complete jobs (%d with reassignment), %d results and %d intermediate rounds read, %d violations%n",
@@ -44,6 +48,21 @@ final class HistoryReport {
         calls.stream().filter(call -> call.output() != null && !call.showsCompletion()).count(),
         violations.size());
     return violations.isEmpty() && !completePlans.isEmpty() ? 0 : 1;
+  }
+
+  /** Prints the time from each large job's first submission until a client saw it complete. */
+  private static void printLargeJobDurations(List<Call> calls) {
+    Map<JobPlan, Long> startMillis = new HashMap<>();
+    Map<JobPlan, Long> seconds = new LinkedHashMap<>();
+    for (Call call : calls) {
+      long start = startMillis.computeIfAbsent(call.plan(), _ -> call.startMillis());
+      if (call.plan().workload().isLarge() && call.showsCompletion()) {
+        seconds.putIfAbsent(call.plan(), (call.endMillis() - start) / 1000);
+      }
+    }
+    if (!seconds.isEmpty()) {
+      System.out.println("Seconds of large jobs: " + seconds.values());
+    }
   }
 
   private static List<JobPlan> listPlans(List<Call> calls, Predicate<Call> condition) {

@@ -49,6 +49,7 @@ final class SimulatedCluster {
   private final List<WorkerSlot> workers = new ArrayList<>();
 
   private Consumer<String> beforeTask = _ -> {};
+  private Runnable beforeComputeTask = () -> {};
 
   /** Workers are spread over the failure domains in turn. */
   record Shape(
@@ -92,6 +93,11 @@ final class SimulatedCluster {
   /** {@code listener} gets a worker's host before each task that may use the host's files. */
   void setTaskListener(Consumer<String> listener) {
     beforeTask = listener;
+  }
+
+  /** An exception of {@code listener} fails the compute task that it precedes. */
+  void setComputeTaskListener(Runnable listener) {
+    beforeComputeTask = listener;
   }
 
   SimulatedNetwork getNetwork() {
@@ -270,7 +276,11 @@ final class SimulatedCluster {
               loop,
               CpuClock.NONE,
               new HostTaskPool(
-                  loop.createTaskPool(random.nextInt(1, 3)), () -> beforeTask.accept(getHost())),
+                  loop.createTaskPool(random.nextInt(1, 3)),
+                  () -> {
+                    beforeTask.accept(getHost());
+                    beforeComputeTask.run();
+                  }),
               new HostTaskPool(loop.createTaskPool(2), () -> beforeTask.accept(getHost())),
               endpoint,
               new ReplicatedBlockStore(

@@ -116,7 +116,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       LOG.warn("Closing the connection to {}: {}", peer, cause.toString());
     }
     close();
-    if (cause instanceof Error error) {
+    if (cause instanceof OutOfMemoryError error) {
+      eventLoop.reportFailedAllocation(error);
+    } else if (cause instanceof Error error) {
       eventLoop.runGuarded(() -> {
         throw error;
       });

@@ -24,6 +24,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final EventLoopGroup group;
   private final EventExecutor executor;
   private final Consumer<Throwable> onUncaughtException;
+  private Consumer<? super OutOfMemoryError> onFailedAllocation;
   private volatile boolean closed;
 
   /**
@@ -36,6 +37,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   public NettyEventLoop(String threadName, Consumer<Throwable> onUncaughtException) {
     this.onUncaughtException = onUncaughtException;
+    onFailedAllocation = onUncaughtException;
     group =
         new MultiThreadIoEventLoopGroup(
             1,
@@ -81,6 +83,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     if (!executor.inEventLoop()) {
       termination.awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
+  }
+
+  /**
+   * Calls {@code listener}, and not the handler of uncaught exceptions, when a connection has
+   * closed because it could not allocate a buffer. That leaves the protocol state consistent. Call
+   * this method on the loop.
+   */
+  public void setFailedAllocationListener(Consumer<? super OutOfMemoryError> listener) {
+    onFailedAllocation = listener;
+  }
+
+  void reportFailedAllocation(OutOfMemoryError error) {
+    runGuarded(() -> onFailedAllocation.accept(error));
   }
 
   EventLoopGroup getGroup() {

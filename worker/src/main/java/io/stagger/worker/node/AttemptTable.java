@@ -110,6 +110,10 @@ final class AttemptTable {
     }
   }
 
+  void failAttempts(Throwable cause) {
+    List.copyOf(attempts.values()).forEach(attempt -> attempt.failJob(cause));
+  }
+
   /** Returns the reports of the running attempts and of those that ended since the last call. */
   List<AttemptReport> takeReports() {
     List<AttemptReport> reports = new ArrayList<>(finalReports);

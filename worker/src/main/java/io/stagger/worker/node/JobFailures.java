@@ -6,10 +6,15 @@ import io.stagger.transport.proto.FailureKind;
 import io.stagger.worker.stage.AbsentHostsException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Converts a stage's exception to the failure that the user sees. */
 final class JobFailures {
   private static final int MAX_TEXT_LENGTH = 32_000;
+
+  /** A chain of causes can be cyclic. */
+  private static final int MAX_CAUSE_COUNT = 16;
 
   private JobFailures() {}
 
@@ -24,6 +29,12 @@ final class JobFailures {
         .setMessage(truncateText(formatMessage(cause)))
         .setStackTrace(truncateText(stackTrace.toString()))
         .build();
+  }
+
+  static boolean isOutOfMemory(Throwable cause) {
+    return Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
+        .limit(MAX_CAUSE_COUNT)
+        .anyMatch(OutOfMemoryError.class::isInstance);
   }
 
   private static FailureKind getKind(Throwable cause) {
@@ -44,7 +55,7 @@ final class JobFailures {
   private static String formatMessage(Throwable cause) {
     return switch (cause) {
       case AbsentHostsException _, StaggerException _ -> String.valueOf(cause.getMessage());
-      case OutOfMemoryError _ ->
+      case Throwable _ when isOutOfMemory(cause) ->
           "a worker ran out of memory (%s); add workers or raise --worker-memory".formatted(cause);
       default -> cause.toString();
     };

@@ -340,6 +340,7 @@ final class StageAttempt implements StageContext {
       LOG.warn("job {} failed", assignment.getJobId(), cause);
       report.setFailure(JobFailures.describeFailure(cause));
       report.setNeedsAbsentHosts(cause instanceof AbsentHostsException);
+      report.setOutOfMemory(JobFailures.isOutOfMemory(cause));
       close();
       host.sendReportNow();
     }

@@ -83,6 +83,11 @@ public final class WorkerNode {
                 .start(this::joinCluster, maintenance::recordLostBlock, onFatalError));
   }
 
+  /** Frees the memory of all attempts, so that the worker survives and its blocks stay readable. */
+  public void onOutOfMemory(OutOfMemoryError error) {
+    attempts.failAttempts(error);
+  }
+
   private void joinCluster() {
     environment.network().setReceiver(Service.CONTROL, this::onLeaderMessage);
     environment.network().setReceiver(Service.STAGE, attempts::onFrame);

@@ -133,7 +133,8 @@ public final class WorkerServer implements AutoCloseable {
     var settings =
         new WorkerSettings(
             config.nodeId(), config.failureDomain(), config.memoryBytes(), coordinators);
-    new WorkerNode(
+    var node =
+        new WorkerNode(
             environment,
             settings,
             context -> {
@@ -143,7 +144,8 @@ public final class WorkerServer implements AutoCloseable {
             cause -> {
               throw new IllegalStateException(
                   "Worker " + config.nodeId() + " cannot continue: " + cause.getMessage(), cause);
-            })
-        .start();
+            });
+    eventLoop.setFailedAllocationListener(node::onOutOfMemory);
+    node.start();
   }
 }

@@ -1,0 +1,79 @@
+package io.stagger.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.JobView;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.worker.stage.TuningSwitches;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OutOfMemoryScenarioTest extends CoordinatorScenario {
+  private static final String LARGE_JOB_KEY = "large";
+
+  private int errorCount;
+
+  @BeforeEach
+  void storeGraph() {
+    startCluster(4, 1L << 32);
+    importDataset(workload.createSpec());
+  }
+
+  @Test
+  void aJobRestartsWithoutReassignment() {
+    String jobId =
+        submitLargeJob(stage -> TuningSwitches.allowsReassignment(stage.getAssignment().getSpec()));
+
+    assertCompletesCorrectly(jobId);
+    assertThat(errorCount).isPositive();
+  }
+
+  @Test
+  void aJobWaitsForALostWorkerAndBlocksNoLaterJob() {
+    cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(100));
+    String jobId = submitLargeJob(stage -> stage.listLiveWorkers().size() < 4);
+    simulator.runFor(Duration.ofSeconds(1));
+    cluster.listWorkers().getLast().losePower();
+    simulator.runFor(Duration.ofSeconds(30));
+    int errorCountAtSuspension = errorCount;
+
+    assertCompletesCorrectly(submitJob(createSpec()));
+    simulator.runFor(Duration.ofSeconds(30));
+
+    JobView job = client.call(service -> service.awaitJob(jobId, Duration.ZERO));
+    assertThat(job.getWaitReason()).contains("out of memory on the 3 remaining workers");
+    assertThat(errorCount).isEqualTo(errorCountAtSuspension);
+    cluster.listWorkers().getLast().startIfStopped();
+    assertCompletesCorrectly(jobId);
+  }
+
+  @Test
+  void aJobFailsIfNoFaultExplainsTheError() {
+    JobView job = awaitEnd(submitLargeJob(_ -> true));
+
+    assertThat(job.getState()).isEqualTo(JobState.JOB_STATE_FAILED);
+    assertThat(job.getFailure().getMessage()).contains("ran out of memory", "--worker-memory");
+  }
+
+  /** Every task runs out of memory while a running stage of the job meets {@code condition}. */
+  private String submitLargeJob(Predicate<JobStage> condition) {
+    cluster.setComputeTaskListener(() -> {
+      if (cluster.findLeader().getState().getJobs().listRunningStages().stream()
+          .filter(stage -> stage.job().getSpec().getIdempotencyKey().equals(LARGE_JOB_KEY))
+          .anyMatch(condition)) {
+        errorCount++;
+        // An unwrapped Error would end the simulation.
+        throw new IllegalStateException(new OutOfMemoryError("Java heap space"));
+      }
+    });
+    return submitJob(createSpec().setIdempotencyKey(LARGE_JOB_KEY));
+  }
+
+  private JobSpec.Builder createSpec() {
+    return workload.createSpec().clearInput().setDatasetName("stored");
+  }
+}
