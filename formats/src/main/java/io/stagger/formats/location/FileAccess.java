@@ -159,6 +159,21 @@ public final class FileAccess {
   public Optional<InputManifest> findManifest(String location) {
     try {
       String root = findListingRoot(location);
+      var filter = new NameFilter(location.substring(root.length()), _ -> {});
+      return readManifest(location)
+          .map(content ->
+              InputManifest.parse(
+                      resolveName(root, InputManifest.FILE_NAME), new String(content, UTF_8))
+                  .selectFiles(filter, relativeName -> resolveName(root, relativeName)));
+    } catch (IOException | IllegalArgumentException e) {
+      throw InputFile.createReadError(location, e);
+    }
+  }
+
+  /** Returns the content of the manifest in the directory of {@code location}. */
+  public Optional<byte[]> readManifest(String location) {
+    try {
+      String root = findListingRoot(location);
       String name = resolveName(root, InputManifest.FILE_NAME);
       FileStore store = getStore(name);
       if (!store.isVisible(name)) {
@@ -171,10 +186,7 @@ public final class FileAccess {
               .findAny()
               .orElseThrow(() -> StaggerException.invalidInput(name + " is not a regular file"));
       try (ByteSource source = file.opener().open()) {
-        String text = new String(new SourceInputStream(source).readAllBytes(), UTF_8);
-        return Optional.of(
-            InputManifest.parse(name, text)
-                .selectFiles(filter, relativeName -> resolveName(root, relativeName)));
+        return Optional.of(new SourceInputStream(source).readAllBytes());
       }
     } catch (IOException | IllegalArgumentException e) {
       throw InputFile.createReadError(location, e);

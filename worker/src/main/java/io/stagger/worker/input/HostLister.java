@@ -34,14 +34,16 @@ final class HostLister {
   private final StageContext context;
   private final List<InputSpec> specs;
   private final Hosts hosts;
+  private final ListingRules rules;
   private final SplitResolver resolver;
   private final FileAccess files;
   private final int worker;
 
-  HostLister(StageContext context, List<InputSpec> specs, Hosts hosts, SplitResolver resolver) {
+  HostLister(StageContext context, ListingRules rules, SplitResolver resolver) {
     this.context = context;
-    this.specs = specs;
-    this.hosts = hosts;
+    this.rules = rules;
+    specs = rules.specs();
+    hosts = rules.hosts();
     this.resolver = resolver;
     files = context.getFiles();
     worker = context.getWorkerIndex();
@@ -69,13 +71,17 @@ final class HostLister {
   }
 
   /**
-   * Adds to {@code own} the checksums of its files that have unequal times in {@code merged}.
-   * Blocks.
+   * Adds to {@code own} the checksums of its files that have unequal times in {@code merged}, and
+   * the manifests that must be compared. Blocks.
    */
   Listing addChecksums(Listing own, Listing merged) {
-    Set<String> names = ListingRules.listDoubtfulCopies(merged);
+    Set<String> names = rules.listDoubtfulCopies(merged);
     Listing.Builder listing = own.toBuilder();
-    for (ListedInput.Builder input : listing.getInputsBuilderList()) {
+    for (int index = 0; index < specs.size(); index++) {
+      ListedInput.Builder input = listing.getInputsBuilder(index);
+      if (ListingRules.hasDoubtfulManifest(merged.getInputs(index))) {
+        addManifest(specs.get(index), input);
+      }
       for (ListedFile.Builder file : input.getFilesBuilderList()) {
         if (names.contains(file.getName())) {
           file.setChecksum(
@@ -129,13 +135,26 @@ final class HostLister {
     }
     if (spec.getUploadedFilesCount() == 0) {
       files
-          .findManifest(spec.getLocation())
-          .ifPresent(manifest ->
-              input
-                  .setManifest(manifest.formatText())
-                  .setManifestHost(hosts.getFirstName(hostSet)));
+          .readManifest(spec.getLocation())
+          .ifPresent(content -> {
+            CRC32C checksum = new CRC32C();
+            checksum.update(content);
+            input.addManifestChecksums((int) checksum.getValue());
+          });
+    }
+    if (worker == WorkerTree.ROOT) {
+      addManifest(spec, input);
     }
     return input.setVisible(true).build();
+  }
+
+  private void addManifest(InputSpec spec, ListedInput.Builder input) {
+    if (input.getManifestChecksumsCount() > 0) {
+      String host = hosts.getFirstName(hosts.getHostSet(worker));
+      files
+          .findManifest(spec.getLocation())
+          .ifPresent(manifest -> input.setManifest(manifest.formatText()).setManifestHost(host));
+    }
   }
 
   private static long computeIdentity(String location, InputFile file) {

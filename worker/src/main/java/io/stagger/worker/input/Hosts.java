@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 final class Hosts {
   private final List<WorkerInfo> workers;
   private final int[] hostIndexes;
+  private final int[] threadCounts;
   private final BitSet listers = new BitSet();
 
   private final List<BitSet> workersByHost = new ArrayList<>();
@@ -28,6 +29,7 @@ final class Hosts {
         .getLostDisksList()
         .forEach(disk -> survivingDiskIds.addAll(disk.getHostDiskIdsList()));
     hostIndexes = new int[workers.size()];
+    threadCounts = new int[workers.size()];
     Map<String, Integer> indexesByName = new HashMap<>();
     for (int worker = 0; worker < hostIndexes.length; worker++) {
       Integer known =
@@ -39,6 +41,7 @@ final class Hosts {
         workersByHost.add(new BitSet());
       }
       workersByHost.get(hostIndexes[worker]).set(worker);
+      threadCounts[hostIndexes[worker]] += Math.max(1, workers.get(worker).getThreadCount());
     }
   }
 
@@ -48,7 +51,11 @@ final class Hosts {
 
   /** Returns the set that contains only the host of {@code worker}. */
   ByteString getHostSet(int worker) {
-    return encodeRange(hostIndexes[worker], hostIndexes[worker] + 1);
+    return encodeHost(hostIndexes[worker]);
+  }
+
+  int getThreadCount(int host) {
+    return threadCounts[host];
   }
 
   int getHostCount() {
@@ -59,8 +66,12 @@ final class Hosts {
     return encodeRange(0, getHostCount());
   }
 
+  boolean containsWorker(ByteString hostSet, int worker) {
+    return decodeSet(hostSet).get(hostIndexes[worker]);
+  }
+
   int[] listWorkers(ByteString hostSet) {
-    BitSet hosts = BitSet.valueOf(hostSet.toByteArray());
+    BitSet hosts = decodeSet(hostSet);
     BitSet selected = new BitSet();
     hosts.stream().forEach(host -> selected.or(workersByHost.get(host)));
     return selected.stream().toArray();
@@ -78,9 +89,17 @@ final class Hosts {
     return workers.get(listWorkers(hostSet)[0]).getHost();
   }
 
+  static BitSet decodeSet(ByteString hostSet) {
+    return BitSet.valueOf(hostSet.toByteArray());
+  }
+
+  static ByteString encodeHost(int host) {
+    return encodeRange(host, host + 1);
+  }
+
   static ByteString mergeSets(ByteString first, ByteString second) {
-    BitSet hosts = BitSet.valueOf(first.toByteArray());
-    hosts.or(BitSet.valueOf(second.toByteArray()));
+    BitSet hosts = decodeSet(first);
+    hosts.or(decodeSet(second));
     return ByteString.copyFrom(hosts.toByteArray());
   }
 

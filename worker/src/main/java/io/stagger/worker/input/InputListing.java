@@ -13,13 +13,11 @@ import io.stagger.worker.stage.TuningSwitches;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,7 +51,6 @@ public final class InputListing {
   private final List<InputFormat> formats;
   private final long minSplitBytes;
   private final List<List<FileRange>> rangesByWorker = new ArrayList<>();
-  private final Map<ByteString, int[]> workersByHostSet = new HashMap<>();
 
   InputListing(
       Listing listing, ListingRules rules, Function<InputListing, ResourceEstimate> estimator) {
@@ -67,17 +64,18 @@ public final class InputListing {
         Math.max(1, tuning.getLong("split-bytes", hasPartitionCount ? 1 : DEFAULT_MIN_SPLIT_BYTES));
     rules.assignment().getMembersList().forEach(_ -> rangesByWorker.add(new ArrayList<>()));
     Map<ByteString, List<FileRange>> filesByHostSet = new LinkedHashMap<>();
+    Iterator<ByteString> readerHosts =
+        ReaderHosts.selectHostSets(streamFiles().toList(), rules.hosts()).iterator();
     for (int input = 0; input < listing.getInputsCount(); input++) {
       for (int index = 0; index < listing.getInputs(input).getFilesCount(); index++) {
         ListedFile file = listing.getInputs(input).getFiles(index);
         FileRange.Builder range = FileRange.newBuilder().setInputIndex(input).setFileIndex(index);
         filesByHostSet
-            .computeIfAbsent(file.getHosts(), _ -> new ArrayList<>())
+            .computeIfAbsent(readerHosts.next(), _ -> new ArrayList<>())
             .add(range.setEnd(file.getSize()).build());
       }
     }
-    filesByHostSet.forEach((hosts, files) ->
-        assignFiles(files, workersByHostSet.computeIfAbsent(hosts, rules.hosts()::listWorkers)));
+    filesByHostSet.forEach((hosts, files) -> assignFiles(files, rules.hosts().listWorkers(hosts)));
     rangesByWorker.forEach(ranges -> ranges.sort(RANGE_ORDER));
   }
 
@@ -219,19 +217,12 @@ public final class InputListing {
   }
 
   public boolean canRead(int worker, FileRange range) {
-    return isAmongHosts(worker, getFile(range).getHosts());
+    return rules.hosts().containsWorker(getFile(range).getHosts(), worker);
   }
 
   /** Returns whether {@code worker} can read one of the ranges that {@code owner} starts with. */
   public boolean canReadAnyRange(int worker, int owner) {
-    return rangesByWorker.get(owner).stream()
-        .map(range -> getFile(range).getHosts())
-        .distinct()
-        .anyMatch(hosts -> isAmongHosts(worker, hosts));
-  }
-
-  private boolean isAmongHosts(int worker, ByteString hosts) {
-    return Arrays.binarySearch(Objects.requireNonNull(workersByHostSet.get(hosts)), worker) >= 0;
+    return rangesByWorker.get(owner).stream().anyMatch(range -> canRead(worker, range));
   }
 
   private ListedFile getFile(FileRange range) {

@@ -14,10 +14,10 @@ import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.input.proto.ListingCheckpoint;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -30,15 +30,27 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
     Listing.Builder merged = Listing.newBuilder();
     for (int index = 0; index < specs.size(); index++) {
       ListedInput input = ListedInput.getDefaultInstance();
+      List<ListedFile> files = new ArrayList<>();
       for (Listing listing : listings) {
-        input = mergeInputs(input, listing.getInputs(index));
+        input = mergeInputs(input, listing.getInputs(index).toBuilder().clearFiles().build());
+        files.addAll(listing.getInputs(index).getFilesList());
       }
-      merged.addInputs(input);
+      merged.addInputs(input.toBuilder().addAllFiles(mergeCopies(files)));
     }
     return merged.build();
   }
 
-  private ListedInput mergeInputs(ListedInput first, ListedInput second) {
+  private List<ListedFile> mergeCopies(List<ListedFile> files) {
+    files.sort(Comparator.comparing(ListedFile::getName));
+    List<ListedFile> merged = new ArrayList<>();
+    for (ListedFile file : files) {
+      boolean isCopy = !merged.isEmpty() && merged.getLast().getName().equals(file.getName());
+      merged.add(isCopy ? mergeFiles(merged.removeLast(), file) : file);
+    }
+    return merged;
+  }
+
+  private static ListedInput mergeInputs(ListedInput first, ListedInput second) {
     if (!first.getVisible() || !second.getVisible()) {
       return first.toBuilder().mergeFrom(second).build();
     }
@@ -50,16 +62,15 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
               .formatted(
                   InputManifest.FILE_NAME, first.getManifestHost(), second.getManifestHost()));
     }
-    Map<String, ListedFile> files = new TreeMap<>();
-    first.getFilesList().forEach(file -> files.put(file.getName(), file));
-    second.getFilesList().forEach(file -> files.merge(file.getName(), file, this::mergeFiles));
+    Set<Integer> manifestChecksums = new TreeSet<>(first.getManifestChecksumsList());
+    manifestChecksums.addAll(second.getManifestChecksumsList());
     return first.toBuilder()
         .mergeFrom(second)
         .setHead(
             InputFormat.encodeHead(
                 InputFormat.decodeHead(first).merge(InputFormat.decodeHead(second))))
-        .clearFiles()
-        .addAllFiles(files.values())
+        .clearManifestChecksums()
+        .addAllManifestChecksums(manifestChecksums)
         .setMaxAgeMillis(Math.max(first.getMaxAgeMillis(), second.getMaxAgeMillis()))
         .setHasSeparateDirectories(
             first.getHasSeparateDirectories()
@@ -91,12 +102,22 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
   }
 
   /** Returns the names whose files may differ between hosts outside the fingerprint's samples. */
-  static Set<String> listDoubtfulCopies(Listing merged) {
+  Set<String> listDoubtfulCopies(Listing merged) {
     return merged.getInputsList().stream()
         .flatMap(input -> input.getFilesList().stream())
-        .filter(ListedFile::getHasUnequalTimes)
+        .filter(file -> file.getHasUnequalTimes() && !assignment.getSpec().getListingOnly())
         .map(ListedFile::getName)
         .collect(Collectors.toSet());
+  }
+
+  /** Returns whether a host has a manifest that is not a copy of the root's. */
+  static boolean hasDoubtfulManifest(ListedInput merged) {
+    return merged.getManifestChecksumsCount() > (merged.hasManifest() ? 1 : 0);
+  }
+
+  boolean needsSecondPass(Listing merged) {
+    return !listDoubtfulCopies(merged).isEmpty()
+        || merged.getInputsList().stream().anyMatch(ListingRules::hasDoubtfulManifest);
   }
 
   /** Returns the fields of {@code file} that do not depend on the hosts that have listed it. */
@@ -115,7 +136,7 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
     Set<String> lostHosts = new TreeSet<>();
     for (int index = 0; index < specs.size(); index++) {
       ListedInput input = listing.getInputs(index);
-      ListingCheckpoint totals = createCheckpoint(List.of(input));
+      ListingCheckpoint totals = specs.size() == 1 ? checkpoint : createCheckpoint(List.of(input));
       var completeness =
           new InputCompleteness(assignment, hosts, specs.get(index), input, totals.getDigest());
       if (!assignment.hasCheckpoint()) {

@@ -5,14 +5,17 @@ import io.stagger.transport.DeflatedMessages;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSummary;
+import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.InputMessage;
+import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.WorkQueue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * One worker's access to the input files of a stage. Runs on the event loop.
  *
  * <p>One worker of each host lists the inputs, and the listings merge on their way up the {@link
- * WorkerTree}. If copies of a file may differ, a second pass compares their checksums. The root
- * commits the result as the checkpoint with sequence 0, and sends it down.
+ * WorkerTree}. If copies of a file or of the manifest may differ, a second pass compares them. The
+ * root commits the result as the checkpoint with sequence 0, and sends it down.
  */
 public final class StageInput {
   private static final int SPLITS_PER_THREAD = 16;
@@ -35,9 +38,9 @@ public final class StageInput {
   private record Callbacks(
       Function<InputListing, ResourceEstimate> estimator, Consumer<InputListing> onListed) {}
 
-  private record Merged(ByteBuffer encoded, boolean hasDoubtfulCopies) {}
-
   private record Committed(Listing listing, InputListing plan) {}
+
+  private record Validated(Committed planned, Manifest checkpoint, ByteBuffer encoded) {}
 
   private final StageContext context;
   private final Function<InputMessage, MessageLite> wrapper;
@@ -65,7 +68,7 @@ public final class StageInput {
     hosts = new Hosts(context.getAssignment());
     rules = new ListingRules(context.getAssignment(), List.copyOf(specs), hosts);
     resolver = new SplitResolver(context, rules.specs());
-    lister = new HostLister(context, rules.specs(), hosts, resolver);
+    lister = new HostLister(context, rules, resolver);
   }
 
   /**
@@ -97,7 +100,7 @@ public final class StageInput {
       }
     } else if (message.hasCommittedListing()) {
       sendToChildren(message, payload);
-      context.compute("plan splits", () -> planSplits(payload), this::onCommitted);
+      context.compute("plan splits", () -> planSplits(decodeListing(payload)), this::onCommitted);
     } else if (queue == null) {
       earlyMessages.add(created -> SplitStealing.deliverMessage(created, sender, message));
     } else {
@@ -149,56 +152,68 @@ public final class StageInput {
     }
     List<Listing> listings = List.copyOf(partialListings);
     partialListings.clear();
-    context.compute(
-        "merge listings",
-        () -> {
-          Listing merged = rules.mergeListings(listings);
-          return new Merged(
-              DeflatedMessages.encodeMessage(merged),
-              !ListingRules.listDoubtfulCopies(merged).isEmpty());
-        },
-        this::onMerged);
-  }
-
-  private void onMerged(Merged merged) {
-    if (worker != WorkerTree.ROOT) {
-      InputMessage message = InputMessage.newBuilder().setPartialListing(true).build();
-      context.send(tree.getParent(worker), wrapper.apply(message), merged.encoded());
-    } else if (merged.hasDoubtfulCopies()
-        && !hasChecksums
-        && !context.getAssignment().getSpec().getListingOnly()) {
-      onMessage(
-          worker, InputMessage.newBuilder().setChecksumRequest(true).build(), merged.encoded());
+    if (worker == WorkerTree.ROOT) {
+      context.compute("merge listings", () -> rules.mergeListings(listings), this::onMerged);
     } else {
-      commitListing(merged.encoded());
+      InputMessage message = InputMessage.newBuilder().setPartialListing(true).build();
+      context.compute(
+          "merge listings",
+          () -> DeflatedMessages.encodeMessage(rules.mergeListings(listings)),
+          encoded -> context.send(tree.getParent(worker), wrapper.apply(message), encoded));
     }
   }
 
-  private void commitListing(ByteBuffer encoded) {
-    Consumer<Boolean> onOutcome =
+  private void onMerged(Listing merged) {
+    if (!hasChecksums && rules.needsSecondPass(merged)) {
+      InputMessage request = InputMessage.newBuilder().setChecksumRequest(true).build();
+      context.compute(
+          "merge listings",
+          () -> encodeWithoutManifests(merged),
+          encoded -> onMessage(worker, request, encoded));
+    } else {
+      context.compute("validate listing", () -> validateListing(merged), this::commitListing);
+    }
+  }
+
+  private Validated validateListing(Listing merged) throws IOException, NoSuchAlgorithmException {
+    Committed planned = planSplits(merged);
+    Manifest checkpoint =
+        rules
+            .validateListing(merged)
+            .mergeSummary(
+                JobSummary.newBuilder().putAllSchemas(planned.plan().describeSchemas()).build())
+            .setEstimate(planned.plan().getEstimate())
+            .build();
+    return new Validated(planned, checkpoint, encodeWithoutManifests(merged));
+  }
+
+  private void commitListing(Validated validated) {
+    context.commit(
+        CommitKind.COMMIT_KIND_CHECKPOINT,
+        validated.checkpoint(),
         isCommitted -> {
           if (isCommitted) {
-            onMessage(worker, InputMessage.newBuilder().setCommittedListing(true).build(), encoded);
+            sendToChildren(
+                InputMessage.newBuilder().setCommittedListing(true).build(), validated.encoded());
+            onCommitted(validated.planned());
           } else {
             context.restartStage("the commit of the input listing was rejected");
           }
-        };
-    context.compute(
-        "validate listing",
-        () -> {
-          Committed planned = planSplits(encoded);
-          return rules
-              .validateListing(planned.listing())
-              .mergeSummary(
-                  JobSummary.newBuilder().putAllSchemas(planned.plan().describeSchemas()).build())
-              .setEstimate(planned.plan().getEstimate())
-              .build();
-        },
-        manifest -> context.commit(CommitKind.COMMIT_KIND_CHECKPOINT, manifest, onOutcome));
+        });
   }
 
-  private Committed planSplits(ByteBuffer encoded) throws IOException {
-    Listing listing = decodeListing(encoded);
+  /** Keeps only the presence of each manifest, because no other worker needs its text. */
+  private static ByteBuffer encodeWithoutManifests(Listing merged) {
+    Listing.Builder listing = merged.toBuilder();
+    for (ListedInput.Builder input : listing.getInputsBuilderList()) {
+      if (input.hasManifest()) {
+        input.setManifest("");
+      }
+    }
+    return DeflatedMessages.encodeMessage(listing.build());
+  }
+
+  private Committed planSplits(Listing listing) {
     return new Committed(
         listing, new InputListing(listing, rules, Objects.requireNonNull(callbacks).estimator()));
   }

@@ -11,7 +11,9 @@ import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ListingRulesTest {
@@ -50,6 +52,39 @@ class ListingRulesTest {
 
     assertThat(listing.listRuns(0, 1)).extracting(List::size).containsExactly(1, 1);
     assertThat(listing.listRuns(1, 1)).extracting(List::size).containsExactly(1, 1);
+  }
+
+  @Test
+  void scatteredCopiesLeaveEachWorkerItsOwnShardAndShareALostOne() {
+    int hostCount = 40;
+    StageAssignment.Builder assignment = StageAssignment.newBuilder();
+    for (int host = 0; host < hostCount; host++) {
+      assignment.addMembers(WorkerInfo.newBuilder().setHost("host-" + host));
+    }
+    var rules =
+        new ListingRules(assignment.build(), createRules().specs(), new Hosts(assignment.build()));
+    List<Listing> listings = new ArrayList<>();
+    for (int part = 0; part < 8 * (hostCount + 1); part++) {
+      String name = "part-%03d".formatted(part);
+      if (part / 8 < hostCount) {
+        listings.add(createListing(rules, part / 8, name, part));
+      }
+      listings.add(createListing(rules, (part / 8 + 3 + 4 * (part % 8)) % hostCount, name, part));
+    }
+
+    var listing =
+        new InputListing(
+            rules.mergeListings(listings), rules, _ -> ResourceEstimate.getDefaultInstance());
+
+    for (int worker = 0; worker < hostCount; worker++) {
+      assertThat(listing.listRuns(worker, 1).getFirst())
+          .extracting(FileRange::getFileIndex)
+          .hasSize(8)
+          .startsWith(8 * worker);
+      assertThat(listing.getAssignedBytes(worker)).isIn(8 * FILE_BYTES, 9 * FILE_BYTES);
+    }
+    assertThat(IntStream.range(0, hostCount).mapToLong(listing::getAssignedBytes).sum())
+        .isEqualTo(listing.getTotalBytes());
   }
 
   @Test
