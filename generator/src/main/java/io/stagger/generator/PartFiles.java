@@ -33,14 +33,19 @@ public record PartFiles(
     Files.createDirectories(directory);
     long endPart = partCount * (shardIndex + 1L) / shardCount;
     for (long part = (long) partCount * shardIndex / shardCount; part < endPart; part++) {
-      writePart(
-          directory.resolve(String.format(Locale.ROOT, "part-%05d.%s", part, extension)),
-          rowCount * part / partCount,
-          rowCount * (part + 1) / partCount);
+      writePart(directory, part, partCount);
     }
   }
 
-  private void writePart(Path file, long firstRow, long endRow) throws IOException {
+  public String getFileName(long part) {
+    return String.format(Locale.ROOT, "part-%05d.%s", part, extension);
+  }
+
+  /** Writes file number {@code part} of {@code partCount} into the existing {@code directory}. */
+  public void writePart(Path directory, long part, int partCount) throws IOException {
+    Path file = directory.resolve(getFileName(part));
+    long firstRow = rowCount * part / partCount;
+    long endRow = rowCount * (part + 1) / partCount;
     // Readers skip hidden files, so an interrupted run leaves no truncated part.
     Path temporaryFile = file.resolveSibling("." + file.getFileName());
     Iterator<byte[]> chunks =

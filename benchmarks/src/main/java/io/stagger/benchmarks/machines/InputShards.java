@@ -1,41 +1,60 @@
 package io.stagger.benchmarks.machines;
 
-import io.stagger.benchmarks.nightly.TimedProcess;
-import io.stagger.files.FileOperations;
+import io.stagger.formats.location.InputManifest;
+import io.stagger.generator.PartFiles;
 import io.stagger.generator.graph.GraphGenerator;
+import io.stagger.generator.graph.GraphShape;
+import io.stagger.generator.points.PointGenerator;
+import io.stagger.generator.points.PointShape;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
-/** Generates this machine's shard of each input, and keeps it for later plans. */
-record InputShards(Plan plan, Machine machine) {
-  /** Returns a directory whose name depends on the generator's arguments and code. */
-  Path getDirectory(PlannedJob job) throws IOException {
-    int key = List.of(listArguments(job), machine.getWorkerCount(), hashGenerator(job)).hashCode();
-    return plan.directory.resolve("inputs", "%s-%08x".formatted(job.getLabel(), key));
+/**
+ * Generates this machine's files of each input, and keeps them for later plans. Any machine can
+ * generate any file, so the others replace those of a lost machine, and the input never changes.
+ */
+final class InputShards {
+  static final int PARTS_PER_SHARD = 16;
+
+  /** Copies with different modification times would make each job compare their checksums. */
+  private static final FileTime MODIFIED_TIME =
+      FileTime.from(Instant.parse("2026-01-01T00:00:00Z"));
+
+  private final Plan plan;
+  private final Machine machine;
+  private final Map<PlannedJob, List<Integer>> storedParts = new HashMap<>();
+
+  InputShards(Plan plan, Machine machine) {
+    this.plan = plan;
+    this.machine = machine;
   }
 
-  void generateShard(PlannedJob job) throws IOException, InterruptedException {
-    Path directory = getDirectory(job);
-    Path marker = Path.of(directory + ".shard");
-    String shard = machine.getWorkerIndex() + "/" + machine.getWorkerCount();
-    Files.createDirectories(plan.directory.resolve("inputs"));
-    if (Files.exists(marker) && Files.readString(marker).equals(shard)) {
-      return;
-    }
-    Files.deleteIfExists(marker);
-    FileOperations.deleteTree(directory);
-    if (machine.getWorkerIndex() >= 0) {
-      List<String> options = List.of("--shard=" + shard, "--output=" + directory);
-      TimedProcess.runProcess(Build.getCurrent().createCommand(listArguments(job), options));
-      TimedProcess.runProcess(new ProcessBuilder("sync"));
-    }
-    Files.writeString(marker, shard);
+  /** Returns a directory whose name depends on the generator's arguments and code. */
+  Path getDirectory(PlannedJob job) throws IOException {
+    int key =
+        List.of(
+                getRowCount(job),
+                job.readsGraph() ? 0 : plan.dimensionCount,
+                plan.seed,
+                machine.getWorkerCount(),
+                hashGenerator(job))
+            .toString()
+            .hashCode();
+    return plan.directory.resolve("inputs", "%s-%08x".formatted(job.getLabel(), key));
   }
 
   long getRowCount(PlannedJob job) {
@@ -43,15 +62,76 @@ record InputShards(Plan plan, Machine machine) {
         * machine.getWorkerCount();
   }
 
-  private List<String> listArguments(PlannedJob job) {
-    List<String> arguments = new ArrayList<>(List.of("generate"));
-    arguments.addAll(
-        job.readsGraph()
-            ? List.of("graph", "--edges=" + getRowCount(job))
-            : List.of(
-                "points", "--points=" + getRowCount(job), "--dimensions=" + plan.dimensionCount));
-    arguments.addAll(List.of("--shape=" + job.shape(), "--seed=" + plan.seed));
-    return arguments;
+  /**
+   * Makes the directory hold exactly this machine's files, given that {@code liveWorkers} remain.
+   */
+  void updateFiles(PlannedJob job, BitSet liveWorkers) throws IOException {
+    int workerCount = machine.getWorkerCount();
+    int worker = machine.getWorkerIndex();
+    List<Integer> parts =
+        IntStream.range(0, PARTS_PER_SHARD * workerCount)
+            .filter(part ->
+                streamHolders(part, workerCount, liveWorkers, plan.copyCount)
+                    .anyMatch(holder -> holder == worker))
+            .boxed()
+            .toList();
+    Path directory = Files.createDirectories(getDirectory(job));
+    if (!parts.equals(storedParts.put(job, parts)) && worker >= 0) {
+      writeFiles(createPartFiles(job), parts, directory);
+      // The worker beside this process needs the memory.
+      System.gc();
+    }
+  }
+
+  /**
+   * Returns the worker of the part's shard, and then others. These differ for each part of a shard,
+   * so that many workers share the files of a lost one.
+   */
+  static IntStream streamHolders(int part, int workerCount, BitSet liveWorkers, int copyCount) {
+    int shard = part / PARTS_PER_SHARD;
+    int firstOffset =
+        (2 * (part % PARTS_PER_SHARD) + 1) * (workerCount - 1) / (2 * PARTS_PER_SHARD);
+    return IntStream.range(0, workerCount)
+        .map(rank -> rank == 0 ? 0 : 1 + (firstOffset + rank - 1) % (workerCount - 1))
+        .map(offset -> (shard + offset) % workerCount)
+        .filter(liveWorkers::get)
+        .limit(copyCount);
+  }
+
+  private void writeFiles(PartFiles files, List<Integer> parts, Path directory) throws IOException {
+    int partCount = PARTS_PER_SHARD * machine.getWorkerCount();
+    List<String> names = IntStream.range(0, partCount).mapToObj(files::getFileName).toList();
+    try (DirectoryStream<Path> existing = Files.newDirectoryStream(directory)) {
+      for (Path file : existing) {
+        if (!parts.contains(names.indexOf(file.getFileName().toString()))) {
+          Files.delete(file);
+        }
+      }
+    }
+    for (int part : parts) {
+      Path file = directory.resolve(names.get(part));
+      if (!Files.exists(file)) {
+        files.writePart(directory, part, partCount);
+      }
+      Files.setLastModifiedTime(file, MODIFIED_TIME);
+    }
+    // Dirty pages would otherwise be written during a timed job.
+    for (int part : parts) {
+      try (FileChannel channel = FileChannel.open(directory.resolve(names.get(part)))) {
+        channel.force(true);
+      }
+    }
+    Files.write(directory.resolve(InputManifest.FILE_NAME), names);
+  }
+
+  private PartFiles createPartFiles(PlannedJob job) {
+    String shape = job.shape().toUpperCase(Locale.ROOT);
+    return job.readsGraph()
+        ? new GraphGenerator(GraphShape.valueOf(shape), getRowCount(job), plan.seed)
+            .createPartFiles()
+        : new PointGenerator(
+                PointShape.valueOf(shape), getRowCount(job), plan.dimensionCount, plan.seed)
+            .createPartFiles();
   }
 
   private static long hashGenerator(PlannedJob job) throws IOException {

@@ -21,15 +21,19 @@ record JobRun(
     int nightIndex,
     String night,
     PlannedJob job,
-    List<Integer> shards,
     double seconds,
     @Nullable JobStatus status,
     long rowCount,
     ResultDigest digest,
     List<WorkerUsage> workers) {
 
-  Computation getComputation() {
-    return new Computation(job, shards);
+  String getName() {
+    return formatName(build, repeat, nightIndex, job);
+  }
+
+  /** Returns the job's idempotency key, which also names its files. */
+  static String formatName(String build, int repeat, int nightIndex, PlannedJob job) {
+    return "%s-r%d-n%d-%s".formatted(build, repeat, nightIndex + 1, job.getLabel());
   }
 
   /** Returns the figures of a complete job by their column names, and none for a failed one. */

@@ -14,8 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** This machine's part of the cluster under test. */
 final class Machine {
@@ -51,12 +53,29 @@ final class Machine {
     return workerHosts.size();
   }
 
-  List<String> listWorkerIds() {
-    return workerHosts.stream().map(name -> name + "-worker-0").toList();
+  String getHost() {
+    return host;
+  }
+
+  /** Returns the indexes of the workers on {@code liveHosts}. */
+  BitSet selectWorkers(Set<String> liveHosts) {
+    BitSet workers = new BitSet();
+    for (int worker = 0; worker < workerHosts.size(); worker++) {
+      workers.set(worker, liveHosts.contains(workerHosts.get(worker)));
+    }
+    return workers;
+  }
+
+  List<String> listWorkerIds(BitSet workers) {
+    return workers.stream().mapToObj(worker -> workerHosts.get(worker) + "-worker-0").toList();
   }
 
   ClusterDirectory getCluster() {
     return new ClusterDirectory(plan.directory.resolve("cluster-" + host));
+  }
+
+  Path getOutputDirectory() {
+    return plan.directory.resolve("outputs");
   }
 
   StaggerClient createClient() {
@@ -73,6 +92,7 @@ final class Machine {
   void startNodes(Build build) throws IOException, InterruptedException {
     Path path = getCluster().path();
     if (!Files.exists(path)) {
+      Files.createDirectories(getOutputDirectory());
       TimedProcess.runProcess(
           new ProcessBuilder("cp", "-a", plan.template + "/.", path.toString()));
     }
@@ -103,6 +123,7 @@ final class Machine {
         }
       }
       FileOperations.deleteTree(getCluster().path());
+      FileOperations.deleteTree(getOutputDirectory());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

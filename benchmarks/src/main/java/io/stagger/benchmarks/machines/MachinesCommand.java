@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,27 +42,42 @@ public final class MachinesCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     plan.directory = Files.createDirectories(plan.directory).toRealPath();
     var machine = new Machine(plan, index, Files.createDirectories(results));
-    var client = new TimedClient(machine, results, plan.jobTimeout);
+    var clock = new PlanClock(plan.timeLimit);
+    var client = new TimedClient(plan, machine, clock, results);
     var report = new PlanReport();
     var address = InetSocketAddress.createUnresolved(plan.hosts.getFirst(), plan.port);
     try (var _ = new ShutdownHook(machine::deleteNodes);
-        var barrier = new StepBarrier(address, index, plan.hosts.size())) {
-      new PlanRunner(plan, machine, new InputShards(plan, machine), barrier, client, report)
-          .runPlan();
+        StepBarrier barrier =
+            machine.runsClient()
+                ? new BarrierServer(plan.port, plan.hosts, StepBarrier.HEARTBEAT_INTERVAL, clock)
+                : new BarrierClient(address, machine.getHost(), StepBarrier.HEARTBEAT_INTERVAL)) {
+      var inputs = new InputShards(plan, machine);
+      var verifier = new ResultVerifier(plan, inputs, barrier, client, report);
+      try {
+        new PlanRunner(plan, machine, inputs, barrier, clock, client, verifier, report).runPlan();
+      } finally {
+        if (machine.runsClient()) {
+          writeReport(machine, barrier.getLiveHosts(), report);
+        }
+      }
     } finally {
       machine.deleteNodes();
-      if (machine.runsClient()) {
-        String text =
-            "%d workers, seed %d, %d s idle before each first night%n%s%n"
-                .formatted(
-                    machine.getWorkerCount(),
-                    plan.seed,
-                    plan.idleDuration.toSeconds(),
-                    report.formatText());
-        Files.writeString(results.resolve("report.txt"), text);
-        System.out.print(text);
-      }
     }
+    client.summarizeTraces();
     return report.listProblems().isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILED;
+  }
+
+  private void writeReport(Machine machine, Set<String> liveHosts, PlanReport report)
+      throws IOException {
+    String text =
+        "%d workers, seed %d, %d s idle before each first night, lost machines %s%n%s%n"
+            .formatted(
+                machine.getWorkerCount(),
+                plan.seed,
+                plan.idleDuration.toSeconds(),
+                plan.hosts.stream().filter(host -> !liveHosts.contains(host)).toList(),
+                report.formatText());
+    Files.writeString(results.resolve("report.txt"), text);
+    System.out.print(text);
   }
 }

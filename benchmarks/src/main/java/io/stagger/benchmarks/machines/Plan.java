@@ -58,7 +58,8 @@ final class Plan {
       converter = NightConverter.class,
       description =
           "The nights of each new cluster: 'default' (partial, rotating), or a comma-separated"
-              + " list of a sync mode, a schedule and tuning switches. Default: one night.")
+              + " list of a sync mode, a schedule or 'destroy', tuning switches, and jobs that"
+              + " replace --jobs. Default: one night.")
   List<Night> nights = new ArrayList<>();
 
   @Option(names = "--repeats", description = "New clusters for each build. Default: 1.")
@@ -91,6 +92,9 @@ final class Plan {
       description = "Default: 625k.")
   long pointsPerWorker = 625_000;
 
+  @Option(names = "--copies", description = "Machines that hold each input file. Default: 1.")
+  int copyCount = 1;
+
   @Option(names = "--dimensions", description = "Default: 128.")
   int dimensionCount = 128;
 
@@ -112,14 +116,35 @@ final class Plan {
   @Option(
       names = "--fault-at",
       paramLabel = "FRACTION",
-      description = "The progress of that stage at which they hit. Default: 0.5.")
+      description = "The stage's progress at which crash, pause and destroy hit. Default: 0.5.")
   double faultFraction = 0.5;
 
   @Option(names = "--job-timeout", paramLabel = "DURATION", description = "Default: 5m.")
   Duration jobTimeout = Duration.ofMinutes(5);
 
+  @Option(
+      names = "--time-limit",
+      paramLabel = "DURATION",
+      description = "No job runs later than this after the plan's start. Default: none.")
+  @Nullable Duration timeLimit;
+
   @Option(names = "--new-references", description = "Ignore the stored digests of reference runs.")
   boolean ignoresStoredReferences;
+
+  List<PlannedJob> listJobs(Night night) {
+    return night.jobs().isEmpty() ? jobs : night.jobs();
+  }
+
+  List<PlannedJob> listJobs(List<Night> selected) {
+    return selected.stream().flatMap(night -> listJobs(night).stream()).distinct().toList();
+  }
+
+  /** Lists the options that determine the result of {@code job}. */
+  List<String> listParameters(PlannedJob job) {
+    return job.readsGraph()
+        ? List.of()
+        : List.of("--k=" + clusterCount, "--max-rounds=" + maxRounds);
+  }
 
   /** Lists the builds in the order of their runs. */
   List<Build> listBuilds() {

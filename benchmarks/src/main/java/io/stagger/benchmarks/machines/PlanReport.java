@@ -19,23 +19,23 @@ final class PlanReport {
   private record Timing(String row, int repeat, int nightIndex, String build, double seconds) {}
 
   private final List<JobRun> runs = new ArrayList<>();
-  private final Map<Computation, ResultDigest> references = new HashMap<>();
+  private final Map<PlannedJob, ResultDigest> references = new HashMap<>();
 
   void addRun(JobRun run) {
     runs.add(run);
   }
 
-  void setReference(Computation computation, ResultDigest digest) {
-    references.put(computation, digest);
+  void setReference(PlannedJob job, ResultDigest digest) {
+    references.put(job, digest);
   }
 
-  boolean hasReference(Computation computation) {
-    return references.containsKey(computation);
+  boolean hasReference(PlannedJob job) {
+    return references.containsKey(job);
   }
 
-  Optional<ResultDigest> findBarrierDigest(Computation computation) {
+  Optional<ResultDigest> findBarrierDigest(PlannedJob job) {
     return runs.stream()
-        .filter(run -> run.getComputation().equals(computation))
+        .filter(run -> run.job().equals(job))
         .filter(run -> run.status() != null && run.status().sync() == Sync.BARRIER)
         .map(JobRun::digest)
         .findFirst();
@@ -45,16 +45,7 @@ final class PlanReport {
   List<String> listProblems() {
     List<String> problems = new ArrayList<>();
     for (JobRun run : runs) {
-      findProblem(run)
-          .ifPresent(problem ->
-              problems.add(
-                  "%s-r%d-n%d-%s: %s"
-                      .formatted(
-                          run.build(),
-                          run.repeat(),
-                          run.nightIndex() + 1,
-                          run.job().getLabel(),
-                          problem)));
+      findProblem(run).ifPresent(problem -> problems.add(run.getName() + ": " + problem));
     }
     return problems;
   }
@@ -77,20 +68,26 @@ final class PlanReport {
             Stream.concat(Stream.of("median", "seconds (range)"), columns.stream()).toList(),
             List.copyOf(rows.entrySet()),
             row -> formatRow(row.getKey(), row.getValue(), columns));
-    List<String> problems = listProblems();
     return Stream.of(
-            table.strip(),
-            computeRatios(timings).formatLines("", ""),
-            String.join("\n", problems),
-            "Verified %d of %d results.".formatted(runs.size() - problems.size(), runs.size()))
+            table.strip(), computeRatios(timings).formatLines("", ""), formatVerification())
         .filter(text -> !text.isEmpty())
         .collect(Collectors.joining("\n"));
   }
 
+  String formatVerification() {
+    List<String> problems = listProblems();
+    return problems.stream().map(problem -> problem + "\n").collect(Collectors.joining())
+        + "Verified %d of %d results.".formatted(runs.size() - problems.size(), runs.size());
+  }
+
   private Optional<String> findProblem(JobRun run) {
-    ResultDigest expected = references.get(run.getComputation());
+    ResultDigest expected = references.get(run.job());
     if (run.status() == null) {
       return Optional.of("FAILED");
+    }
+    double rowCount = run.status().findMetric("inputRowCount").orElse((double) run.rowCount());
+    if (rowCount != (double) run.rowCount()) {
+      return Optional.of("WRONG: it has read %.0f of %d rows".formatted(rowCount, run.rowCount()));
     }
     return expected == null
         ? Optional.of("UNVERIFIED, because no reference run has completed")

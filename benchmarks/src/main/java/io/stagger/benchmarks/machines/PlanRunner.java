@@ -1,101 +1,157 @@
 package io.stagger.benchmarks.machines;
 
 import io.stagger.benchmarks.machines.TimedClient.Outcome;
-import io.stagger.benchmarks.nightly.IterationFault;
 import io.stagger.cli.launcher.Node;
 import io.stagger.cli.straggler.StragglerInjector;
-import io.stagger.client.model.Json;
-import io.stagger.files.FileOperations;
+import io.stagger.cli.straggler.StragglerSchedule;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 
 /**
- * The steps of a plan. Every machine passes the same barriers in the same order, whatever the jobs'
- * outcomes are.
+ * The steps of a plan. Every machine passes the same barriers in the same order, and learns at each
+ * which machines are left.
  */
 record PlanRunner(
     Plan plan,
     Machine machine,
     InputShards inputs,
     StepBarrier barrier,
+    PlanClock clock,
     TimedClient client,
+    ResultVerifier verifier,
     PlanReport report) {
-  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(15);
 
   void runPlan() throws IOException, InterruptedException {
     machine.deleteNodes();
-    for (PlannedJob job : plan.jobs) {
-      FileOperations.deleteTree(getOutput(job));
-      inputs.generateShard(job);
-    }
+    updateInputs(Set.copyOf(plan.hosts));
     for (int repeat = 1; repeat <= plan.repeatCount; repeat++) {
       for (Build build : plan.listBuilds()) {
-        List<Integer> shards = startCluster(build);
-        for (int nightIndex = 0; nightIndex < plan.nights.size(); nightIndex++) {
-          runNight(build, shards, repeat, nightIndex);
-        }
-        for (PlannedJob job : plan.jobs) {
-          loadReference(build, new Computation(job, shards));
+        if (barrier.broadcastDecision(hasTimeLeft())) {
+          startCluster(build);
+          runNights(build, repeat);
         }
       }
     }
     barrier.awaitMachines();
   }
 
-  /** Returns the indexes of the shards whose machines are left. */
-  private List<Integer> startCluster(Build build) throws IOException, InterruptedException {
-    barrier.awaitMachines();
+  private void startCluster(Build build) throws IOException, InterruptedException {
     machine.deleteNodes();
     barrier.awaitMachines();
+    clock.logEvent(build.label() + ": starting the cluster");
     machine.startNodes(build);
-    List<Integer> shards =
-        barrier.gatherValues(machine.getWorkerIndex(), Integer.class).stream()
-            .filter(index -> index >= 0)
-            .sorted()
-            .toList();
-    int workerCount = shards.size();
-    if (machine.runsClient()) {
-      machine.createClient().waitForWorkers(workerCount, START_TIMEOUT);
-      System.out.printf(
-          "%s: %d of %d workers are up%n", build.label(), workerCount, machine.getWorkerCount());
+    updateInputs(barrier.getLiveHosts());
+    barrier.awaitMachines();
+    int workerCount = getLiveWorkers().cardinality();
+    if (machine.runsClient() && client.waitForWorkers(workerCount, START_TIMEOUT)) {
+      clock.logEvent("%d of %d workers are up".formatted(workerCount, machine.getWorkerCount()));
       Thread.sleep(plan.idleDuration);
     }
-    return shards;
   }
 
-  private void runNight(Build build, List<Integer> shards, int repeat, int nightIndex)
+  /**
+   * References follow the first barrier night, whose k-means is one, or else the last night. A
+   * night that has failed while a machine was lost runs once more after the others.
+   */
+  private void runNights(Build build, int repeat) throws IOException, InterruptedException {
+    List<Night> nights = new ArrayList<>(plan.nights);
+    for (int index = 0;
+        index < nights.size() && barrier.broadcastDecision(hasTimeLeft());
+        index++) {
+      repairCluster(build);
+      Set<String> initialHosts = barrier.getLiveHosts();
+      boolean isComplete = runNight(build, repeat, index, nights.get(index));
+      if (barrier.broadcastDecision(!isComplete)
+          && !initialHosts.equals(barrier.getLiveHosts())
+          && index < plan.nights.size()) {
+        nights.add(nights.get(index));
+      }
+      List<Night> ended = nights.subList(0, index + 1);
+      if (ended.size() == nights.size() || ended.stream().anyMatch(Night::usesBarrier)) {
+        repairCluster(build);
+        for (PlannedJob job : plan.listJobs(ended)) {
+          verifier.loadReference(JobRun.formatName("reference", repeat, index, job), build, job);
+        }
+        if (machine.runsClient()) {
+          clock.logEvent(report.formatVerification());
+        }
+      }
+    }
+  }
+
+  /** Replaces the input files of lost machines, and restarts the workers that have exited. */
+  private void repairCluster(Build build) throws IOException, InterruptedException {
+    Set<String> hosts;
+    do {
+      hosts = barrier.getLiveHosts();
+      updateInputs(hosts);
+      String restartedHost = "";
+      if (machine.getWorkerIndex() >= 0
+          && machine.findWorker().flatMap(Node::findProcess).isEmpty()) {
+        machine.startNodes(build);
+        restartedHost = machine.getHost();
+      }
+      List<String> restarted =
+          barrier.gatherValues(restartedHost, String.class).stream()
+              .filter(host -> !host.isEmpty())
+              .toList();
+      if (!restarted.isEmpty()) {
+        clock.logEvent("Restarted the exited workers of " + restarted);
+        client.waitForWorkers(getLiveWorkers().cardinality(), RESTART_TIMEOUT);
+      }
+    } while (!hosts.equals(barrier.getLiveHosts()));
+  }
+
+  /** Returns, on the first machine, whether all jobs have completed. */
+  private boolean runNight(Build build, int repeat, int nightIndex, Night night)
       throws IOException, InterruptedException {
-    Night night = plan.nights.get(nightIndex);
-    String prefix = "%s-r%d-n%d-".formatted(build.label(), repeat, nightIndex + 1);
+    List<PlannedJob> jobs = plan.listJobs(night);
+    List<String> names =
+        jobs.stream()
+            .map(job -> JobRun.formatName(build.label(), repeat, nightIndex, job))
+            .toList();
+    Set<String> initialHosts = barrier.getLiveHosts();
     List<Outcome> outcomes = new ArrayList<>();
     List<WorkerUsage> usages = new ArrayList<>();
-    var fault =
-        new WorkerFault(plan, machine, build, night, prefix + plan.jobs.getLast().getLabel());
+    var fault = new WorkerFault(plan, machine, build, night, names, getLiveWorkers());
     try (var _ =
         new StragglerInjector(
-            machine.getCluster(), machine.listWorkerIds(), night.schedule(), plan.seed, 1)) {
+            machine.getCluster(),
+            machine.listWorkerIds(getLiveWorkers()),
+            fault.destroysThisMachine() ? StragglerSchedule.NONE : night.schedule(),
+            plan.seed,
+            1)) {
       // Loads the sampler's classes outside the timed span.
       readUsage();
       barrier.awaitMachines();
       usages.add(readUsage());
-      for (PlannedJob job : plan.jobs) {
-        outcomes.add(runJob(prefix + job.getLabel(), build, job, night.jobOptions()));
+      for (PlannedJob job : jobs) {
+        String name = names.get(outcomes.size());
+        outcomes.add(client.runJob(name, build, job, inputs.getDirectory(job), night.jobOptions()));
         barrier.awaitMachines();
         usages.add(readUsage());
       }
     }
     String label = (nightIndex == 0 ? "first " : "warm ") + night.label();
     if (!barrier.gatherValues(fault.finishFault(), Boolean.class).contains(true)
-        && IterationFault.findFault(night.schedule()).isPresent()) {
+        && fault.isPlanned()) {
       label += " (fault missed)";
     }
-    for (int index = 0; index < plan.jobs.size(); index++) {
-      PlannedJob job = plan.jobs.get(index);
+    if (fault.destroysThisMachine()) {
+      throw new IOException(
+          "this machine leaves the plan, because night %d has destroyed it"
+              .formatted(nightIndex + 1));
+    }
+    // The other machines digest the first result meanwhile.
+    client.saveTraces();
+    for (int index = 0; index < jobs.size(); index++) {
+      Outcome outcome = outcomes.get(index);
       WorkerUsage usage = usages.get(index + 1).subtractUsage(usages.get(index));
       var run =
           new JobRun(
@@ -103,93 +159,38 @@ record PlanRunner(
               repeat,
               nightIndex,
               label,
-              job,
-              shards,
-              outcomes.get(index).seconds(),
-              outcomes.get(index).status(),
-              inputs.getRowCount(job),
-              gatherDigest(job),
+              jobs.get(index),
+              outcome.seconds(),
+              outcome.status(),
+              inputs.getRowCount(jobs.get(index)),
+              verifier.gatherDigest(names.get(index), build, outcome.status(), initialHosts),
               barrier.gatherValues(usage, WorkerUsage.class).stream()
                   .filter(worker -> worker.peakMib() > 0)
                   .toList());
       if (machine.runsClient()) {
-        System.out.printf("  %s%s: %s%n", prefix, job.getLabel(), run.formatDetails());
+        System.out.printf("  %s: %s%n", run.getName(), run.formatDetails());
         report.addRun(run);
       }
     }
-    if (machine.runsClient()) {
-      client.archiveJobs();
+    client.deleteJobs();
+    if (plan.timeLimit == null) {
+      client.summarizeTraces();
+    }
+    return outcomes.stream().allMatch(outcome -> outcome.status() != null);
+  }
+
+  private void updateInputs(Set<String> liveHosts) throws IOException {
+    for (PlannedJob job : plan.listJobs(plan.nights)) {
+      inputs.updateFiles(job, machine.selectWorkers(liveHosts));
     }
   }
 
-  /**
-   * Gives the report the expected digest, which the first machine stores beside the input. If there
-   * is none yet, it comes from a barrier run.
-   */
-  private void loadReference(Build build, Computation computation)
-      throws IOException, InterruptedException {
-    PlannedJob job = computation.job();
-    Path file =
-        Path.of(
-            "%s%s-%08x.json"
-                .formatted(
-                    inputs.getDirectory(job),
-                    String.join("", listParameters(job)),
-                    computation.shards().hashCode()));
-    if (plan.ignoresStoredReferences && !report.hasReference(computation)) {
-      Files.deleteIfExists(file);
-    }
-    Optional<ResultDigest> barrierDigest = report.findBarrierDigest(computation);
-    if (!job.readsGraph() && barrierDigest.isPresent() && !Files.exists(file)) {
-      Files.writeString(file, Json.format(barrierDigest.get()));
-    }
-    Outcome outcome = Outcome.NONE;
-    if (!Files.exists(file)) {
-      List<String> options =
-          job.readsGraph()
-              ? List.of("--sync=barrier", "--tolerance=1e-8")
-              : List.of("--sync=barrier");
-      outcome = runJob("reference-" + job.getLabel(), build, job, options);
-    }
-    barrier.awaitMachines();
-    ResultDigest digest = gatherDigest(job);
-    if (outcome.status() != null) {
-      Files.writeString(file, Json.format(digest));
-    }
-    if (Files.exists(file)) {
-      report.setReference(computation, Json.parse(Files.readAllBytes(file), ResultDigest.class));
-    }
+  private boolean hasTimeLeft() {
+    return clock.limitTimeout(plan.jobTimeout).isPositive();
   }
 
-  private Outcome runJob(String name, Build build, PlannedJob job, List<String> options)
-      throws IOException, InterruptedException {
-    if (!machine.runsClient()) {
-      return Outcome.NONE;
-    }
-    List<String> arguments = new ArrayList<>(List.of(job.algorithm(), "--output-on-workers"));
-    arguments.addAll(List.of("--input=" + inputs.getDirectory(job), "--output=" + getOutput(job)));
-    arguments.addAll(listParameters(job));
-    arguments.addAll(options);
-    return client.runJob(name, build, arguments);
-  }
-
-  private List<String> listParameters(PlannedJob job) {
-    return job.readsGraph()
-        ? List.of()
-        : List.of("--k=" + plan.clusterCount, "--max-rounds=" + plan.maxRounds);
-  }
-
-  /** Digests and deletes this machine's result parts. */
-  private ResultDigest gatherDigest(PlannedJob job) throws IOException {
-    Path output = getOutput(job);
-    ResultDigest digest =
-        Files.exists(output) ? ResultDigest.readDirectory(output) : ResultDigest.EMPTY;
-    FileOperations.deleteTree(output);
-    return ResultDigest.mergeDigests(barrier.gatherValues(digest, ResultDigest.class));
-  }
-
-  private Path getOutput(PlannedJob job) {
-    return plan.directory.resolve("output-" + job.getLabel());
+  private BitSet getLiveWorkers() {
+    return machine.selectWorkers(barrier.getLiveHosts());
   }
 
   private WorkerUsage readUsage() throws IOException {

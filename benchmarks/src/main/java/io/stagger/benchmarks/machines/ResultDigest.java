@@ -1,5 +1,6 @@
 package io.stagger.benchmarks.machines;
 
+import io.stagger.client.model.JobStatus;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.npy.NpyArray;
@@ -84,6 +85,23 @@ record ResultDigest(Map<String, RankSketch> rankParts, Map<String, ArrayPart> ar
     return distance <= RANK_TOLERANCE
         ? Optional.empty()
         : Optional.of("the estimated L1 distance is %.2e".formatted(distance));
+  }
+
+  /** Returns an equivalent digest with one part for each table or array. */
+  ResultDigest sumParts() {
+    return new ResultDigest(
+        rankParts.isEmpty() ? Map.of() : Map.of("ranks", sumRanks()), sumArrays());
+  }
+
+  /** Returns whether there are as many rows as the completed job {@code status} reports. */
+  boolean hasAllRows(JobStatus status) {
+    long expectedCount =
+        status.parameters().containsKey("k")
+            ? Long.parseLong(status.parameters().get("k"))
+                + (long) status.findMetric("pointCount").orElse(0)
+            : (long) status.findMetric("vertexCount").orElse(0);
+    return sumRanks().rowCount() + arrayParts.values().stream().mapToLong(ArrayPart::rowCount).sum()
+        >= expectedCount;
   }
 
   RankSketch sumRanks() {

@@ -6,27 +6,60 @@ import io.stagger.client.StaggerClient;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs job commands on the first machine, and keeps their records in {@code directory}. */
-record TimedClient(Machine machine, Path directory, Duration timeout) {
+/**
+ * Runs job commands and keeps their records in {@code directory}. On every machine but the first,
+ * its methods do nothing.
+ */
+record TimedClient(Plan plan, Machine machine, PlanClock clock, Path directory) {
   /** The {@code status} is null if the command has failed or did not run on this machine. */
   record Outcome(double seconds, @Nullable JobStatus status) {
     static final Outcome NONE = new Outcome(0, null);
   }
 
+  /** Each command has its own output, because replacing one may need the lost machines. */
+  Path getOutput(String name) {
+    return machine.getOutputDirectory().resolve(name);
+  }
+
   /** Runs a job whose idempotency key and file names are {@code name}. */
-  Outcome runJob(String name, Build build, List<String> arguments)
+  Outcome runJob(String name, Build build, PlannedJob job, Path input, List<String> options)
       throws IOException, InterruptedException {
+    List<String> arguments =
+        new ArrayList<>(List.of(job.algorithm(), "--input=" + input, "--idempotency-key=" + name));
+    arguments.addAll(plan.listParameters(job));
+    arguments.addAll(options);
+    return runCommand(name, build, arguments);
+  }
+
+  /** Exports the result of a complete job to the output of {@code name}. */
+  void exportResult(String name, Build build, String jobId)
+      throws IOException, InterruptedException {
+    runCommand(name, build, List.of("job", "result", jobId));
+  }
+
+  private Outcome runCommand(String name, Build build, List<String> arguments)
+      throws IOException, InterruptedException {
+    Duration timeout = clock.limitTimeout(plan.jobTimeout);
+    if (!machine.runsClient() || !timeout.isPositive()) {
+      return Outcome.NONE;
+    }
     Path statusFile = directory.resolve(name + ".job.json");
     Path errorFile = directory.resolve(name + ".stderr");
     List<String> options =
-        List.of("--json", "--idempotency-key=" + name, "--cluster=" + machine.getCluster().path());
+        List.of(
+            "--json",
+            "--output-on-workers",
+            "--output=" + getOutput(name),
+            "--cluster=" + machine.getCluster().path());
     long startNanos = System.nanoTime();
     Process process =
         build
@@ -39,44 +72,85 @@ record TimedClient(Machine machine, Path directory, Duration timeout) {
     }
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     if (process.exitValue() == 0) {
-      System.out.printf("%s: %.2f s%n", name, seconds);
+      clock.logEvent("%s: %.2f s".formatted(name, seconds));
       return new Outcome(seconds, Json.parse(Files.readAllBytes(statusFile), JobStatus.class));
     }
     List<String> lines = Files.readAllLines(errorFile);
-    System.out.printf(
-        "%s: FAILED with exit code %d after %.2f s: %s%n",
-        name,
-        process.exitValue(),
-        seconds,
-        lines.subList(Math.max(0, lines.size() - 3), lines.size()));
-    try {
-      StaggerClient client = machine.createClient();
-      client.listJobs().stream()
-          .filter(job -> job.endTime() == null)
-          .forEach(job -> client.cancelJob(job.id()));
-    } catch (StaggerException e) {
-      System.out.println("Cannot cancel the job: " + e.getMessage());
-    }
+    clock.logEvent(
+        "%s: FAILED with exit code %d after %.2f s: %s"
+            .formatted(
+                name,
+                process.exitValue(),
+                seconds,
+                lines.subList(Math.max(0, lines.size() - 3), lines.size())));
+    visitJobs(
+        "cancel",
+        (client, job) -> {
+          if (job.endTime() == null) {
+            Files.writeString(statusFile, Json.formatIndented(job));
+            client.cancelJob(job.id());
+          }
+        });
     return new Outcome(seconds, null);
   }
 
-  /** Saves the trace of every job and its summary, and deletes the job to free its blocks. */
-  void archiveJobs() throws IOException {
+  /** Returns false if fewer than {@code workerCount} workers are up after {@code timeout}. */
+  boolean waitForWorkers(int workerCount, Duration timeout) {
+    try {
+      if (machine.runsClient()) {
+        machine.createClient().waitForWorkers(workerCount, timeout);
+      }
+      return true;
+    } catch (StaggerException e) {
+      clock.logEvent("Continuing, although " + e.getMessage());
+      return false;
+    }
+  }
+
+  void saveTraces() throws IOException {
+    visitJobs(
+        "save the traces of",
+        (client, job) -> {
+          byte[] trace = client.getTrace(job.id());
+          Path file = directory.resolve(job.idempotencyKey() + ".trace.json.gz");
+          try (var output = new GZIPOutputStream(Files.newOutputStream(file), 1 << 16)) {
+            output.write(trace);
+          }
+        });
+  }
+
+  /** Writes the summary of each saved trace that has none. */
+  void summarizeTraces() throws IOException {
+    try (DirectoryStream<Path> traces = Files.newDirectoryStream(directory, "*.trace.json.gz")) {
+      for (Path trace : traces) {
+        Path summary = Path.of(trace.toString().replaceFirst("json\\.gz$", "txt"));
+        if (!Files.exists(summary)) {
+          Files.writeString(summary, TraceSummary.readTrace(trace).formatText() + "\n");
+        }
+      }
+    }
+  }
+
+  /** Frees the blocks of all results. */
+  void deleteJobs() throws IOException {
+    visitJobs("delete", (client, job) -> client.deleteJob(job.id()));
+  }
+
+  private interface JobVisitor {
+    void visitJob(StaggerClient client, JobStatus job) throws IOException;
+  }
+
+  private void visitJobs(String action, JobVisitor visitor) throws IOException {
+    if (!machine.runsClient()) {
+      return;
+    }
     try {
       StaggerClient client = machine.createClient();
       for (JobStatus job : client.listJobs()) {
-        byte[] trace = client.getTrace(job.id());
-        Path traceFile = directory.resolve(job.idempotencyKey() + ".trace.json.gz");
-        try (var output = new GZIPOutputStream(Files.newOutputStream(traceFile))) {
-          output.write(trace);
-        }
-        Files.writeString(
-            directory.resolve(job.idempotencyKey() + ".trace.txt"),
-            TraceSummary.readTrace(traceFile).formatText() + "\n");
-        client.deleteJob(job.id());
+        visitor.visitJob(client, job);
       }
     } catch (StaggerException e) {
-      System.out.println("Cannot archive the jobs: " + e.getMessage());
+      clock.logEvent("Cannot %s the jobs: %s".formatted(action, e.getMessage()));
     }
   }
 }

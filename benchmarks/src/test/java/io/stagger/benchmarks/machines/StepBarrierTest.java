@@ -1,37 +1,55 @@
 package io.stagger.benchmarks.machines;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class StepBarrierTest {
+  private static final Duration INTERVAL = Duration.ofMillis(300);
+
   @Test
-  void gathersEachStepAndContinuesWithoutALostMachine() throws Exception {
+  void continuesWithoutClosedSilentStuckAndAbsentMachines() throws Exception {
     InetSocketAddress address;
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = (InetSocketAddress) socket.getLocalSocketAddress();
     }
-    try (var executor = Executors.newCachedThreadPool()) {
-      for (int index : new int[] {1, 2}) {
-        var _ =
+    List<String> healthy = List.of("first", "a", "b", "c", "d", "e");
+    List<String> hosts = new ArrayList<>(healthy);
+    hosts.addAll(List.of("closed", "silent", "stuck", "absent"));
+    try (var executor = Executors.newCachedThreadPool();
+        var server = new BarrierServer(address.getPort(), hosts, INTERVAL, new PlanClock(null));
+        var silent = new Socket(address.getAddress(), address.getPort());
+        var _ = new BarrierClient(address, "stuck", INTERVAL)) {
+      silent.getOutputStream().write("silent\n".getBytes(UTF_8));
+      new BarrierClient(address, "closed", INTERVAL).close();
+      List<Future<List<Object>>> views = new ArrayList<>();
+      for (String host : healthy.subList(1, healthy.size())) {
+        views.add(
             executor.submit(() -> {
-              try (var barrier = new StepBarrier(address, index, 3)) {
-                for (int step = 0; step < index; step++) {
-                  barrier.gatherValues(10 * step + index, Integer.class);
-                }
+              try (var barrier = new BarrierClient(address, host, INTERVAL)) {
+                barrier.gatherValues(host, String.class);
+                return List.of(barrier.broadcastDecision(false), barrier.getLiveHosts());
               }
-              return index;
-            });
+            }));
       }
-      try (var barrier = new StepBarrier(address, 0, 3)) {
-        assertThat(barrier.gatherValues(0, Integer.class)).containsExactlyInAnyOrder(0, 1, 2);
-        assertThat(barrier.gatherValues(10, Integer.class)).containsExactly(10, 12);
+      assertThat(server.gatherValues("first", String.class))
+          .containsExactlyInAnyOrderElementsOf(healthy);
+      server.broadcastDecision(true);
+      for (Future<List<Object>> view : views) {
+        assertThat(view.get()).containsExactly(true, Set.copyOf(healthy));
       }
     }
   }

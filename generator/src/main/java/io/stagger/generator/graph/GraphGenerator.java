@@ -47,8 +47,11 @@ public final class GraphGenerator {
   /** Writes the files of shard {@code shardIndex}: a contiguous range of the part files. */
   public void writeShard(Path directory, int partCount, int shardIndex, int shardCount)
       throws IOException {
-    new PartFiles("tsv", edgeCount, CHUNK_EDGE_COUNT, _ -> new byte[0], this::formatLines)
-        .writeShard(directory, partCount, shardIndex, shardCount);
+    createPartFiles().writeShard(directory, partCount, shardIndex, shardCount);
+  }
+
+  public PartFiles createPartFiles() {
+    return new PartFiles("tsv", edgeCount, CHUNK_EDGE_COUNT, _ -> new byte[0], this::formatLines);
   }
 
   /** Receives the ids of one edge. */

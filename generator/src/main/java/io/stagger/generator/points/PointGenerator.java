@@ -35,13 +35,16 @@ public final class PointGenerator {
   /** Writes the files of shard {@code shardIndex}: a contiguous range of the part files. */
   public void writeShard(Path directory, int partCount, int shardIndex, int shardCount)
       throws IOException {
-    new PartFiles(
-            "npy",
-            rowCount,
-            CHUNK_VALUE_COUNT / dimensionCount,
-            partRowCount -> NpyHeader.encode(ElementType.FLOAT32, partRowCount, dimensionCount),
-            this::encodeRows)
-        .writeShard(directory, partCount, shardIndex, shardCount);
+    createPartFiles().writeShard(directory, partCount, shardIndex, shardCount);
+  }
+
+  public PartFiles createPartFiles() {
+    return new PartFiles(
+        "npy",
+        rowCount,
+        CHUNK_VALUE_COUNT / dimensionCount,
+        partRowCount -> NpyHeader.encode(ElementType.FLOAT32, partRowCount, dimensionCount),
+        this::encodeRows);
   }
 
   private byte[] encodeRows(long firstRow, long endRow) {
