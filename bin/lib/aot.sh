@@ -13,9 +13,11 @@ is_aot_directory_current() {
 
 # Sets the JVM arguments that select the caches and give workers the Vector API.
 select_aot_options() {
+  client_aot_option=-Xshare:auto
   coordinator_aot_option=-Xshare:auto
   worker_aot_option=--add-modules=jdk.incubator.vector
   if is_aot_directory_current && [[ -f $aot_directory/worker.options ]]; then
+    client_aot_option=-XX:AOTCache=$aot_directory/client.aot
     coordinator_aot_option=-XX:AOTCache=$aot_directory/coordinator.aot
     worker_aot_option=@$aot_directory/worker.options
   fi
@@ -40,18 +42,21 @@ train_and_assemble() {
   mkdir "$work_directory" || return
   generate_input web graph --edges 6m &
   generate_input hashed graph --edges 1m --shape hashed &
+  generate_input small-graph graph --edges 1k &
   generate_input points points --points 60k &
   extract_vector_api >"$work_directory/worker.options" || return
   wait
   # Profiles would only make the client compile code that it hardly runs.
-  (worker_aot_option=@$work_directory/worker.options run_java -XX:AOTMode=record \
-    -XX:AOTConfiguration="$work_directory/coordinator.conf" "@$STAGGER_HOME/bin/lib/client.options" \
-    -XX:-AOTRecordTraining \
-    -cp "$cli_jar" io.stagger.cli.StartupTraining "$work_directory") || return
-  assemble_cache coordinator &
+  local recording=("@$STAGGER_HOME/bin/lib/client.options" -XX:AOTMode=record -XX:-AOTRecordTraining
+    -cp "$cli_jar")
+  (worker_aot_option=@$work_directory/worker.options run_java "${recording[@]}" \
+    -XX:AOTConfiguration="$work_directory/coordinator.conf" io.stagger.cli.StartupTraining \
+    "$work_directory" "$JAVA_HOME/bin/java" "@$STAGGER_HOME/bin/lib/jvm.options" "${recording[@]}" \
+    -XX:AOTConfiguration="$work_directory/client.conf") || return
+  { assemble_cache coordinator && assemble_cache client; } &
   assemble_cache worker "$worker_options" "@$work_directory/worker.options" && wait $! &&
     echo "\"-XX:AOTCache=$aot_directory/worker.aot\"" >>"$work_directory/worker.options" &&
-    mv -f "$work_directory"/{coordinator.aot,worker.aot,worker.options} "$aot_directory"
+    mv -f "$work_directory"/{client.aot,coordinator.aot,worker.aot,worker.options} "$aot_directory"
 }
 
 # generate_input NAME ARGUMENT...

@@ -6,6 +6,7 @@ import io.stagger.cli.launcher.TemporaryCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -16,7 +17,10 @@ import java.util.Map;
 final class StartupTraining {
   private StartupTraining() {}
 
-  /** Takes a directory that holds the inputs, and adds {@code worker.conf}. */
+  /**
+   * Takes a directory that holds the inputs, to which it adds {@code worker.conf}, and then the JVM
+   * command for {@link ClientTraining}.
+   */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     ClassPreloading.preloadClient(true);
     Path path = Path.of(arguments[0]);
@@ -45,6 +49,11 @@ final class StartupTraining {
           "--k=512",
           "--max-rounds=8",
           "--json");
+      List<String> clientCommand = new ArrayList<>(List.of(arguments).subList(1, arguments.length));
+      clientCommand.addAll(List.of(ClientTraining.class.getName(), path.toString(), clusterOption));
+      if (new ProcessBuilder(clientCommand).inheritIO().start().waitFor() != 0) {
+        throw new IllegalStateException("the command " + clientCommand + " has failed");
+      }
       // The first worker also runs the code of the root. It writes its recording on SIGTERM.
       ProcessHandle worker = cluster.getDirectory().listNodes().get(1).findProcess().orElseThrow();
       worker.destroy();
@@ -54,7 +63,7 @@ final class StartupTraining {
     System.exit(0);
   }
 
-  private static void runCommand(String... arguments) {
+  static void runCommand(String... arguments) {
     if (Main.runCommand(arguments) != ExitCodes.SUCCESS) {
       throw new IllegalStateException("the command " + List.of(arguments) + " has failed");
     }

@@ -2,7 +2,6 @@ package io.stagger.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.stagger.client.model.Json;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Arrays;
@@ -29,7 +28,7 @@ record ApiRequest(
   }
 
   ApiRequest withJson(Object document) {
-    return withBody(Json.format(document).getBytes(UTF_8));
+    return withBody(StartupJson.formatRequest(document));
   }
 
   ApiRequest withBody(byte[] content) {

@@ -48,7 +48,7 @@ public record ClientConfig(
   public static ClientConfig read(Path clusterDirectory) {
     Path file = clusterDirectory.resolve(FILE_NAME);
     try {
-      return Json.parseStrictly(Files.readAllBytes(file), ClientConfig.class);
+      return StartupJson.parseRecord(Files.readAllBytes(file), ClientConfig.class);
     } catch (NoSuchFileException e) {
       throw StaggerException.invalidInput(
           "%s is not a cluster directory: it has no %s".formatted(clusterDirectory, FILE_NAME));

@@ -8,29 +8,54 @@ import io.stagger.client.model.ErrorResponse;
 import io.stagger.client.model.Json;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
-import javax.net.ssl.HttpsURLConnection;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.io.Closer;
+import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests over TLS, so only a server with the cluster's certificate receives the token. It
- * uses {@link HttpURLConnection} because that starts much faster than {@code java.net.http}
- * (journal/http-stack.md).
+ * uses HttpCore because that starts faster than both of the JDK's clients
+ * (journal/client-start.md).
  */
 final class HttpTransport implements ApiTransport {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final int DEFAULT_PORT = 443;
+
+  /** Well below the time after which the server closes an idle connection. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+  private record IdleConnection(DefaultBHttpClientConnection connection, long sinceNanos) {}
+
+  private record Response(int status, byte[] body) {}
 
   private final ClientConfig config;
+  private final Map<URI, Deque<IdleConnection>> idleConnections = new ConcurrentHashMap<>();
   private @Nullable SSLSocketFactory socketFactory;
 
   HttpTransport(ClientConfig config) {
@@ -39,86 +64,117 @@ final class HttpTransport implements ApiTransport {
 
   @Override
   public byte[] sendRequest(URI coordinator, ApiRequest request) {
-    HttpURLConnection connection;
+    Deque<IdleConnection> pool =
+        idleConnections.computeIfAbsent(coordinator, _ -> new ConcurrentLinkedDeque<>());
+    DefaultBHttpClientConnection reused = takeConnection(pool);
+    DefaultBHttpClientConnection connection =
+        reused == null ? openConnection(coordinator, request.responseTimeout()) : reused;
+    Response response;
     try {
-      connection = openConnection(coordinator, request);
-    } catch (IOException e) {
-      throw new StaggerException(
-          ErrorCode.UNAVAILABLE,
-          "cannot connect to %s: %s".formatted(coordinator, e.getMessage()),
-          e);
-    }
-    try {
-      if (connection.getDoOutput()) {
-        try (OutputStream output = connection.getOutputStream()) {
-          output.write(request.body());
-        }
+      response = exchangeMessages(connection, coordinator, request);
+    } catch (IOException | HttpException e) {
+      connection.close(CloseMode.IMMEDIATE);
+      // The server may have restarted since the connection's last use.
+      if (reused != null
+          && request.method().equals("GET")
+          && !(e instanceof SocketTimeoutException)) {
+        return sendRequest(coordinator, request);
       }
-      return readResponse(coordinator, connection);
-    } catch (IOException e) {
-      connection.disconnect();
       throw new StaggerException(
           ErrorCode.OUTCOME_UNKNOWN,
           "lost contact with %s: %s".formatted(coordinator, e.getMessage()),
           e);
     }
+    if (response.status() == HttpStatus.SC_OK) {
+      pool.addFirst(new IdleConnection(connection, System.nanoTime()));
+      return response.body();
+    }
+    // The server closes a connection whose request body it has not read.
+    connection.close(CloseMode.IMMEDIATE);
+    throw response.status() == HttpStatus.SC_UNAUTHORIZED
+        ? new StaggerException(ErrorCode.UNAUTHENTICATED, coordinator + " rejects the API token")
+        : parseResponse(response.body(), ErrorResponse.class).error().toException();
   }
 
   static <T> T parseResponse(byte[] body, Class<T> type) {
     try {
       return Json.parse(body, type);
     } catch (IOException e) {
+      throw describeInvalidResponse(e);
+    }
+  }
+
+  static StaggerException describeInvalidResponse(IOException cause) {
+    return new StaggerException(
+        ErrorCode.OUTCOME_UNKNOWN, "invalid response: " + cause.getMessage(), cause);
+  }
+
+  /** Returns the connection that has answered last, unless it has been idle for too long. */
+  private static @Nullable DefaultBHttpClientConnection takeConnection(Deque<IdleConnection> pool) {
+    for (IdleConnection idle = pool.pollFirst(); idle != null; idle = pool.pollFirst()) {
+      if (System.nanoTime() - idle.sinceNanos() < IDLE_TIMEOUT.toNanos()) {
+        return idle.connection();
+      }
+      idle.connection().close(CloseMode.IMMEDIATE);
+    }
+    return null;
+  }
+
+  private DefaultBHttpClientConnection openConnection(URI coordinator, Duration handshakeTimeout) {
+    SSLSocketFactory factory = getSocketFactory();
+    var socket = new Socket(Proxy.NO_PROXY);
+    try {
+      int port = coordinator.getPort() < 0 ? DEFAULT_PORT : coordinator.getPort();
+      socket.setTcpNoDelay(true);
+      socket.setSoTimeout((int) handshakeTimeout.toMillis());
+      socket.connect(new InetSocketAddress(coordinator.getHost(), port), CONNECT_TIMEOUT_MILLIS);
+      // The cluster's own authority signs for its nodes alone, so the chain identifies the server,
+      // and the host name is not verified.
+      var tlsSocket = (SSLSocket) factory.createSocket(socket, coordinator.getHost(), port, true);
+      SSLParameters parameters = tlsSocket.getSSLParameters();
+      // Each further version, cipher or group would be initialized only to be offered.
+      parameters.setProtocols(new String[] {"TLSv1.3"});
+      parameters.setCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256"});
+      parameters.setNamedGroups(new String[] {"x25519"});
+      tlsSocket.setSSLParameters(parameters);
+      tlsSocket.startHandshake();
+      var connection = new DefaultBHttpClientConnection(null);
+      connection.bind(tlsSocket, socket);
+      return connection;
+    } catch (IOException e) {
+      Closer.closeQuietly(socket);
       throw new StaggerException(
-          ErrorCode.OUTCOME_UNKNOWN, "invalid response: " + e.getMessage(), e);
+          ErrorCode.UNAVAILABLE,
+          "cannot connect to %s: %s".formatted(coordinator, e.getMessage()),
+          e);
     }
   }
 
-  private HttpURLConnection openConnection(URI coordinator, ApiRequest request) throws IOException {
-    var connection =
-        (HttpsURLConnection)
-            URI.create(coordinator + request.path()).toURL().openConnection(Proxy.NO_PROXY);
-    connection.setSSLSocketFactory(getSocketFactory());
-    // The cluster's own authority signs for its nodes alone, so the chain identifies the server.
-    connection.setHostnameVerifier((_, _) -> true);
-    connection.setRequestMethod(request.method());
-    connection.setRequestProperty("Authorization", "Bearer " + config.token());
-    connection.setRequestProperty(CoordinatorPeers.NO_FORWARD_HEADER, "true");
-    connection.setInstanceFollowRedirects(false);
-    connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
-    connection.setReadTimeout((int) request.responseTimeout().toMillis());
-    if (request.method().equals("POST")) {
-      connection.setDoOutput(true);
-      // Streaming also stops the JDK from repeating the request on its own.
-      connection.setFixedLengthStreamingMode(request.body().length);
-    }
-    connection.connect();
-    return connection;
-  }
-
-  private static byte[] readResponse(URI coordinator, HttpURLConnection connection)
-      throws IOException {
-    int status = connection.getResponseCode();
-    if (status == HttpURLConnection.HTTP_UNAUTHORIZED) {
-      throw new StaggerException(ErrorCode.UNAUTHENTICATED, coordinator + " rejects the API token");
-    }
-    byte[] body;
-    try (InputStream input =
-        status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
-      body = input == null ? new byte[0] : input.readAllBytes();
-    }
-    if (body.length < connection.getContentLengthLong()) {
-      throw new IOException("the response ended after %d bytes".formatted(body.length));
-    }
-    if (status == HttpURLConnection.HTTP_OK) {
-      return body;
-    }
-    throw parseResponse(body, ErrorResponse.class).error().toException();
+  private Response exchangeMessages(
+      DefaultBHttpClientConnection connection, URI coordinator, ApiRequest request)
+      throws IOException, HttpException {
+    var message =
+        new BasicClassicHttpRequest(request.method(), coordinator.getRawPath() + request.path());
+    message.addHeader("Host", coordinator.getRawAuthority());
+    message.addHeader("Authorization", "Bearer " + config.token());
+    message.addHeader(CoordinatorPeers.NO_FORWARD_HEADER, "true");
+    message.addHeader("Content-Length", request.body().length);
+    message.setEntity(new ByteArrayEntity(request.body(), null));
+    connection.setSocketTimeout(Timeout.ofMilliseconds(request.responseTimeout().toMillis()));
+    connection.sendRequestHeader(message);
+    connection.sendRequestEntity(message);
+    connection.flush();
+    ClassicHttpResponse response = connection.receiveResponseHeader();
+    connection.receiveResponseEntity(response);
+    HttpEntity entity = response.getEntity();
+    return new Response(
+        response.getCode(), entity == null ? new byte[0] : entity.getContent().readAllBytes());
   }
 
   private synchronized SSLSocketFactory getSocketFactory() {
     if (socketFactory == null) {
       try {
-        KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
+        KeyStore anchors = KeyStore.getInstance("JKS");
         anchors.load(null, null);
         anchors.setCertificateEntry(
             "cluster",

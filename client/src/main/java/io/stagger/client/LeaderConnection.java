@@ -3,6 +3,7 @@ package io.stagger.client;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.client.model.CoordinatorStatus;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
@@ -24,6 +25,11 @@ final class LeaderConnection {
   private static final int STOPPED_CLUSTER_DIVISOR = 8;
 
   private record Probe(CoordinatorStatus status, @Nullable StaggerException failure) {
+    static Probe ofFailure(String id, URI url, StaggerException failure) {
+      return new Probe(
+          new CoordinatorStatus(id, url, CoordinatorStatus.State.DOWN, false, null), failure);
+    }
+
     String describeState() {
       return failure != null
           ? String.valueOf(failure.getMessage())
@@ -124,7 +130,7 @@ final class LeaderConnection {
         knownLeader = probe.status().url();
         return probe.status().url();
       }
-      pending.removeIf(future -> future.isDone() && future.join().equals(probe));
+      pending.removeIf(future -> future.isDone() && !future.join().status().leader());
     }
     throw describeMissingLeader(probes.stream().map(CompletableFuture::join).toList());
   }
@@ -156,20 +162,21 @@ final class LeaderConnection {
         .map(entry ->
             CompletableFuture.supplyAsync(
                 () -> probeCoordinator(entry.getKey(), entry.getValue()),
-                Thread::startVirtualThread))
+                Thread.ofPlatform().daemon().name("probe")::start))
         .toList();
   }
 
   private Probe probeCoordinator(String id, URI url) {
     try {
       CoordinatorStatus own =
-          HttpTransport.parseResponse(transport.sendRequest(url, PROBE), CoordinatorStatus.class);
+          StartupJson.parseRecord(transport.sendRequest(url, PROBE), CoordinatorStatus.class);
       // The configured URL may be a tunnel to the one that the coordinator reports.
       return new Probe(
           new CoordinatorStatus(id, url, own.state(), own.leader(), own.leaderUrl()), null);
     } catch (StaggerException e) {
-      return new Probe(
-          new CoordinatorStatus(id, url, CoordinatorStatus.State.DOWN, false, null), e);
+      return Probe.ofFailure(id, url, e);
+    } catch (IOException e) {
+      return Probe.ofFailure(id, url, HttpTransport.describeInvalidResponse(e));
     }
   }
 

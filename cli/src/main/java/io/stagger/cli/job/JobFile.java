@@ -39,7 +39,7 @@ public final class JobFile {
    * which was deleted or ran on another cluster.
    */
   static JobOutput allowRetry(JobOutput output, JobRequest request) {
-    return findJob(output.location()).filter(request::matchesJob).isPresent()
+    return !output.overwrite() && findJob(output.location()).filter(request::matchesJob).isPresent()
         ? output.asRetry()
         : output;
   }

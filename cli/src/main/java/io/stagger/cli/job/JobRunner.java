@@ -1,6 +1,7 @@
 package io.stagger.cli.job;
 
 import io.stagger.cli.console.ProgressBar;
+import io.stagger.cli.launcher.ClassPreloading;
 import io.stagger.cli.launcher.ShutdownHook;
 import io.stagger.client.JobOutput;
 import io.stagger.client.JobRequest;
@@ -77,8 +78,12 @@ public final class JobRunner {
         () -> {
           try (ProgressBar progress = new ProgressBar()) {
             return action.apply(job -> {
+              boolean isFirstStatus = lastStatus == null;
               lastStatus = job;
               progress.showJob(job);
+              if (isFirstStatus) {
+                ClassPreloading.preloadCommandEnd(job);
+              }
             });
           }
         },

@@ -3,9 +3,7 @@ package io.stagger.cli.launcher;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
-import io.stagger.client.ClientConfig;
 import io.stagger.client.model.ClusterStatus;
-import io.stagger.client.model.CoordinatorStatus;
 import io.stagger.client.model.ExportSubmission;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
@@ -19,7 +17,6 @@ import java.security.Signature;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
-import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
@@ -37,8 +34,6 @@ public final class ClassPreloading {
     startTask(
         Executors.callable(() ->
             Json.preloadCodecs(
-                ClientConfig.class,
-                CoordinatorStatus.class,
                 ClusterStatus.class,
                 JobSubmission.class,
                 ExportSubmission.class,
@@ -49,23 +44,27 @@ public final class ClassPreloading {
       startTask(() -> new JcaContentSignerBuilder("SHA256withECDSA"));
       preloadNode();
     } else {
-      preloadTls();
-      startTask(HttpsURLConnection::getDefaultSSLSocketFactory);
+      startTask(() -> SSLContext.getInstance("TLSv1.3"));
+      startTask(() -> KeyPairGenerator.getInstance("X25519").generateKeyPair());
     }
+  }
+
+  /** Initializes what a command needs after {@code job} has ended, while it waits for that. */
+  public static void preloadCommandEnd(JobStatus job) {
+    startThread(() -> {
+      Json.formatIndented(job);
+      return MethodHandles.lookup().ensureInitialized(SystemCalls.class);
+    });
   }
 
   static void preloadNode() {
     startTask(OpenSsl::isAvailable);
     startTask(Epoll::isAvailable);
-    preloadTls();
+    startTask(() -> SSLContext.getInstance("TLSv1.3"));
+    startTask(ClassPreloading::verifySignature);
     startTask(() -> ByteBufAllocator.DEFAULT.directBuffer().release());
     startTask(
         () -> JobSpec.parseFrom(JobSpec.newBuilder().putTuning("", "").build().toByteArray()));
-  }
-
-  private static void preloadTls() {
-    startTask(() -> SSLContext.getInstance("TLSv1.3"));
-    startTask(ClassPreloading::verifySignature);
   }
 
   private static boolean verifySignature() throws GeneralSecurityException {
@@ -79,10 +78,14 @@ public final class ClassPreloading {
     return signature.verify(signed);
   }
 
-  // A failure is not reported here, since the first real use of the library repeats it.
   private static void startTask(Callable<?> task) {
     if (Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT) {
-      Thread.ofPlatform().daemon().name("preload").start(new FutureTask<>(task));
+      startThread(task);
     }
+  }
+
+  // A failure is not reported here, because the first real use of the library repeats it.
+  private static void startThread(Callable<?> task) {
+    Thread.ofPlatform().daemon().name("preload").start(new FutureTask<>(task));
   }
 }
