@@ -1,5 +1,6 @@
 package io.stagger.algorithms.kmeans.kernel;
 
+import static io.stagger.algorithms.kmeans.kernel.ProductBuffer.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ADDRESS_MASK;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
@@ -29,63 +30,7 @@ final class VectorScores {
    */
   private static final float REFERENCE_MARGIN = 0x1p-35f;
 
-  private static final long ROW_BYTES = (long) WIDTH * Integer.BYTES;
-
   private VectorScores() {}
-
-  /**
-   * Sets {@link ScoreBatch#gapBits}, and returns a bit for each row with a negative gap. A minimum
-   * of bits is several times faster than one of floats.
-   */
-  static long computeGaps(ScoreBatch batch, Panel panel, int fromIndex, int rowCount) {
-    int[] gapBits = batch.gapBits;
-    float[] factors = batch.factors;
-    float[] bases = batch.bases;
-    for (int left = 0; left < WIDTH; left += 2 * LANES) {
-      int right = left + LANES;
-      FloatVector leftOffsets = FloatVector.fromArray(FLOATS, panel.offsets, left);
-      FloatVector rightOffsets = FloatVector.fromArray(FLOATS, panel.offsets, right);
-      FloatVector leftScales = FloatVector.fromArray(FLOATS, panel.scales, left);
-      FloatVector rightScales = FloatVector.fromArray(FLOATS, panel.scales, right);
-      FloatVector leftThresholds = FloatVector.fromArray(FLOATS, batch.thresholds, left);
-      FloatVector rightThresholds = FloatVector.fromArray(FLOATS, batch.thresholds, right);
-      long firstAddress =
-          (batch.buffer.productAddress + (long) left * Integer.BYTES) & ADDRESS_MASK;
-      for (int row = 0; row < rowCount; row++) {
-        long address = firstAddress + row * ROW_BYTES;
-        FloatVector factor = FloatVector.broadcast(FLOATS, factors[fromIndex + row]);
-        FloatVector base = FloatVector.broadcast(FLOATS, bases[fromIndex + row]);
-        FloatVector leftProducts =
-            (FloatVector)
-                IntVector.fromMemorySegment(INTS, MEMORY, address, ORDER)
-                    .convert(VectorOperators.I2F, 0);
-        FloatVector leftScores =
-            HAS_FMA
-                ? leftScales.fma(leftProducts, leftOffsets).fma(factor, base)
-                : leftScales.mul(leftProducts).add(leftOffsets).mul(factor).add(base);
-        FloatVector rightProducts =
-            (FloatVector)
-                IntVector.fromMemorySegment(INTS, MEMORY, address + VECTOR_BYTES, ORDER)
-                    .convert(VectorOperators.I2F, 0);
-        FloatVector rightScores =
-            HAS_FMA
-                ? rightScales.fma(rightProducts, rightOffsets).fma(factor, base)
-                : rightScales.mul(rightProducts).add(rightOffsets).mul(factor).add(base);
-        int bits =
-            leftScores
-                .sub(leftThresholds)
-                .reinterpretAsInts()
-                .min(rightScores.sub(rightThresholds).reinterpretAsInts())
-                .reduceLanes(VectorOperators.MIN);
-        gapBits[fromIndex + row] = left == 0 ? bits : Math.min(bits, gapBits[fromIndex + row]);
-      }
-    }
-    long negativeRows = 0;
-    for (int row = 0; row < rowCount; row += LANES) {
-      negativeRows |= IntVector.fromArray(INTS, gapBits, fromIndex + row).lt(0).toLong() << row;
-    }
-    return negativeRows & ((1L << rowCount) - 1);
-  }
 
   /**
    * Appends {@code count} of the multiplied {@code rows} to the candidates, and lowers the

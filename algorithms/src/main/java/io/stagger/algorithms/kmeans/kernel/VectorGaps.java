@@ -1,0 +1,114 @@
+package io.stagger.algorithms.kmeans.kernel;
+
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HAS_FMA;
+import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
+import static io.stagger.algorithms.kmeans.kernel.ProductBuffer.ROW_BYTES;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ADDRESS_MASK;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.INTS;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.MEMORY;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ORDER;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.VECTOR_BYTES;
+
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShuffle;
+
+/**
+ * Reduces each row of products to its gap: the least score less threshold over the panel.
+ *
+ * <p>Minima are taken of the bits, which is several times faster than for floats. That is exact for
+ * positive gaps, and keeps the sign of the others. Rows are reduced together, in a binary tree
+ * whose every node halves the lanes of twice as many rows.
+ */
+final class VectorGaps {
+  private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
+
+  private VectorGaps() {}
+
+  /** Sets {@link ScoreBatch#gapBits}, and returns a bit for each row with a negative gap. */
+  static long computeGaps(ScoreBatch batch, Panel panel, int fromIndex, int rowCount) {
+    computeLaneMinima(batch, panel, fromIndex, rowCount);
+    return reduceRows(batch.rowAddress, rowCount, batch.gapBits, fromIndex);
+  }
+
+  /** Overwrites the gathered rows with one vector for each row of products. */
+  private static void computeLaneMinima(ScoreBatch batch, Panel panel, int fromIndex, int rowCount) {
+    float[] factors = batch.factors;
+    float[] bases = batch.bases;
+    long minimaAddress = batch.rowAddress & ADDRESS_MASK;
+    for (int left = 0; left < WIDTH; left += 2 * LANES) {
+      int right = left + LANES;
+      FloatVector leftOffsets = FloatVector.fromArray(FLOATS, panel.offsets, left);
+      FloatVector rightOffsets = FloatVector.fromArray(FLOATS, panel.offsets, right);
+      FloatVector leftScales = FloatVector.fromArray(FLOATS, panel.scales, left);
+      FloatVector rightScales = FloatVector.fromArray(FLOATS, panel.scales, right);
+      FloatVector leftThresholds = FloatVector.fromArray(FLOATS, batch.thresholds, left);
+      FloatVector rightThresholds = FloatVector.fromArray(FLOATS, batch.thresholds, right);
+      long firstAddress =
+          (batch.buffer.productAddress + (long) left * Integer.BYTES) & ADDRESS_MASK;
+      for (int row = 0; row < rowCount; row++) {
+        long address = firstAddress + row * ROW_BYTES;
+        FloatVector factor = FloatVector.broadcast(FLOATS, factors[fromIndex + row]);
+        FloatVector base = FloatVector.broadcast(FLOATS, bases[fromIndex + row]);
+        FloatVector leftProducts =
+            (FloatVector)
+                IntVector.fromMemorySegment(INTS, MEMORY, address, ORDER)
+                    .convert(VectorOperators.I2F, 0);
+        FloatVector leftScores =
+            HAS_FMA
+                ? leftScales.fma(leftProducts, leftOffsets).fma(factor, base)
+                : leftScales.mul(leftProducts).add(leftOffsets).mul(factor).add(base);
+        FloatVector rightProducts =
+            (FloatVector)
+                IntVector.fromMemorySegment(INTS, MEMORY, address + VECTOR_BYTES, ORDER)
+                    .convert(VectorOperators.I2F, 0);
+        FloatVector rightScores =
+            HAS_FMA
+                ? rightScales.fma(rightProducts, rightOffsets).fma(factor, base)
+                : rightScales.mul(rightProducts).add(rightOffsets).mul(factor).add(base);
+        IntVector minima =
+            leftScores
+                .sub(leftThresholds)
+                .reinterpretAsInts()
+                .min(rightScores.sub(rightThresholds).reinterpretAsInts());
+        long target = minimaAddress + row * (long) VECTOR_BYTES;
+        if (WIDTH > 2 * LANES && left > 0) {
+          minima
+              .min(IntVector.fromMemorySegment(INTS, MEMORY, target, ORDER))
+              .intoMemorySegment(MEMORY, target, ORDER);
+        } else {
+          minima.intoMemorySegment(MEMORY, target, ORDER);
+        }
+      }
+    }
+  }
+
+  private static long reduceRows(long rowAddress, int rowCount, int[] gapBits, int fromIndex) {
+    long address = rowAddress & ADDRESS_MASK;
+    int nodeCount = rowCount;
+    for (int distance = 1; distance < LANES; distance *= 2) {
+      VectorMask<Integer> highLanes = LANE_INDEXES.and(distance).compare(VectorOperators.NE, 0);
+      VectorShuffle<Integer> swap = LANE_INDEXES.lanewise(VectorOperators.XOR, distance).toShuffle();
+      nodeCount = (nodeCount + 1) >> 1;
+      for (int node = 0; node < nodeCount; node++) {
+        long source = address + node * (2L * VECTOR_BYTES);
+        IntVector low = IntVector.fromMemorySegment(INTS, MEMORY, source, ORDER);
+        IntVector high = IntVector.fromMemorySegment(INTS, MEMORY, source + VECTOR_BYTES, ORDER);
+        low.blend(high, highLanes)
+            .min(high.blend(low, highLanes).rearrange(swap))
+            .intoMemorySegment(MEMORY, address + node * (long) VECTOR_BYTES, ORDER);
+      }
+    }
+    long negativeRows = 0;
+    for (int node = 0; node < nodeCount; node++) {
+      IntVector bits = IntVector.fromMemorySegment(INTS, MEMORY, address + node * (long) VECTOR_BYTES, ORDER);
+      bits.intoArray(gapBits, fromIndex + node * LANES);
+      negativeRows |= bits.lt(0).toLong() << (node * LANES);
+    }
+    return negativeRows & ((1L << rowCount) - 1);
+  }
+}
