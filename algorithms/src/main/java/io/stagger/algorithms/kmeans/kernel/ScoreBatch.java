@@ -30,8 +30,6 @@ public final class ScoreBatch {
    */
   public final int[] labels = new int[WIDTH];
 
-  public final PanelPrefetcher prefetcher = new PanelPrefetcher();
-
   public int candidateCount;
 
   /** The centroids to multiply. */
@@ -99,13 +97,13 @@ public final class ScoreBatch {
     int labelCount = selectLabels(canonical, bounds);
     Arrays.fill(thresholds, Float.POSITIVE_INFINITY);
     candidateCount = 0;
-    multiplyRows(centroids, buffer, 0, labelCount);
+    centroids.multiplier.multiplyRows(centroids, this, buffer, 0, labelCount);
     VectorScores.addCandidates(this, panel, centroids, 0, candidateRows, labelCount);
     bounds.moveThresholds(thresholds);
     int count = VectorBounds.selectCentroids(this, panel, centroids, bounds, drifts);
     for (int fromIndex = 0; fromIndex < count; fromIndex += MAX_ROW_COUNT) {
       int rowCount = Math.min(MAX_ROW_COUNT, count - fromIndex);
-      multiplyRows(centroids, buffer, fromIndex, rowCount);
+      centroids.multiplier.multiplyRows(centroids, this, buffer, fromIndex, rowCount);
       long negativeRows = VectorGaps.computeGaps(this, panel, fromIndex, rowCount);
       if (negativeRows != 0) {
         int newCount = listCandidateRows(negativeRows, fromIndex, canonical);
@@ -147,21 +145,16 @@ public final class ScoreBatch {
         rowCount += Math.min(1, Integer.bitCount(candidateMasks[index] & columns));
       }
       if (rowCount > 0) {
-        multiplyRows(centroids, remainderBuffer, 0, rowCount);
+        centroids.multiplier.multiplyRows(centroids, this, remainderBuffer, 0, rowCount);
         for (int row = 0; row < rowCount; row++) {
           candidates[candidateCount + row] = selected[row];
           selected[row] += centroids.count;
         }
-        multiplyRows(centroids, buffer, 0, rowCount);
+        centroids.multiplier.multiplyRows(centroids, this, buffer, 0, rowCount);
         VectorScores.refineScores(this, panel, remainder, centroids, candidateRows, rowCount);
         candidateCount += rowCount;
       }
     }
-  }
-
-  private void multiplyRows(EncodedCentroids centroids, ProductBuffer target, int fromIndex, int rowCount) {
-    prefetcher.readNextLines();
-    centroids.multiplier.multiplyRows(centroids, this, target, fromIndex, rowCount);
   }
 
   /** Selects each distinct label. Their scores give the first thresholds. */

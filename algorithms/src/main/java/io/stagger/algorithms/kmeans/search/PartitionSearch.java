@@ -213,8 +213,6 @@ public final class PartitionSearch {
       for (int column = 0; column < WIDTH; column++) {
         batch.labels[column] = labels[order[firstIndex + column]];
       }
-      int next = panelIndex + 1;
-      batch.prefetcher.setTarget(panels[next % panels.length], bounds[next % bounds.length]);
       int count =
           batch.screenPanel(
               panel, encoding, index.canonical, loadBounds(panelIndex, panel), drifts);
