@@ -137,7 +137,10 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
     }
     double inertia = getInertia(total);
     if (inertia > 0) {
-      return new Seeding(model.centroids(), inertia);
+      Seeding measured = new Seeding(seeds, inertia);
+      return SeedSelector.hasAllCandidates(total, inertia)
+          ? reduceSeeding(measured, total)
+          : measured;
     }
     // The input has fewer than k distinct points. The extra clusters stay empty.
     float[] values = new float[clusterCount * dimensionCount];

@@ -5,8 +5,8 @@ import io.stagger.algorithms.kmeans.centroids.Centroids;
 /** The state of a job between two rounds. */
 sealed interface KMeansModel {
   /**
-   * Fewer than k centroids are chosen. With none, the round fetches the first. Then rounds
-   * alternate: one sums the squared distances, and the next samples candidates by that sum.
+   * Fewer than k centroids are chosen. With none, the round fetches the first. Each later round
+   * sums the squared distances and samples candidates; see {@link SeedSelector}.
    *
    * @param inertia the sum of the squared distances to the chosen centroids, or 0 if unknown
    */

@@ -45,11 +45,8 @@ final class SeedSampler {
       weights = seeds.computeSquaredDistances(points, search.getLabels());
       seedCount = seeds.getCount();
     }
-    if (model.inertia() == 0) {
-      sums.putRow(KMeansMapper.INERTIA_KEY, context.sumDistances(weights));
-      return;
-    }
-    double horizon = SeedSelector.computeHorizon(model, context);
+    double inertia = model.inertia() == 0 ? addInertia() : model.inertia();
+    double horizon = SeedSelector.computeHorizon(seedCount, inertia, context);
     long roundSeed = SeedSelector.computeRoundSeed(context, seedCount);
     for (int row = 0; row < weights.length; row++) {
       long rowIndex = firstRow + row;
@@ -58,6 +55,16 @@ final class SeedSampler {
         addCandidate(row, weights[row]);
       }
     }
+  }
+
+  /** Adds this partition's inertia to the sums. Returns the total inertia that it assumes. */
+  private double addInertia() {
+    long[] sum = context.sumDistances(weights);
+    sums.putRow(KMeansMapper.INERTIA_KEY, sum);
+    double meanWeight = context.inertiaFormat.getSum(sum, 0) / Math.max(1, weights.length);
+    long key = SeedSelector.encodeAssumedInertia(meanWeight * context.dataset.pointCount());
+    sums.putRow(key, new long[] {1});
+    return SeedSelector.decodeAssumedInertia(key);
   }
 
   private void addCandidate(int row, double weight) {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
+import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.exact.SequentialRunner;
 import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
@@ -127,6 +128,18 @@ class KMeansTest {
   }
 
   @Test
+  void seedingRepeatsItsSamplingRoundOnlyIfPartitionsDiffer() {
+    KMeansFixture fixture = KMeansFixture.generate(PointShape.UNSTRUCTURED, 3000, 64);
+    assertThat(countSeedingRounds(fixture, 500)).isEqualTo(2);
+
+    Arrays.stream(fixture.points(), 0, 500).forEach(point -> point[0] += 1.2f);
+
+    assertThat(countSeedingRounds(fixture, 3000)).isEqualTo(2);
+    assertThat(countSeedingRounds(fixture, 500)).isEqualTo(3);
+    assertThat(drawSeeds(fixture, 50, 1, 500)).isEqualTo(drawSeeds(fixture, 50, 1, 3000));
+  }
+
+  @Test
   void seedsFollowKMeansPlusPlusDistribution() {
     int trialCount = 6000;
     Map<List<Float>, Integer> counts = new HashMap<>();
@@ -148,6 +161,15 @@ class KMeansTest {
     KMeansFixture fixture = KMeansFixture.generate(PointShape.TOPICS, 5000, 8);
     Arrays.fill(fixture.points()[1234], 1e4f);
     assertThat(Arrays.asList(drawSeeds(fixture, 3, 1, 1000))).contains(fixture.points()[1234]);
+  }
+
+  private static int countSeedingRounds(KMeansFixture fixture, int rowsPerPartition) {
+    var runner = fixture.createRunner(createSeededParameters(50, 0, 1), rowsPerPartition);
+    int roundCount = 0;
+    for (; runner.getStatus().phase() == Phase.INITIALIZATION; roundCount++) {
+      runner.runRound();
+    }
+    return roundCount;
   }
 
   private static double computeProbability(List<Float> seeds, int index) {

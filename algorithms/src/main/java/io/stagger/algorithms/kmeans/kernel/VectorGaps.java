@@ -1,10 +1,10 @@
 package io.stagger.algorithms.kmeans.kernel;
 
-import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
-import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HAS_FMA;
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 import static io.stagger.algorithms.kmeans.kernel.ProductBuffer.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ADDRESS_MASK;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HAS_FMA;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.INTS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.MEMORY;
@@ -36,7 +36,8 @@ final class VectorGaps {
   }
 
   /** Overwrites the gathered rows with one vector for each row of products. */
-  private static void computeLaneMinima(ScoreBatch batch, Panel panel, int fromIndex, int rowCount) {
+  private static void computeLaneMinima(
+      ScoreBatch batch, Panel panel, int fromIndex, int rowCount) {
     float[] factors = batch.factors;
     float[] bases = batch.bases;
     long minimaAddress = batch.rowAddress & ADDRESS_MASK;
@@ -92,7 +93,8 @@ final class VectorGaps {
     int nodeCount = rowCount;
     for (int distance = 1; distance < LANES; distance *= 2) {
       VectorMask<Integer> highLanes = LANE_INDEXES.and(distance).compare(VectorOperators.NE, 0);
-      VectorShuffle<Integer> swap = LANE_INDEXES.lanewise(VectorOperators.XOR, distance).toShuffle();
+      VectorShuffle<Integer> swap =
+          LANE_INDEXES.lanewise(VectorOperators.XOR, distance).toShuffle();
       nodeCount = (nodeCount + 1) >> 1;
       for (int node = 0; node < nodeCount; node++) {
         long source = address + node * (2L * VECTOR_BYTES);
@@ -105,7 +107,8 @@ final class VectorGaps {
     }
     long negativeRows = 0;
     for (int node = 0; node < nodeCount; node++) {
-      IntVector bits = IntVector.fromMemorySegment(INTS, MEMORY, address + node * (long) VECTOR_BYTES, ORDER);
+      IntVector bits =
+          IntVector.fromMemorySegment(INTS, MEMORY, address + node * (long) VECTOR_BYTES, ORDER);
       bits.intoArray(gapBits, fromIndex + node * LANES);
       negativeRows |= bits.lt(0).toLong() << (node * LANES);
     }

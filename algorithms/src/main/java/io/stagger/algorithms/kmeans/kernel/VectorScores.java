@@ -1,15 +1,13 @@
 package io.stagger.algorithms.kmeans.kernel;
 
-import static io.stagger.algorithms.kmeans.kernel.ProductBuffer.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
+import static io.stagger.algorithms.kmeans.kernel.ProductBuffer.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ADDRESS_MASK;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
-import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HAS_FMA;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.INTS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.MEMORY;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ORDER;
-import static io.stagger.algorithms.kmeans.kernel.VectorShapes.VECTOR_BYTES;
 
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
