@@ -17,6 +17,9 @@ public final class ResidentMemory {
   /** Below the size from which malloc maps each allocation apart. */
   private static final int CHUNK_BYTES = 64 << 10;
 
+  /** A collection pauses the worker while it touches the pages to which it promotes live chunks. */
+  private static final int ALLOCATIONS_PER_LIVE_CHUNK = 8;
+
   private static final Duration TRIM_INTERVAL = Duration.ofMillis(500);
   private static final long MAX_POOL_BYTES_PER_THREAD = 512 << 20;
 
@@ -72,8 +75,10 @@ public final class ResidentMemory {
   /** Fills most of the committed heap, but not so much that it grows. */
   static void touchHeap(BooleanSupplier isCancelled) {
     byte[][] chunks = new byte[(int) (Runtime.getRuntime().freeMemory() / 8 * 7 / CHUNK_BYTES)][];
-    for (int index = 0; index < chunks.length && !isCancelled.getAsBoolean(); index++) {
-      chunks[index] = new byte[CHUNK_BYTES];
+    for (int index = 0;
+        index < chunks.length * ALLOCATIONS_PER_LIVE_CHUNK && !isCancelled.getAsBoolean();
+        index++) {
+      chunks[index / ALLOCATIONS_PER_LIVE_CHUNK] = new byte[CHUNK_BYTES];
     }
   }
 }

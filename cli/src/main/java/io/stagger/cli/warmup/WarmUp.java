@@ -7,6 +7,7 @@ import io.stagger.client.StaggerClient;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.JobStatus;
 import io.stagger.files.FileOperations;
+import io.stagger.formats.output.ExportOptions;
 import io.stagger.generator.graph.GraphShape;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
@@ -125,8 +127,9 @@ public final class WarmUp {
 
   private void cancelOnRealJob(Supplier<StaggerClient> clients) {
     try {
-      StaggerClient client = clients.get();
-      while (!cancelled && client.listJobs().stream().allMatch(job -> job.state().hasEnded())) {
+      // Each client makes new TLS handshakes, as a command does.
+      while (!cancelled
+          && clients.get().listJobs().stream().allMatch(job -> job.state().hasEnded())) {
         Thread.sleep(POLL_INTERVAL);
       }
     } catch (StaggerException | InterruptedException e) {
@@ -138,8 +141,8 @@ public final class WarmUp {
   private void runOnPrivateCluster(List<SyntheticJob> jobs, int nightCount)
       throws IOException, InterruptedException {
     FileOperations.createPrivateDirectories(directory);
-    try (var cluster = new PrivateCluster()) {
-      StaggerClient client = cluster.startNodes(directory, this::reportFailure);
+    try (var cluster = new PrivateCluster(() -> cancelled, this::reportFailure)) {
+      StaggerClient client = cluster.startNodes(directory);
       Instant endTime = Instant.now().plus(TIME_LIMIT);
       for (int index = 0;
           index < nightCount * jobs.size() && Instant.now().isBefore(endTime);
@@ -179,7 +182,10 @@ public final class WarmUp {
     if (error != null) {
       throw error.toException();
     }
-    client.exportResult(status.id(), JobOutput.of(directory.resolve(status.id()).toString()));
+    Map<String, String> options =
+        Map.of(ExportOptions.ON_WORKERS, Boolean.toString(completedJobCount % 2 == 0));
+    client.exportResult(
+        status.id(), new JobOutput(directory.resolve(status.id()).toString(), options, false));
     client.deleteJob(status.id());
     collectGarbage();
     completedJobCount++;

@@ -6,7 +6,7 @@ import io.stagger.storage.replication.ReplicatedBlockStore;
 import io.stagger.transport.Peer;
 import io.stagger.transport.netty.NettyEventLoop;
 import io.stagger.transport.netty.NettyNetwork;
-import io.stagger.transport.runtime.ThreadTaskPool;
+import io.stagger.transport.runtime.TaskPool;
 import io.stagger.transport.security.ClusterCredentials;
 import io.stagger.worker.StageFactory;
 import io.stagger.worker.node.WorkerEnvironment;
@@ -16,41 +16,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** A running worker. Its threads are daemons. */
 public final class WorkerServer implements AutoCloseable {
-  /** Enough that a small block finds a thread while large ones wait for fsync. */
-  private static final int DISK_THREAD_COUNT = 12;
-
-  private static final int MIN_BLOCKING_THREAD_COUNT = 4;
-
-  /** Small workers get fewer threads: 1,000 must fit in Linux's default 32,768 process ids. */
-  private static final long MEMORY_BYTES_PER_IO_THREAD = 20 << 20;
-
   private record ProcessHooks(Runnable onAssignment, Runnable collectGarbage) {}
 
   private final FileDisk disk;
-  private final NettyEventLoop eventLoop;
-  private final ThreadTaskPool computePool;
-  private final ThreadTaskPool blockingPool;
-  private final ThreadTaskPool diskPool;
+  private final WorkerThreads threads;
 
-  private WorkerServer(
-      WorkerConfig config, String threadPrefix, Function<String, NettyEventLoop> loopFactory)
-      throws IOException {
-    disk = FileDisk.open(config.dataDirectory());
-    eventLoop = loopFactory.apply(threadPrefix + "event-loop");
-    computePool = new ThreadTaskPool(threadPrefix + "compute", config.threadCount(), eventLoop);
-    int ioThreadLimit =
-        Math.clamp(config.memoryBytes() / MEMORY_BYTES_PER_IO_THREAD, 2, Integer.MAX_VALUE);
-    int blockingThreadCount =
-        Math.max(Math.min(MIN_BLOCKING_THREAD_COUNT, ioThreadLimit), config.threadCount());
-    blockingPool = new ThreadTaskPool(threadPrefix + "blocking", blockingThreadCount, eventLoop);
-    diskPool =
-        new ThreadTaskPool(
-            threadPrefix + "disk", Math.min(DISK_THREAD_COUNT, ioThreadLimit), eventLoop);
+  private WorkerServer(FileDisk disk, WorkerThreads threads) {
+    this.disk = disk;
+    this.threads = threads;
   }
 
   /**
@@ -60,20 +36,22 @@ public final class WorkerServer implements AutoCloseable {
    * @param onAssignment runs on the event loop before each stage
    */
   public static WorkerServer start(WorkerConfig config, Runnable onAssignment) throws IOException {
-    var server = new WorkerServer(config, "", NettyEventLoop::new);
-    server.eventLoop.execute(new MemoryGuard(server.eventLoop)::scheduleCheck);
+    var server =
+        new WorkerServer(
+            FileDisk.open(config.dataDirectory()), WorkerThreads.createDedicated(config));
+    server.threads.eventLoop().execute(new MemoryGuard(server.threads.eventLoop())::scheduleCheck);
     return bindAndStart(server, config, new ProcessHooks(onAssignment, System::gc));
   }
 
   /**
-   * Starts a worker that shares its process, and so leaves fatal errors and garbage collection to
-   * the caller.
+   * Starts a worker that shares its process, and so leaves its threads, fatal errors and garbage
+   * collection to the caller.
    */
-  public static WorkerServer startEmbedded(
-      WorkerConfig config, String threadPrefix, Consumer<Throwable> onFatalError)
+  public static WorkerServer startEmbedded(WorkerConfig config, NettyEventLoop loop, TaskPool pool)
       throws IOException {
     var server =
-        new WorkerServer(config, threadPrefix, name -> new NettyEventLoop(name, onFatalError));
+        new WorkerServer(
+            FileDisk.open(config.dataDirectory()), WorkerThreads.createShared(loop, pool));
     return bindAndStart(server, config, new ProcessHooks(() -> {}, () -> {}));
   }
 
@@ -83,12 +61,12 @@ public final class WorkerServer implements AutoCloseable {
       ClusterCredentials credentials = ClusterCredentials.load(config.credentialsDirectory());
       NettyNetwork network =
           NettyNetwork.bind(
-              server.eventLoop,
+              server.threads.eventLoop(),
               credentials,
               config.bindAddress(),
               config.advertisedHost(),
               config.advertisedPort());
-      server.eventLoop.execute(() -> server.startNode(config, network, hooks));
+      server.threads.eventLoop().execute(() -> server.startNode(config, network, hooks));
       return server;
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -98,10 +76,7 @@ public final class WorkerServer implements AutoCloseable {
 
   @Override
   public void close() {
-    eventLoop.close();
-    computePool.close();
-    blockingPool.close();
-    diskPool.close();
+    threads.onClose().run();
     try {
       disk.close();
     } catch (IOException e) {
@@ -110,14 +85,16 @@ public final class WorkerServer implements AutoCloseable {
   }
 
   private void startNode(WorkerConfig config, NettyNetwork network, ProcessHooks hooks) {
+    NettyEventLoop eventLoop = threads.eventLoop();
     var random = new SplittableRandom(network.getLocalPeer().incarnation());
-    var store = new ReplicatedBlockStore(eventLoop, diskPool, network, disk, random.split());
+    var store =
+        new ReplicatedBlockStore(eventLoop, threads.diskPool(), network, disk, random.split());
     var environment =
         new WorkerEnvironment(
             eventLoop,
             new SystemCpuClock(),
-            computePool,
-            blockingPool,
+            threads.computePool(),
+            threads.blockingPool(),
             network,
             store,
             new FileAccess(
