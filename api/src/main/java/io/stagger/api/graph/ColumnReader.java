@@ -9,14 +9,10 @@ public final class ColumnReader {
   private static final int[] MASKS_BY_EXTRA_BYTES = {0xFF, 0xFFFF, 0xFF_FFFF, 0xFFFF_FFFF};
 
   private final ByteBuffer buffer;
-  private final byte[] frame;
 
   /** Reads the remaining bytes of {@code content} without changing its position. */
   public ColumnReader(ByteBuffer content) {
     buffer = content.slice().order(ByteOrder.LITTLE_ENDIAN);
-    // Decoding reads up to three values past the last one, and four bytes for each value.
-    frame =
-        new byte[Math.min(buffer.remaining(), ColumnWriter.MAX_FRAME_BYTES) + 3 + Integer.BYTES];
   }
 
   /** Reads an int and throws unless it equals {@code expectedVersion}. */
@@ -49,6 +45,9 @@ public final class ColumnReader {
 
   /** Reads an int array into {@code values}, starting at index {@code from}. */
   public void readInts(int[] values, int from) {
+    // Decoding reads up to three values past the last one, and four bytes for each value.
+    byte[] frame =
+        new byte[Math.min(buffer.remaining(), ColumnWriter.MAX_FRAME_BYTES) + 3 + Integer.BYTES];
     int to = from + readInt();
     for (int start = from; start < to; start += ColumnWriter.FRAME_VALUE_COUNT) {
       buffer.get(frame, 0, buffer.getShort());
@@ -121,8 +120,7 @@ public final class ColumnReader {
     BitPacker packer = new BitPacker();
     for (int start = 0; start < values.length; start += BitPacker.FRAME_VALUE_COUNT) {
       int count = Math.min(BitPacker.FRAME_VALUE_COUNT, values.length - start);
-      packer.unpackFrame(buffer, count);
-      System.arraycopy(packer.frame, 0, values, start, count);
+      packer.unpackLongs(buffer, values, start, count);
     }
     return values;
   }

@@ -23,6 +23,7 @@ public final class ColumnWriter {
   private static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
 
   private final FrameEncoder encoder = new FrameEncoder();
+  private final BitPacker packer = new BitPacker();
   private ByteBuffer buffer;
 
   public ColumnWriter() {
@@ -101,7 +102,7 @@ public final class ColumnWriter {
       origin = Math.min(origin, values[i]);
     }
     writeInt(to - from).writeInt(origin);
-    BitPacker packer = new BitPacker();
+    packer.startColumn();
     for (int start = from; start < to; start += BitPacker.FRAME_VALUE_COUNT) {
       int count = Math.min(BitPacker.FRAME_VALUE_COUNT, to - start);
       packer.packInts(values, start, count, origin, reserveBytes(BitPacker.MAX_FRAME_BYTES));
@@ -112,11 +113,10 @@ public final class ColumnWriter {
   /** Like {@link #writePackedInts}. */
   public ColumnWriter writePackedLongs(long[] values, int from, int to) {
     writeInt(to - from);
-    BitPacker packer = new BitPacker();
+    packer.startColumn();
     for (int start = from; start < to; start += BitPacker.FRAME_VALUE_COUNT) {
       int count = Math.min(BitPacker.FRAME_VALUE_COUNT, to - start);
-      System.arraycopy(values, start, packer.frame, 0, count);
-      packer.packFrame(count, reserveBytes(BitPacker.MAX_FRAME_BYTES));
+      packer.packLongs(values, start, count, reserveBytes(BitPacker.MAX_FRAME_BYTES));
     }
     return this;
   }

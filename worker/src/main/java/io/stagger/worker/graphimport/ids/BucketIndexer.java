@@ -2,17 +2,20 @@ package io.stagger.worker.graphimport.ids;
 
 import io.stagger.api.graph.VertexIds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
- * Indexes sparse ids. It scatters them into buckets by their high bits, so that the hash table and
- * the sort of each bucket stay in the CPU cache, and gathers the indexes in the same order.
+ * Indexes sparse ids. It scatters them into buckets by their high bits, so that the sort of each
+ * bucket stays in the CPU cache.
  */
 final class BucketIndexer implements Indexer {
   private static final int MAX_BUCKET_COUNT = 1024;
   private static final int MIN_BUCKET_SIZE = 4096;
+
+  /** A larger bucket exceeds the CPU cache, unless its repeated ids are removed first. */
+  private static final int MAX_SORTED_BUCKET_SIZE = 1 << 14;
 
   private final List<List<IdColumn>> columnsByPart;
   private final long minId;
@@ -29,7 +32,8 @@ final class BucketIndexer implements Indexer {
     this.columnsByPart = columnsByPart;
     this.minId = minId;
     int maxBucketCount = Math.clamp(idCount / MIN_BUCKET_SIZE, 1, MAX_BUCKET_COUNT);
-    shift = BucketTable.computeShift(minId, maxId, maxBucketCount);
+    long bucketWidth = Long.divideUnsigned(maxId - minId, maxBucketCount);
+    shift = Math.min(Long.SIZE - 1, Long.SIZE - Long.numberOfLeadingZeros(bucketWidth));
     bucketCount = getBucket(maxId) + 1;
     bucketStartsByPart = new int[columnsByPart.size()][bucketCount + 1];
     entriesByPart = new long[columnsByPart.size()][];
@@ -67,9 +71,14 @@ final class BucketIndexer implements Indexer {
 
   private long[] indexBucket(int bucket, BucketTable table, int firstIndex) {
     table.clear();
+    long size = 0;
+    for (int[] starts : bucketStartsByPart) {
+      size += starts[bucket + 1] - starts[bucket];
+    }
     for (int part = 0; part < entriesByPart.length; part++) {
       int[] starts = bucketStartsByPart[part];
-      table.addEntries(entriesByPart[part], starts[bucket], starts[bucket + 1]);
+      table.addEntries(
+          entriesByPart[part], starts[bucket], starts[bucket + 1], size > MAX_SORTED_BUCKET_SIZE);
     }
     long[] ids = table.sortIds(firstIndex);
     for (int part = 0; part < entriesByPart.length; part++) {
@@ -81,17 +90,18 @@ final class BucketIndexer implements Indexer {
 
   @Override
   public void storeIndexes(int part, int[] segmentStarts) {
-    int[] segmentStartsByBucket = new int[bucketCount];
-    for (int segment = 0; segment < entriesByPart.length; segment++) {
-      Arrays.fill(
-          segmentStartsByBucket,
-          getFirstBucket(segment),
-          getFirstBucket(segment + 1),
-          segmentStarts[segment]);
+    long[] entries = entriesByPart[part];
+    int[] starts = bucketStartsByPart[part];
+    for (int segment = 1; segment < entriesByPart.length; segment++) {
+      int end = starts[getFirstBucket(segment + 1)];
+      for (int i = starts[getFirstBucket(segment)]; i < end; i++) {
+        entries[i] += segmentStarts[segment];
+      }
     }
     for (IdColumn column : columnsByPart.get(part)) {
-      gatherIndexes(column, bucketStartsByPart[part], entriesByPart[part], segmentStartsByBucket);
+      gatherIndexes(column.lowHalves(), entries);
     }
+    entriesByPart[part] = LongArrays.EMPTY_ARRAY;
     columnsByPart.get(part).clear();
   }
 
@@ -109,18 +119,19 @@ final class BucketIndexer implements Indexer {
     }
   }
 
+  /** Replaces the low half of each id with its position in {@code entries}. */
   private void scatterIds(IdColumn column, int[] cursors, long[] entries) {
     for (int i = 0; i < column.lowHalves().length; i++) {
       long id = column.getId(i);
-      entries[cursors[getBucket(id)]++] = id;
+      int position = cursors[getBucket(id)]++;
+      entries[position] = id;
+      column.lowHalves()[i] = position;
     }
   }
 
-  private void gatherIndexes(IdColumn column, int[] cursors, long[] entries, int[] segmentStarts) {
-    int[] indexes = column.lowHalves();
-    for (int i = 0; i < indexes.length; i++) {
-      int bucket = getBucket(column.getId(i));
-      indexes[i] = segmentStarts[bucket] + (int) entries[cursors[bucket]++];
+  private static void gatherIndexes(int[] positions, long[] entries) {
+    for (int i = 0; i < positions.length; i++) {
+      positions[i] = (int) entries[positions[i]];
     }
   }
 }

@@ -5,46 +5,56 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
-/** Deduplicates and sorts one bucket of ids after another, in buffers that it reuses. */
+/** Sorts and numbers one bucket of ids after another, in buffers that it reuses. */
 final class BucketTable {
   /** A low load keeps nearly every probe sequence at length 1, and so its branch predictable. */
   private static final int SLOTS_PER_ID = 4;
 
-  /** The distinct ids in insertion order. */
+  /** The radix sort orders ids by this many leading bits, which few distinct ids share. */
+  private static final int PREFIX_BITS = 20;
+
+  private final RadixSorter sorter = new RadixSorter(PREFIX_BITS);
+
+  /** The ids in insertion order. */
   private long[] ids = new long[16];
 
   /** Open addressing. A slot holds an index into {@link #ids} plus one, or zero. */
   private int[] slots = new int[SLOTS_PER_ID * ids.length];
 
+  private boolean hasUsedSlots;
   private int idCount;
-  private int[] groupEnds = IntArrays.EMPTY_ARRAY;
-  private int[] order = IntArrays.EMPTY_ARRAY;
 
   /** The index of each of {@link #ids}, after {@link #sortIds}. */
   private int[] indexes = IntArrays.EMPTY_ARRAY;
 
-  /**
-   * Returns the shift that maps unsigned distances from {@code minId} to {@code groupCount} groups,
-   * or 2.
-   */
-  static int computeShift(long minId, long maxId, int groupCount) {
-    long groupWidth = Long.divideUnsigned(maxId - minId, groupCount);
-    return Math.min(Long.SIZE - 1, Long.SIZE - Long.numberOfLeadingZeros(groupWidth));
-  }
-
   /** Starts the next bucket. */
   void clear() {
-    if (idCount > 0) {
+    if (hasUsedSlots) {
       Arrays.fill(slots, 0);
-      idCount = 0;
     }
+    hasUsedSlots = false;
+    idCount = 0;
   }
 
-  /** Adds the ids in a range of {@code entries}, and replaces each with its insertion number. */
-  void addEntries(long[] entries, int from, int to) {
-    for (int i = from; i < to; i++) {
-      entries[i] = addId(entries[i]);
+  /**
+   * Adds the ids in a range of {@code entries}, and replaces each with its insertion number.
+   *
+   * @param deduplicates whether a hash table keeps repeated ids out of the sort; equal for a bucket
+   */
+  void addEntries(long[] entries, int from, int to, boolean deduplicates) {
+    if (deduplicates) {
+      hasUsedSlots |= from < to;
+      for (int i = from; i < to; i++) {
+        entries[i] = addId(entries[i]);
+      }
+      return;
     }
+    ids = LongArrays.grow(ids, idCount + to - from, idCount);
+    System.arraycopy(entries, from, ids, idCount, to - from);
+    for (int i = from; i < to; i++) {
+      entries[i] = (long) idCount + i - from;
+    }
+    idCount += to - from;
   }
 
   /** Returns the distinct ids in ascending order, and numbers them from {@code firstIndex}. */
@@ -52,14 +62,18 @@ final class BucketTable {
     if (idCount == 0) {
       return LongArrays.EMPTY_ARRAY;
     }
-    computeOrder();
-    long[] sortedIds = new long[idCount];
-    indexes = IntArrays.grow(indexes, idCount, 0);
-    for (int i = 0; i < idCount; i++) {
-      sortedIds[i] = ids[order[i]];
-      indexes[order[i]] = firstIndex + i;
+    createKeys(sorter.reserveKeys(idCount));
+    long[] keys = sorter.sortKeys(idCount);
+    for (int key = findInversion(keys, 1); key < idCount; ) {
+      key = findInversion(keys, sortEqualPrefixes(keys, key));
     }
-    return sortedIds;
+    indexes = IntArrays.grow(indexes, idCount, 0);
+    return Arrays.copyOf(keys, numberIds(keys, firstIndex));
+  }
+
+  /** Returns the index of the id with each insertion number. */
+  int[] getIndexes() {
+    return indexes;
   }
 
   /** Replaces the insertion numbers of {@link #addEntries} with the indexes of their ids. */
@@ -74,10 +88,11 @@ final class BucketTable {
     if (slots[slot] != 0) {
       return slots[slot] - 1;
     }
+    ids = LongArrays.grow(ids, idCount + 1);
     ids[idCount++] = id;
     slots[slot] = idCount;
-    if (idCount == ids.length) {
-      growTable();
+    if (idCount == slots.length / SLOTS_PER_ID) {
+      growSlots();
     }
     return idCount - 1;
   }
@@ -90,38 +105,69 @@ final class BucketTable {
     return slot;
   }
 
-  private void growTable() {
-    ids = Arrays.copyOf(ids, 2 * idCount);
-    slots = new int[SLOTS_PER_ID * ids.length];
+  private void growSlots() {
+    slots = new int[2 * slots.length];
     for (int i = 0; i < idCount; i++) {
       slots[findSlot(ids[i])] = i + 1;
     }
   }
 
-  /** A counting sort on the high bits, which leaves groups of about one id if ids are uniform. */
-  private void computeOrder() {
+  /** A key has the prefix of an id's distance from the smallest id above its insertion number. */
+  private void createKeys(long[] keys) {
     long minId = Long.MAX_VALUE;
     long maxId = Long.MIN_VALUE;
     for (int i = 0; i < idCount; i++) {
       minId = Math.min(minId, ids[i]);
       maxId = Math.max(maxId, ids[i]);
     }
-    int groupCount = 2 * idCount;
-    groupEnds = IntArrays.grow(groupEnds, groupCount, 0);
-    order = IntArrays.grow(order, idCount, 0);
-    Arrays.fill(groupEnds, 0);
-    int shift = computeShift(minId, maxId, groupCount);
+    int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(maxId - minId) - PREFIX_BITS);
     for (int i = 0; i < idCount; i++) {
-      groupEnds[(int) ((ids[i] - minId) >>> shift)]++;
+      keys[i] = (((ids[i] - minId) >>> shift) << Integer.SIZE) | i;
     }
-    IndexArrays.convertCountsToOffsets(groupEnds);
-    for (int i = 0; i < idCount; i++) {
-      order[groupEnds[(int) ((ids[i] - minId) >>> shift)]++] = i;
-    }
-    for (int group = 0, start = 0; start < idCount; start = groupEnds[group++]) {
-      if (groupEnds[group] - start > 1) {
-        LongArrays.quickSortIndirect(order, ids, start, groupEnds[group]);
+  }
+
+  /** Returns the first key from {@code from} on whose id is below that of its predecessor. */
+  private int findInversion(long[] keys, int from) {
+    long previousId = ids[(int) keys[from - 1]];
+    for (int key = from; key < idCount; key++) {
+      long id = ids[(int) keys[key]];
+      if (id < previousId) {
+        return key;
       }
+      previousId = id;
     }
+    return idCount;
+  }
+
+  /** Sorts the keys that have the prefix of {@code keys[key]} by id, and returns their end. */
+  private int sortEqualPrefixes(long[] keys, int key) {
+    long prefix = keys[key] >>> Integer.SIZE;
+    int from = key;
+    int to = key;
+    while (from > 0 && keys[from - 1] >>> Integer.SIZE == prefix) {
+      from--;
+    }
+    while (to < idCount && keys[to] >>> Integer.SIZE == prefix) {
+      to++;
+    }
+    LongArrays.quickSort(
+        keys, from, to, (left, right) -> Long.compare(ids[(int) left], ids[(int) right]));
+    return to;
+  }
+
+  /** Overwrites {@code keys} with the distinct ids, and returns their count. */
+  private int numberIds(long[] keys, int firstIndex) {
+    long previousId = ids[(int) keys[0]];
+    int index = 0;
+    for (int key = 0; key < idCount; key++) {
+      int number = (int) keys[key];
+      long id = ids[number];
+      long difference = id ^ previousId;
+      index += (int) ((difference | -difference) >>> 63);
+      keys[index] = id;
+      indexes[number] = firstIndex + index;
+      previousId = id;
+    }
+    return index + 1;
   }
 }

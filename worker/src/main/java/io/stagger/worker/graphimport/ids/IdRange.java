@@ -110,16 +110,37 @@ public record IdRange(ShuffleThread thread, VertexIds ownedIds, Subscription sub
     return runs;
   }
 
-  private static IdRange mergeRuns(
-      ShuffleThread thread, IdSegment segment, List<Packet> runs, int[] runStarts) {
-    boolean isText = segment.ids() instanceof VertexIds.Text;
-    IdDictionary dictionary = IdDictionary.create(isText);
-    int[][] subscribedIndexes = new int[runStarts.length - 1][0];
+  private static VertexIds mergeTextRuns(List<Packet> runs, int[][] subscribedIndexes) {
+    IdDictionary dictionary = new TextDictionary();
     for (Packet run : runs) {
       subscribedIndexes[run.thread()] =
-          dictionary.addIds(SortedIdCodec.readIds(new ColumnReader(run.content()), isText));
+          dictionary.addIds(SortedIdCodec.readIds(new ColumnReader(run.content()), true));
     }
-    VertexIds ownedIds = dictionary.sortIds();
+    return dictionary.sortIds();
+  }
+
+  /** Many runs repeat each id, so the distinct ids are few enough for one table. */
+  private static VertexIds mergeNumericRuns(List<Packet> runs, int[][] subscribedIndexes) {
+    BucketTable table = new BucketTable();
+    for (Packet run : runs) {
+      long[] entries = new ColumnReader(run.content()).readPackedLongs();
+      table.addEntries(entries, 0, entries.length, true);
+      subscribedIndexes[run.thread()] = IndexArrays.copyLowHalves(entries, entries.length);
+    }
+    long[] ids = table.sortIds(0);
+    for (int[] numbers : subscribedIndexes) {
+      IndexArrays.gatherValues(table.getIndexes(), numbers, numbers);
+    }
+    return new VertexIds.Numeric(ids);
+  }
+
+  private static IdRange mergeRuns(
+      ShuffleThread thread, IdSegment segment, List<Packet> runs, int[] runStarts) {
+    int[][] subscribedIndexes = new int[runStarts.length - 1][0];
+    VertexIds ownedIds =
+        segment.ids() instanceof VertexIds.Text
+            ? mergeTextRuns(runs, subscribedIndexes)
+            : mergeNumericRuns(runs, subscribedIndexes);
     return new IdRange(
         thread,
         ownedIds,

@@ -39,6 +39,15 @@ public final class IndexArrays {
     return order;
   }
 
+  /** Returns the low halves of the first {@code count} of {@code values}. */
+  public static int[] copyLowHalves(long[] values, int count) {
+    int[] lowHalves = new int[count];
+    for (int i = 0; i < count; i++) {
+      lowHalves[i] = (int) values[i];
+    }
+    return lowHalves;
+  }
+
   /** Increments {@code counts[index]} for each of {@code indexes}. */
   public static void countIndexes(int[] indexes, int[] counts) {
     for (int index : indexes) {

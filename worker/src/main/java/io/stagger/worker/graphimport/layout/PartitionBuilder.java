@@ -4,6 +4,7 @@ import io.stagger.api.graph.GraphMetadata;
 import io.stagger.api.graph.GraphPartition;
 import io.stagger.api.graph.VertexIds;
 import io.stagger.worker.graphimport.ids.IndexArrays;
+import io.stagger.worker.graphimport.ids.RadixSorter;
 import io.stagger.worker.graphimport.rows.RowChunk;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,11 +12,12 @@ import java.util.List;
 /** Turns the fragments of a partition into rows by target. Reuses its buffers between calls. */
 final class PartitionBuilder {
   private final GraphMetadata metadata;
-  private final RemoteEdgeSorter sorter;
+  private final RadixSorter sorter;
 
   PartitionBuilder(GraphMetadata metadata) {
     this.metadata = metadata;
-    sorter = new RemoteEdgeSorter(metadata.getVertexCount());
+    sorter =
+        new RadixSorter(Integer.SIZE - Integer.numberOfLeadingZeros(metadata.getVertexCount()));
   }
 
   /** Builds partition {@code index}, and overwrites the indexes in {@code fragments}. */

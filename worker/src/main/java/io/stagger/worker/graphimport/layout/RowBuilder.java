@@ -1,6 +1,7 @@
 package io.stagger.worker.graphimport.layout;
 
 import io.stagger.worker.graphimport.ids.IndexArrays;
+import io.stagger.worker.graphimport.ids.RadixSorter;
 import io.stagger.worker.graphimport.rows.RowChunk;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import java.util.Arrays;
@@ -18,9 +19,9 @@ final class RowBuilder {
   private final int firstVertex;
   private final int vertexCount;
   private final boolean weighted;
-  private final RemoteEdgeSorter sorter;
+  private final RadixSorter sorter;
 
-  RowBuilder(int firstVertex, int vertexCount, boolean weighted, RemoteEdgeSorter sorter) {
+  RowBuilder(int firstVertex, int vertexCount, boolean weighted, RadixSorter sorter) {
     this.firstVertex = firstVertex;
     this.vertexCount = vertexCount;
     this.weighted = weighted;

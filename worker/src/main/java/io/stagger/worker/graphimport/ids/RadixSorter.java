@@ -1,38 +1,37 @@
-package io.stagger.worker.graphimport.layout;
+package io.stagger.worker.graphimport.ids;
 
-import io.stagger.worker.graphimport.ids.IndexArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
-/**
- * Sorts the remote edges of one partition after another by target. It uses a radix sort, whose cost
- * does not depend on the size of the graph. A key has the target in its high half.
- */
-final class RemoteEdgeSorter {
+/** Sorts one array of keys after another by their high halves, in buffers that it reuses. */
+public final class RadixSorter {
   private static final int MAX_DIGIT_BITS = 12;
 
   private final int passCount;
   private final int digitBits;
+  private final int[] offsets;
   private long[] keys = LongArrays.EMPTY_ARRAY;
   private long[] spareKeys = LongArrays.EMPTY_ARRAY;
 
-  RemoteEdgeSorter(int graphVertexCount) {
-    int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(graphVertexCount);
+  /** The high half of each key has at most {@code bitCount} bits. */
+  public RadixSorter(int bitCount) {
     passCount = Math.ceilDiv(bitCount, MAX_DIGIT_BITS);
     digitBits = Math.ceilDiv(bitCount, passCount);
+    offsets = new int[1 << digitBits];
   }
 
   /** Returns the input array of the next {@link #sortKeys}. */
-  long[] reserveKeys(int keyCount) {
+  public long[] reserveKeys(int keyCount) {
     keys = LongArrays.grow(keys, keyCount, 0);
     spareKeys = LongArrays.grow(spareKeys, keyCount, 0);
     return keys;
   }
 
   /** Returns an array that starts with the first {@code keyCount} keys, in a stable order. */
-  long[] sortKeys(int keyCount) {
+  public long[] sortKeys(int keyCount) {
     for (int pass = 0; pass < passCount; pass++) {
       int shift = Integer.SIZE + pass * digitBits;
-      int[] offsets = new int[1 << digitBits];
+      Arrays.fill(offsets, 0);
       countDigits(keys, keyCount, shift, offsets);
       IndexArrays.convertCountsToOffsets(offsets);
       long[] sortedKeys = spareKeys;
