@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.stagger.api.StaggerException;
 import io.stagger.api.graph.GraphMetadata;
 import io.stagger.api.graph.GraphPartition;
-import io.stagger.api.graph.VertexIds;
 import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdType;
 import io.stagger.formats.edge.RowShape;
@@ -19,12 +18,13 @@ import io.stagger.worker.graphimport.clustering.Partitioner;
 import io.stagger.worker.graphimport.ids.IdDictionary;
 import io.stagger.worker.graphimport.ids.OrderHints;
 import io.stagger.worker.graphimport.layout.CutStatistics;
+import io.stagger.worker.graphimport.layout.EdgeCollector;
 import io.stagger.worker.graphimport.layout.EdgeShuffle;
 import io.stagger.worker.graphimport.layout.GraphOptions;
 import io.stagger.worker.graphimport.layout.IndexedGraph;
-import io.stagger.worker.graphimport.layout.PartitionLayout;
 import io.stagger.worker.graphimport.layout.RangeCutter;
-import io.stagger.worker.graphimport.layout.VertexOrder;
+import io.stagger.worker.graphimport.layout.ThreadPartitions;
+import io.stagger.worker.graphimport.layout.VertexShuffle;
 import io.stagger.worker.graphimport.rows.RowLoader.RowFormat;
 import io.stagger.worker.graphimport.rows.ThreadRows;
 import io.stagger.worker.input.InputListing;
@@ -44,27 +44,6 @@ import java.util.concurrent.Executors;
 public final class GraphImportStage extends ShuffleStage {
   private static final String GRAPH_ROLE = "graph";
   private static final int MEMORY_PER_INPUT_BYTE = 2;
-
-  private record ThreadPartitions(PartitionLayout layout, List<GraphPartition> partitions) {
-    ThreadPartitions applySigns(IdSigns signs) {
-      return signs == IdSigns.UNSIGNED
-          ? new ThreadPartitions(
-              layout, partitions.stream().map(ThreadPartitions::markUnsigned).toList())
-          : this;
-    }
-
-    private static GraphPartition markUnsigned(GraphPartition partition) {
-      return new GraphPartition(
-          partition.index(),
-          partition.firstVertex(),
-          new VertexIds.Numeric(((VertexIds.Numeric) partition.ids()).values(), true),
-          partition.outDegrees(),
-          partition.remoteTargets(),
-          partition.rowOffsets(),
-          partition.sources(),
-          partition.weights());
-    }
-  }
 
   private final JobSpec spec;
   private final Partitioner partitioner;
@@ -150,10 +129,13 @@ public final class GraphImportStage extends ShuffleStage {
     long ownedCount = (long) graph.directory().ownedIds().getCount() * worker.getThreadCount();
     boolean canCluster =
         PartitionLimits.estimateImportBytes(workerEdgeCount, workerIdCount, ownedCount)
-            <= worker.getMemoryBytes();
+                <= worker.getMemoryBytes()
+            && graph.countEdges()
+                <= EdgeCollector.getMaxEdgeCount(graph.getThread().getShuffle().getThreadCount());
     return partitioner
-        .orderVertices(graph, hints, canCluster)
-        .thenCompose(order -> buildPartitions(graph, order, options));
+        .needsClustering(graph, canCluster)
+        .thenCompose(clusters ->
+            clusters ? partitionByClusters(graph, options, hints) : partitionByIds(graph, options));
   }
 
   private void checkImportMemory(ThreadRows rows) {
@@ -173,21 +155,27 @@ public final class GraphImportStage extends ShuffleStage {
     context.compute("check degrees", Executors.callable(check), _ -> {});
   }
 
-  private CompletableFuture<ThreadPartitions> buildPartitions(
-      IndexedGraph graph, VertexOrder order, GraphOptions options) {
+  private static CompletableFuture<ThreadPartitions> partitionByClusters(
+      IndexedGraph graph, GraphOptions options, OrderHints hints) {
+    return Partitioner.clusterVertices(graph, hints, options)
+        .thenCompose(new VertexShuffle(graph.directory(), options)::buildPartitions);
+  }
+
+  private CompletableFuture<ThreadPartitions> partitionByIds(
+      IndexedGraph graph, GraphOptions options) {
     graph.getThread().reportProgress(0.8);
-    return new RangeCutter(graph, order, options)
+    return new RangeCutter(graph, options)
         .cutRanges()
         .thenCompose(layout ->
             edgeShuffle
-                .buildPartitions(graph, order, layout)
+                .buildPartitions(graph, layout)
                 .thenApply(partitions -> new ThreadPartitions(layout, partitions)));
   }
 
   private CompletableFuture<Void> commitPartitions(
       ShuffleThread thread, ThreadPartitions result, ResourceEstimate estimate, long badRowCount) {
     thread.reportProgress(0.95);
-    GraphMetadata metadata = result.layout.metadata();
+    GraphMetadata metadata = result.layout().metadata();
     Manifest template =
         Manifest.newBuilder()
             .setMetadata(ByteString.copyFrom(metadata.encode()))
@@ -213,8 +201,8 @@ public final class GraphImportStage extends ShuffleStage {
                                 CutStatistics.estimateIterationBytes(
                                     metadata, metrics, topology.getWorkerCount())))
                     .build());
-    int[] workerPartitions = result.layout.listWorkerPartitions(thread.getShuffle());
-    for (GraphPartition partition : result.partitions) {
+    int[] workerPartitions = result.layout().listWorkerPartitions(thread.getShuffle());
+    for (GraphPartition partition : result.partitions()) {
       committer.addBlock(
           GRAPH_ROLE,
           partition.index(),
@@ -223,7 +211,7 @@ public final class GraphImportStage extends ShuffleStage {
           () -> limits.encodePartition(partition));
     }
     committer.addMetrics(
-        CutStatistics.computeMetrics(metadata, workerPartitions, result.partitions));
+        CutStatistics.computeMetrics(metadata, workerPartitions, result.partitions()));
     return CompletableFuture.allOf(committer.commitLayout(), committer.commitFinal());
   }
 }

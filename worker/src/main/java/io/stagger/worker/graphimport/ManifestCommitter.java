@@ -85,8 +85,12 @@ final class ManifestCommitter {
   CompletableFuture<Void> commitFinal() {
     List<ManifestEntry> entries = new ArrayList<>();
     List<CompletableFuture<?>> writes = new ArrayList<>();
+    // One block at a time, so that the first tasks of iteration wait for at most one.
+    CompletableFuture<MemorySegment> encoded =
+        CompletableFuture.completedFuture(MemorySegment.NULL);
     for (Block block : blocks) {
-      writes.add(writeBlock(block.entry, block.holders, block.encoder).thenAccept(entries::add));
+      encoded = encoded.thenCompose(_ -> thread.compute("encode block", block.encoder));
+      writes.add(writeBlock(block.entry, block.holders, encoded).thenAccept(entries::add));
     }
     blocks.clear();
     return CompletableFuture.allOf(writes.toArray(CompletableFuture[]::new))
@@ -94,9 +98,8 @@ final class ManifestCommitter {
   }
 
   private CompletableFuture<ManifestEntry> writeBlock(
-      ManifestEntry entry, int[] holders, Callable<MemorySegment> encoder) {
-    return thread
-        .compute("encode block", encoder)
+      ManifestEntry entry, int[] holders, CompletableFuture<MemorySegment> encoded) {
+    return encoded
         .thenCompose(content -> {
           CompletableFuture<BlockRef> durable = new CompletableFuture<>();
           context.getBlocks().write(entry.getBlock().getId(), content, holders, durable::complete);

@@ -44,11 +44,10 @@ class PartitionerTest {
   }
 
   @Test
-  void stopsEarlyWithoutLocality() throws IOException {
+  void cutsNoMoreThanIdRangesWithoutLocality() throws IOException {
     Outcome outcome = importShape(GraphShape.RANDOM);
 
-    assertThat(outcome.propagationRoundCount).isEqualTo(3);
-    assertThat(outcome.edgeCutFraction).isBetween(0.86, 0.89);
+    assertThat(outcome.edgeCutFraction).isBetween(0.8, 0.89);
   }
 
   @Test

@@ -1,98 +1,132 @@
 package io.stagger.worker.graphimport.clustering;
 
 import io.stagger.worker.graphimport.ids.IdDirectory;
-import io.stagger.worker.graphimport.layout.IndexedGraph;
-import io.stagger.worker.graphimport.layout.VertexOrder;
+import io.stagger.worker.graphimport.layout.OwnedEdges;
+import io.stagger.worker.graphimport.layout.VertexKeys;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 
-/** Orders the vertices by a hierarchy of clusters, so that each cluster is one range. */
+/**
+ * Finds the hosts of a graph from its edges alone (journal/graph-partitioner.md). Each vertex
+ * starts with the largest label among itself and its targets, which similar pages share. Two rounds
+ * of label propagation form small clusters, {@link ClusterMerger} merges them, and a last round
+ * corrects the vertices that were in a wrong one.
+ */
 final class ClusterOrdering {
-  private static final int MIN_ROUND_COUNT = 3;
+  /** A merged cluster is known by a hash. Two clusters with equal hashes only interleave. */
+  private static final int CLUSTER_BITS = VertexKeys.KEY_BITS - VertexKeys.SUBCLUSTER_BITS;
 
-  /** Merging clusters does the work of later rounds for less (journal/graph-partitioner.md). */
-  private static final int MAX_ROUND_COUNT = 4;
-
-  /**
-   * The agreement is the share of sampled edges inside a cluster. It grows by more than this in
-   * each round on a graph with hosts, and stays at 0.07 to 0.19 on a random graph.
-   */
-  private static final double MIN_AGREEMENT_PER_ROUND = 0.048;
-
-  private static final double MIN_USEFUL_AGREEMENT = 0.25;
-
-  private static final int DEGREE_KEY_BITS = 5;
-  private static final int LEVEL_KEY_BITS = 17;
-
-  /** Lets the sort divide a huge cluster among many threads. */
-  private static final int SALT_KEY_BITS =
-      Long.SIZE - DEGREE_KEY_BITS - ClusterMerger.LEVEL_COUNT * LEVEL_KEY_BITS;
-
-  private final IndexedGraph graph;
+  private final OwnedEdges edges;
   private final IdDirectory directory;
   private final ShuffleThread thread;
+  private final VertexLabels vertexLabels;
+  private final NeighborLabels neighbors;
 
-  ClusterOrdering(IndexedGraph graph) {
-    this.graph = graph;
-    directory = graph.directory();
-    thread = graph.getThread();
+  /** The small cluster of each owned vertex. */
+  private final int[] labels;
+
+  ClusterOrdering(OwnedEdges edges) {
+    this.edges = edges;
+    directory = edges.directory();
+    thread = directory.thread();
+    vertexLabels = VertexLabels.create(directory.getIdCount());
+    neighbors = new NeighborLabels(directory);
+    labels = new int[edges.getVertexCount()];
   }
 
-  /** Returns the cluster order, or the id order if the graph has no clusters. Collective. */
-  CompletableFuture<VertexOrder> orderVertices() {
-    CompletableFuture<Double> meanDegree =
-        new Fraction(2 * graph.countEdges(), directory.ownedIds().getCount())
-            .sumOverThreads(thread);
-    return new NeighborSampler(graph)
-        .sampleNeighbors(_ -> true)
-        .thenCombine(meanDegree, (sample, mean) -> new LabelPropagation(directory, sample, mean))
-        .thenCompose(propagation ->
-            propagation.exchangeLabels().thenCompose(_ -> propagateLabels(propagation)));
-  }
-
-  private CompletableFuture<VertexOrder> propagateLabels(LabelPropagation propagation) {
-    return propagation
-        .runRound()
-        .thenCompose(agreement -> {
-          int roundCount = propagation.getRoundCount();
-          if (roundCount < MIN_ROUND_COUNT) {
-            return propagateLabels(propagation);
-          }
-          if (agreement < Math.min(MIN_USEFUL_AGREEMENT, MIN_AGREEMENT_PER_ROUND * roundCount)) {
-            return CompletableFuture.completedFuture(graph.idOrder());
-          }
-          if (roundCount < MAX_ROUND_COUNT) {
-            return propagateLabels(propagation);
-          }
-          return new ClusterMerger(thread, directory.getIdCount())
-              .mergeClusters(propagation)
-              .thenCompose(levels ->
-                  thread.compute(
-                      "sort keys",
-                      () -> new KeySorter(graph, createPathKeys(levels, propagation.getDegrees()))))
-              .thenCompose(KeySorter::orderVertices);
+  /** This is a collective operation. */
+  CompletableFuture<VertexKeys> orderVertices() {
+    long startNanos = thread.getComputeNanos();
+    return thread
+        .compute("sample edges", this::sampleEdges)
+        .thenCompose(sample -> neighbors.sendEdges(sample, labels))
+        .thenCompose(_ -> thread.compute("propagate labels", this::updateLabels))
+        .thenCompose(neighbors::sendToSources)
+        .thenCompose(_ -> thread.compute("propagate labels", this::updateLabels))
+        .thenCompose(
+            _ -> new ClusterMerger(directory, vertexLabels).mergeClusters(neighbors, labels))
+        .thenCompose(clusters -> {
+          Arrays.setAll(clusters, vertex -> hashLabel(clusters[vertex], CLUSTER_BITS));
+          // The speeds from parsing are stale by now.
+          thread.shareSpeed(labels.length, thread.getComputeNanos() - startNanos);
+          return thread.computeAfter(
+              neighbors.sendBothWays(clusters).thenCompose(_ -> thread.awaitSpeeds()),
+              "propagate labels",
+              _ -> createKeys(clusters));
         });
   }
 
-  /**
-   * A key is the hash of each cluster from coarse to fine, then the degree class, which puts the
-   * highest-degree vertices of a cluster first. Two clusters with equal hashes only interleave.
-   */
-  private static long[] createPathKeys(List<int[]> levels, int[] degrees) {
-    long[] keys = new long[levels.getFirst().length];
-    for (int[] clusters : levels.reversed()) {
-      for (int vertex = 0; vertex < keys.length; vertex++) {
-        int hash = HashCommon.murmurHash3(clusters[vertex]) >>> (Integer.SIZE - LEVEL_KEY_BITS);
-        keys[vertex] = (keys[vertex] << LEVEL_KEY_BITS) | hash;
+  private EdgeSample sampleEdges() {
+    EdgeSample sample = new EdgeSample(edges);
+    for (int vertex = 0; vertex < labels.length; vertex++) {
+      int label = findLargestLabel(vertex);
+      if (sample.isHub(vertexLabels.getVertex(label))) {
+        label = findLargestNonHubLabel(vertex, sample);
       }
+      labels[vertex] = Math.max(label, vertexLabels.getLabel(directory.getFirstIndex() + vertex));
     }
-    for (int vertex = 0; vertex < degrees.length; vertex++) {
-      keys[vertex] =
-          (keys[vertex] << DEGREE_KEY_BITS) | Integer.numberOfLeadingZeros(degrees[vertex] | 1);
-      keys[vertex] = (keys[vertex] << SALT_KEY_BITS) | (vertex & ~(-1 << SALT_KEY_BITS));
+    return sample;
+  }
+
+  /** Returns the largest label among the targets of {@code vertex}, or 0. */
+  private int findLargestLabel(int vertex) {
+    int largest = 0;
+    for (int edge = edges.offsets()[vertex]; edge < edges.offsets()[vertex + 1]; edge++) {
+      largest = Math.max(largest, vertexLabels.getLabel(edges.targets()[edge]));
     }
-    return keys;
+    return largest;
+  }
+
+  private int findLargestNonHubLabel(int vertex, EdgeSample sample) {
+    int largest = 0;
+    for (int edge = edges.offsets()[vertex]; edge < edges.offsets()[vertex + 1]; edge++) {
+      int target = edges.targets()[edge];
+      largest = Math.max(largest, sample.isHub(target) ? 0 : vertexLabels.getLabel(target));
+    }
+    return largest;
+  }
+
+  private int[] updateLabels() {
+    VoteCounter counter = new VoteCounter();
+    neighbors.visitVertices((vertex, votes, from, _, to) ->
+        labels[vertex] = counter.findWinner(labels[vertex], votes, from, to));
+    return labels;
+  }
+
+  /**
+   * Runs the last round on the merged {@code clusters}. The small clusters order their vertices.
+   */
+  private VertexKeys createKeys(int[] clusters) {
+    VertexKeys result = new VertexKeys(edges);
+    VoteCounter counter = new VoteCounter();
+    float edgesPerSample = (float) edges.targets().length / Math.max(1, neighbors.getEdgeCount());
+    neighbors.visitVertices((vertex, votes, from, middle, to) -> {
+      int cluster = counter.findWinner(clusters[vertex], votes, from, to);
+      result.keys()[vertex] =
+          (cluster << VertexKeys.SUBCLUSTER_BITS)
+              | hashLabel(~labels[vertex], VertexKeys.SUBCLUSTER_BITS);
+      int longEdgeCount = middle - from - countVotes(cluster, votes, from, middle);
+      result.remoteTargetCounts()[vertex] =
+          VertexKeys.TARGETS_PER_LONG_EDGE
+              * longEdgeCount
+              * edges.getDegree(vertex)
+              / Math.max(1, middle - from);
+      result.clusterInDegrees()[vertex] = edgesPerSample * countVotes(cluster, votes, middle, to);
+    });
+    return result;
+  }
+
+  private static int countVotes(int label, int[] votes, int from, int to) {
+    int count = 0;
+    for (int i = from; i < to; i++) {
+      count += ((votes[i] ^ label) - 1) >>> 31;
+    }
+    return count;
+  }
+
+  private static int hashLabel(int label, int bitCount) {
+    return HashCommon.murmurHash3(label) >>> (Integer.SIZE - bitCount);
   }
 }

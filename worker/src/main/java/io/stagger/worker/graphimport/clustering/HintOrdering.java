@@ -1,8 +1,8 @@
 package io.stagger.worker.graphimport.clustering;
 
 import io.stagger.worker.graphimport.ids.OrderHints;
-import io.stagger.worker.graphimport.layout.IndexedGraph;
-import io.stagger.worker.graphimport.layout.VertexOrder;
+import io.stagger.worker.graphimport.layout.OwnedEdges;
+import io.stagger.worker.graphimport.layout.VertexKeys;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
@@ -13,76 +13,91 @@ import java.util.concurrent.CompletableFuture;
  * neighbor. If that order does not keep a sample of the edges short, it clusters the graph instead.
  */
 final class HintOrdering {
-  /** The edges of one vertex in this many test the order. */
-  private static final int TEST_STRIDE = 64;
+  private static final int MAX_SHORT_SPAN = Integer.MAX_VALUE / Partitioner.SHORT_EDGE_DIVISOR;
 
-  /** Lets the sort divide many vertices with one position among threads. */
-  private static final int SALT_KEY_BITS = 8;
-
-  private final IndexedGraph graph;
+  private final OwnedEdges edges;
   private final ShuffleThread thread;
   private final int[] positions;
-  private long testedEdgeCount;
+  private final VertexKeys result;
+  private final NeighborLabels neighbors;
+
+  /** The number of positions of a partition. */
+  private final double partitionSpan;
+
   private long shortEdgeCount;
 
-  /** Takes over the {@code positions} of the owned vertices. */
-  HintOrdering(IndexedGraph graph, int[] positions) {
-    this.graph = graph;
+  /** Takes the {@code positions} of the owned vertices. */
+  HintOrdering(OwnedEdges edges, int[] positions, int partitionCount) {
+    this.edges = edges;
     this.positions = positions;
-    thread = graph.getThread();
+    thread = edges.directory().thread();
+    result = new VertexKeys(edges);
+    neighbors = new NeighborLabels(edges.directory());
+    partitionSpan = (double) Integer.MAX_VALUE / partitionCount;
   }
 
   /** This is a collective operation. */
-  CompletableFuture<VertexOrder> orderVertices() {
-    return new NeighborSampler(graph)
-        .sampleNeighbors(
-            vertex -> vertex % TEST_STRIDE == 0 || positions[vertex] == OrderHints.NO_POSITION)
-        .thenApply(NeighborSample::adjacency)
-        .thenCompose(adjacency ->
-            thread.computeAfter(
-                adjacency.subscription().pullValues(() -> positions),
-                "position vertices",
-                keyPositions -> positionVertices(adjacency, keyPositions)))
+  CompletableFuture<VertexKeys> orderVertices() {
+    return thread
+        .compute("sample edges", () -> new EdgeSample(edges))
+        .thenCompose(sample -> neighbors.sendEdges(sample, positions))
+        .thenCompose(_ -> neighbors.sendToSources(positions))
+        .thenCompose(_ -> thread.compute("position vertices", this::positionVertices))
         .thenCompose(shortEdges -> shortEdges.sumOverThreads(thread))
         .thenCompose(fraction ->
             fraction < Partitioner.MIN_SHORT_EDGE_FRACTION
-                ? new ClusterOrdering(graph).orderVertices()
-                : thread
-                    .compute("sort keys", () -> new KeySorter(graph, createKeys()))
-                    .thenCompose(KeySorter::orderVertices));
+                ? new ClusterOrdering(edges).orderVertices()
+                : CompletableFuture.completedFuture(result));
   }
 
-  private Fraction positionVertices(Adjacency adjacency, int[] keyPositions) {
-    adjacency.visitNodes(keyPositions, this::positionVertex);
-    return new Fraction(shortEdgeCount, testedEdgeCount);
+  private Fraction positionVertices() {
+    neighbors.visitVertices((vertex, neighborPositions, from, middle, to) -> {
+      int position = positions[vertex];
+      if (position != OrderHints.NO_POSITION) {
+        measureEdges(vertex, neighborPositions, from, middle, to);
+      } else if (from < to) {
+        Arrays.sort(neighborPositions, from, to);
+        position = neighborPositions[(from + to) >>> 1];
+      }
+      result.keys()[vertex] =
+          position == OrderHints.NO_POSITION
+              ? HashCommon.murmurHash3(edges.directory().getFirstIndex() + vertex) >>> 1
+              : position;
+    });
+    return new Fraction(shortEdgeCount, neighbors.getEdgeCount());
   }
 
-  private void positionVertex(int vertex, int[] neighborPositions, int from, int to) {
-    int position = positions[vertex];
-    if (vertex % TEST_STRIDE == 0) {
-      testedEdgeCount += to - from;
-      for (int i = from; i < to; i++) {
-        boolean isShort =
-            (position | neighborPositions[i]) >= 0
-                && Math.abs(position - neighborPositions[i])
-                    < Integer.MAX_VALUE / Partitioner.SHORT_EDGE_DIVISOR;
-        shortEdgeCount += isShort ? 1 : 0;
+  /** Counts the vertex's short out-edges, and estimates the remote targets that it causes. */
+  private void measureEdges(int vertex, int[] neighborPositions, int from, int middle, int to) {
+    int shortCount = 0;
+    for (int i = from; i < middle; i++) {
+      shortCount += getSpan(vertex, neighborPositions[i]) < MAX_SHORT_SPAN ? 1 : 0;
+    }
+    shortEdgeCount += shortCount;
+    int inDegree = 0;
+    int maxSpan = 0;
+    for (int i = middle; i < to; i++) {
+      int span = getSpan(vertex, neighborPositions[i]);
+      if (span > partitionSpan / 2 && span < MAX_SHORT_SPAN) {
+        inDegree++;
+        maxSpan = Math.max(maxSpan, span);
       }
     }
-    if (position == OrderHints.NO_POSITION) {
-      Arrays.sort(neighborPositions, from, to);
-      positions[vertex] = neighborPositions[(from + to) >>> 1];
-    }
+    double longEdgeCount =
+        (double) (middle - from - shortCount)
+            * edges.getDegree(vertex)
+            / Math.max(1, middle - from);
+    double edgesPerSample = (double) edges.targets().length / Math.max(1, neighbors.getEdgeCount());
+    result.remoteTargetCounts()[vertex] =
+        (float)
+            (VertexKeys.TARGETS_PER_LONG_EDGE * longEdgeCount
+                + VertexKeys.estimateRemoteCopies(
+                    edgesPerSample * inDegree, 1 + 2.0 * maxSpan / partitionSpan));
   }
 
-  private long[] createKeys() {
-    long[] keys = new long[positions.length];
-    int firstIndex = graph.directory().getFirstIndex();
-    for (int vertex = 0; vertex < keys.length; vertex++) {
-      int hash = HashCommon.murmurHash3(firstIndex + vertex);
-      long position = positions[vertex] == OrderHints.NO_POSITION ? hash >>> 1 : positions[vertex];
-      keys[vertex] = (position << SALT_KEY_BITS) | (hash & ~(-1 << SALT_KEY_BITS));
-    }
-    return keys;
+  private int getSpan(int vertex, int neighborPosition) {
+    return neighborPosition == OrderHints.NO_POSITION
+        ? Integer.MAX_VALUE
+        : Math.abs(positions[vertex] - neighborPosition);
   }
 }

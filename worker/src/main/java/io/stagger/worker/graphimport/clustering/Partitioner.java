@@ -2,8 +2,12 @@ package io.stagger.worker.graphimport.clustering;
 
 import io.stagger.api.StaggerException;
 import io.stagger.worker.graphimport.ids.OrderHints;
+import io.stagger.worker.graphimport.layout.EdgeCollector;
+import io.stagger.worker.graphimport.layout.GraphOptions;
 import io.stagger.worker.graphimport.layout.IndexedGraph;
-import io.stagger.worker.graphimport.layout.VertexOrder;
+import io.stagger.worker.graphimport.layout.OwnedEdges;
+import io.stagger.worker.graphimport.layout.RangeCutter;
+import io.stagger.worker.graphimport.layout.VertexKeys;
 import io.stagger.worker.graphimport.rows.RowChunk;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +18,7 @@ public enum Partitioner {
   AUTO,
   /** The order of the ids. */
   RANGE,
-  /** The order of clusters found by label propagation, or of the ids if there are none. */
+  /** The order of clusters found by label propagation. */
   CLUSTER;
 
   /** A smaller graph iterates in less time than clustering takes. */
@@ -43,32 +47,39 @@ public enum Partitioner {
   }
 
   /**
-   * Orders the vertices of {@code graph}. This is a collective operation.
+   * Returns whether to order {@code graph} by {@link #clusterVertices}. This is a collective
+   * operation.
    *
    * @param canCluster if false on any thread, {@link #AUTO} chooses {@link #RANGE}
    */
-  public CompletableFuture<VertexOrder> orderVertices(
-      IndexedGraph graph, OrderHints hints, boolean canCluster) {
+  public CompletableFuture<Boolean> needsClustering(IndexedGraph graph, boolean canCluster) {
+    if (this != AUTO || graph.directory().getIdCount() < MIN_CLUSTERED_VERTEX_COUNT) {
+      return CompletableFuture.completedFuture(this == CLUSTER);
+    }
     ShuffleThread thread = graph.getThread();
-    return switch (this) {
-      case RANGE -> CompletableFuture.completedFuture(graph.idOrder());
-      case CLUSTER ->
-          hints.hasFiles()
-              ? hints
-                  .findPositions(graph.directory())
-                  .thenCompose(positions -> new HintOrdering(graph, positions).orderVertices())
-              : new ClusterOrdering(graph).orderVertices();
-      case AUTO ->
-          graph.directory().getIdCount() < MIN_CLUSTERED_VERTEX_COUNT
-              ? RANGE.orderVertices(graph, hints, canCluster)
-              : thread
-                  .compute(
-                      "sample locality",
-                      () -> canCluster ? sampleShortEdges(graph) : RANGE_OVERRIDE)
-                  .thenCompose(sample -> sample.sumOverThreads(thread))
-                  .thenApply(fraction -> fraction < MIN_SHORT_EDGE_FRACTION ? CLUSTER : RANGE)
-                  .thenCompose(choice -> choice.orderVertices(graph, hints, canCluster));
-    };
+    return thread
+        .compute("sample locality", () -> canCluster ? sampleShortEdges(graph) : RANGE_OVERRIDE)
+        .thenCompose(sample -> sample.sumOverThreads(thread))
+        .thenApply(fraction -> fraction < MIN_SHORT_EDGE_FRACTION);
+  }
+
+  /**
+   * Takes over the edges of {@code graph}, and orders its vertices. This is a collective operation.
+   */
+  public static CompletableFuture<VertexKeys> clusterVertices(
+      IndexedGraph graph, OrderHints hints, GraphOptions options) {
+    CompletableFuture<OwnedEdges> collected =
+        new EdgeCollector(graph, options.weighted()).collectEdges();
+    if (!hints.hasFiles()) {
+      return collected.thenCompose(edges -> new ClusterOrdering(edges).orderVertices());
+    }
+    int partitionCount =
+        RangeCutter.getTargetPartitionCount(graph.getThread().getShuffle(), options);
+    return collected
+        .thenCombine(
+            hints.findPositions(graph.directory()),
+            (edges, positions) -> new HintOrdering(edges, positions, partitionCount))
+        .thenCompose(HintOrdering::orderVertices);
   }
 
   private static Fraction sampleShortEdges(IndexedGraph graph) {

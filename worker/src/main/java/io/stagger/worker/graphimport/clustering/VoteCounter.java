@@ -16,7 +16,6 @@ final class VoteCounter {
   private final int[] slots = new int[1 << SLOT_BITS];
 
   private int base;
-  private long agreeingVoteCount;
 
   /**
    * Returns the label with the most votes. The label that is larger as an unsigned number wins a
@@ -39,13 +38,8 @@ final class VoteCounter {
       long lead = ((((long) votes << Integer.SIZE) | label) & mask) - best;
       best += lead & ~(lead >> 63);
     }
-    agreeingVoteCount += slots[getSlot(ownLabel)] - rowBase - 1;
-    return (int) best;
-  }
 
-  /** Returns the number of votes so far that equaled their row's own label. */
-  long getAgreeingVoteCount() {
-    return agreeingVoteCount;
+    return (int) best;
   }
 
   private static int getSlot(int label) {

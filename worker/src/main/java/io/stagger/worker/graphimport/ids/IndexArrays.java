@@ -17,6 +17,23 @@ public final class IndexArrays {
     }
   }
 
+  /** Sets {@code result[positions[from + i]] = values[i]}. */
+  public static void storeValues(int[] values, int[] positions, int from, int[] result) {
+    for (int i = 0; i < values.length; i++) {
+      result[positions[from + i]] = values[i];
+    }
+  }
+
+  /**
+   * Replaces each of the first {@code count} of {@code rows} with its cursor, which it advances.
+   */
+  public static int[] claimPositions(int[] rows, int count, int[] cursors) {
+    for (int i = 0; i < count; i++) {
+      rows[i] = cursors[rows[i]]++;
+    }
+    return rows;
+  }
+
   /** Appends each {@code values[i]} to {@code result} at the cursor of {@code rows[i]}. */
   public static void scatterValues(int[] values, int[] rows, int[] cursors, int[] result) {
     for (int i = 0; i < rows.length; i++) {

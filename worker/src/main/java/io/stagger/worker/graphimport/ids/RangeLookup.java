@@ -26,6 +26,14 @@ public final class RangeLookup {
     return scanRanges(firstRanges[index >>> shift], index);
   }
 
+  public int[] findRanges(int[] indexes) {
+    int[] ranges = new int[indexes.length];
+    for (int i = 0; i < indexes.length; i++) {
+      ranges[i] = findRange(indexes[i]);
+    }
+    return ranges;
+  }
+
   private int scanRanges(int firstRange, int index) {
     int range = firstRange;
     while (index >= rangeStarts[range + 1]) {

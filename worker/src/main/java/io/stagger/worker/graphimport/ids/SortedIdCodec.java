@@ -6,10 +6,10 @@ import io.stagger.api.graph.VertexIds;
 import java.util.Arrays;
 
 /** Encodes distinct ascending ids: numbers as gaps, strings without their predecessor's prefix. */
-final class SortedIdCodec {
+public final class SortedIdCodec {
   private SortedIdCodec() {}
 
-  static void writeIds(VertexIds ids, int from, int to, ColumnWriter writer) {
+  public static void writeIds(VertexIds ids, int from, int to, ColumnWriter writer) {
     switch (ids) {
       case VertexIds.Numeric numeric -> writer.writePackedLongs(numeric.values(), from, to);
       case VertexIds.Text text -> writeText(text.utf8(), text.offsets(), from, to - from, writer);
@@ -38,7 +38,7 @@ final class SortedIdCodec {
         .writeIds(new VertexIds.Text(suffixes, suffixOffsets));
   }
 
-  static VertexIds readIds(ColumnReader reader, boolean isText) {
+  public static VertexIds readIds(ColumnReader reader, boolean isText) {
     if (!isText) {
       return new VertexIds.Numeric(reader.readPackedLongs());
     }

@@ -6,8 +6,13 @@ import io.stagger.api.graph.VertexIds;
 import io.stagger.worker.runtime.shuffle.Packet;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -19,9 +24,6 @@ import java.util.function.Supplier;
  * later exchanges carry values alone. Pulls and pushes are collective operations.
  */
 public final class Subscription {
-  private interface RunEncoder {
-    void writeRun(int[] values, int count, ColumnWriter writer);
-  }
 
   private final ShuffleThread thread;
 
@@ -39,10 +41,8 @@ public final class Subscription {
 
   private final int ownedCount;
 
-  /** The state of {@link #pullChanges}: the last values of the owned keys and of the used keys. */
-  private int[] publishedValues = IntArrays.EMPTY_ARRAY;
-
-  private CompletableFuture<int[]> mirroredValues = new CompletableFuture<>();
+  /** The packet of each subscriber in the last {@link #pushSums}. */
+  private final Map<Integer, ByteBuffer> pushedValues = new HashMap<>();
 
   Subscription(
       ShuffleThread thread,
@@ -68,65 +68,75 @@ public final class Subscription {
       ShuffleThread thread, int[] firstIndexes, int[] keys) {
     NumericDictionary dictionary = new NumericDictionary();
     dictionary.addIdsInPlace(keys, firstIndexes[firstIndexes.length - 1]);
-    return dictionary
-        .sortSharedIds(thread)
-        .thenCompose(segment -> subscribeSegment(thread, firstIndexes, segment));
-  }
-
-  private static CompletableFuture<Subscription> subscribeSegment(
-      ShuffleThread thread, int[] firstIndexes, IdSegment segment) {
-    int threadCount = firstIndexes.length - 1;
+    CompletableFuture<IdSegment> sorted = dictionary.sortSharedIds(thread);
+    int[] runStarts = new int[firstIndexes.length];
     int ownedCount = firstIndexes[thread.getIndex() + 1] - firstIndexes[thread.getIndex()];
-    long[] keys = ((VertexIds.Numeric) segment.ids()).values();
-    Subscription subscription =
-        new Subscription(
-            thread, segment, new int[threadCount + 1], new int[threadCount][0], ownedCount);
-    subscription.mirroredValues =
-        thread.computeAfter(
-            subscription.allocateSharedValues(),
-            "subscribe",
-            values -> {
-              subscription.publishedValues =
-                  IndexArrays.fillAscending(new int[ownedCount], firstIndexes[thread.getIndex()]);
-              for (int i = 0; i < keys.length; i++) {
-                values[segment.start() + i] = (int) keys[i];
-              }
-              return values;
-            });
-    return thread
-        .computeAfter(
-            thread.computeAllToAll("subscribe", () -> subscription.encodeKeys(firstIndexes, keys)),
-            "add subscribers",
-            subscription::addSubscribers)
-        .thenCombine(subscription.mirroredValues, (result, _) -> result);
+    return thread.computeAfter(
+        thread.allToAll(
+            thread.computeAfter(
+                sorted,
+                "subscribe",
+                segment ->
+                    encodeKeys(
+                        firstIndexes, ((VertexIds.Numeric) segment.ids()).values(), runStarts))),
+        "add subscribers",
+        packets ->
+            new Subscription(
+                thread,
+                sorted.join(),
+                runStarts,
+                decodeKeys(packets, runStarts.length - 1),
+                ownedCount));
   }
 
-  private List<Packet> encodeKeys(int[] firstIndexes, long[] distinctKeys) {
-    int[] ownerIndexes = new int[distinctKeys.length];
-    int position = 0;
-    for (int owner = 0; owner < subscribedIndexes.length; owner++) {
-      for (;
-          position < distinctKeys.length && distinctKeys[position] < firstIndexes[owner + 1];
-          position++) {
-        ownerIndexes[position] = (int) distinctKeys[position] - firstIndexes[owner];
-      }
-      runStarts[owner + 1] = position;
-    }
+  private static List<Packet> encodeKeys(int[] firstIndexes, long[] distinctKeys, int[] runStarts) {
+    int[] keys = IndexArrays.copyLowHalves(distinctKeys, distinctKeys.length);
     ColumnWriter writer = new ColumnWriter();
     List<Packet> packets = new ArrayList<>();
-    for (int owner = 0; owner < subscribedIndexes.length; owner++) {
+    for (int owner = 0; owner < runStarts.length - 1; owner++) {
+      int end = Arrays.binarySearch(keys, firstIndexes[owner + 1]);
+      runStarts[owner + 1] = end >= 0 ? end : -end - 1;
       if (runStarts[owner] < runStarts[owner + 1]) {
-        packets.add(encodeRun(writer, owner, ownerIndexes, runStarts[owner], runStarts[owner + 1]));
+        IndexArrays.addOffset(keys, runStarts[owner], runStarts[owner + 1], -firstIndexes[owner]);
+        packets.add(encodeRun(writer, owner, keys, runStarts[owner], runStarts[owner + 1]));
       }
     }
     return packets;
   }
 
-  private Subscription addSubscribers(List<Packet> packets) {
+  private static int[][] decodeKeys(List<Packet> packets, int threadCount) {
+    int[][] subscribedIndexes = new int[threadCount][0];
     for (Packet packet : packets) {
       subscribedIndexes[packet.thread()] = new ColumnReader(packet.content()).readPackedInts();
     }
-    return this;
+    return subscribedIndexes;
+  }
+
+  /** Returns the first key of this thread's segment that {@code owner} or a later thread owns. */
+  public int getFirstKey(int owner) {
+    return segmentStart + runStarts[owner];
+  }
+
+  /**
+   * Returns an array that starts with each owned key as many times as {@code subscriber} gave as
+   * its value in the last {@link #pushSums}.
+   *
+   * @param totalCount the sum of those values, which is positive
+   */
+  public int[] expandPushedCounts(int subscriber, int totalCount) {
+    int[] counts =
+        new ColumnReader(Objects.requireNonNull(pushedValues.remove(subscriber))).readPackedInts();
+    int[] indexes = subscribedIndexes[subscriber];
+    int[] keys = new int[totalCount + 1];
+    // The keys ascend, so a running maximum repeats them without a branch on each count.
+    for (int i = 0, position = 0; i < counts.length; position += counts[i++]) {
+      keys[position] = indexes[i];
+    }
+    for (int i = 0, key = 0; i < totalCount; i++) {
+      key = Math.max(key, keys[i]);
+      keys[i] = key;
+    }
+    return keys;
   }
 
   /** Returns the number of keys that this thread and its siblings use. */
@@ -142,12 +152,7 @@ public final class Subscription {
    */
   public CompletableFuture<int[]> pullValues(Supplier<int[]> ownedValues) {
     return receiveValues(
-        thread.computeAllToAll(
-            "publish values",
-            () ->
-                encodeOwnedValues(
-                    ownedValues.get(),
-                    (values, count, writer) -> writer.writePackedInts(values, 0, count))),
+        thread.computeAllToAll("publish values", () -> encodeOwnedValues(ownedValues.get())),
         _ -> 0);
   }
 
@@ -163,53 +168,13 @@ public final class Subscription {
         owner -> firstIndexes.join()[owner]);
   }
 
-  /**
-   * Like {@link #pullValues} after {@link #subscribe}, but sends only the changes since the last
-   * call, and updates the array that it returned then. A key's first value is its global index.
-   */
-  public CompletableFuture<int[]> pullChanges(Supplier<int[]> ownedValues) {
-    CompletableFuture<List<Packet>> received =
-        thread.computeAllToAll("publish changes", () -> encodeChanges(ownedValues.get()));
-    CompletableFuture<int[]> applied =
-        mirroredValues.thenCompose(values ->
-            thread.computeAfter(
-                received, "apply changes", packets -> applyChanges(packets, values)));
-    return thread.combineWithSiblings(applied, List::getFirst);
-  }
-
-  private List<Packet> encodeChanges(int[] ownedValues) {
-    int[] changes = publishedValues;
-    for (int i = 0; i < changes.length; i++) {
-      changes[i] ^= ownedValues[i];
-    }
-    publishedValues = ownedValues.clone();
-    return encodeOwnedValues(changes, SparseRunCodec::writeChanges);
-  }
-
-  private int[] applyChanges(List<Packet> packets, int[] values) {
-    for (Packet packet : packets) {
-      SparseRunCodec.applyChanges(
-          new ColumnReader(packet.content()), values, segmentStart + runStarts[packet.thread()]);
-    }
-    return values;
-  }
-
-  private CompletableFuture<int[]> allocateSharedValues() {
-    return thread.combineWithSiblings(
-        thread.compute(
-            "receive values", () -> new int[thread.getSiblingIndex() == 0 ? keyCount : 0]),
-        List::getFirst);
-  }
-
   private CompletableFuture<int[]> receiveValues(
       CompletableFuture<List<Packet>> received, IntUnaryOperator offsetByOwner) {
     CompletableFuture<int[]> decoded =
-        allocateSharedValues()
-            .thenCompose(values ->
-                thread.computeAfter(
-                    received,
-                    "receive values",
-                    packets -> decodeValues(packets, offsetByOwner, values)));
+        thread.computeAfter(
+            thread.computeOnce(received, "receive values", _ -> new int[keyCount]),
+            "receive values",
+            values -> decodeValues(received.join(), offsetByOwner, values));
     return thread.combineWithSiblings(decoded, List::getFirst);
   }
 
@@ -227,7 +192,7 @@ public final class Subscription {
         this::sumValues);
   }
 
-  private List<Packet> encodeOwnedValues(int[] ownedValues, RunEncoder encoder) {
+  private List<Packet> encodeOwnedValues(int[] ownedValues) {
     ColumnWriter writer = new ColumnWriter();
     List<Packet> packets = new ArrayList<>();
     int[] values = IntArrays.EMPTY_ARRAY;
@@ -236,8 +201,7 @@ public final class Subscription {
       if (indexes.length > 0) {
         values = IntArrays.grow(values, indexes.length, 0);
         IndexArrays.gatherValues(ownedValues, indexes, values);
-        encoder.writeRun(values, indexes.length, writer);
-        packets.add(new Packet(subscriber, writer.drainBuffer()));
+        packets.add(encodeRun(writer, subscriber, values, 0, indexes.length));
       }
     }
     return packets;
@@ -298,6 +262,7 @@ public final class Subscription {
     int[] sums = new int[ownedCount];
     for (Packet packet : packets) {
       int[] values = new ColumnReader(packet.content()).readPackedInts();
+      pushedValues.put(packet.thread(), packet.content());
       IndexArrays.addValues(values, subscribedIndexes[packet.thread()], sums);
     }
     return sums;

@@ -41,11 +41,11 @@ public final class EdgeShuffle {
 
   /** Returns the partitions of the graph's thread. This is a collective operation. */
   public CompletableFuture<List<GraphPartition>> buildPartitions(
-      IndexedGraph graph, VertexOrder order, PartitionLayout layout) {
+      IndexedGraph graph, PartitionLayout layout) {
     ShuffleThread thread = graph.getThread();
     CompletableFuture<List<Packet>> packets =
         thread
-            .compute("split edges", () -> routeFragments(graph, order, layout))
+            .compute("split edges", () -> routeFragments(graph, layout))
             .thenApply(routed -> {
               for (PartitionFragment fragment : routed.local()) {
                 addFragment(
@@ -85,10 +85,9 @@ public final class EdgeShuffle {
     return partitions.computeIfAbsent(partition, _ -> new PendingPartition());
   }
 
-  private static RoutedFragments routeFragments(
-      IndexedGraph graph, VertexOrder order, PartitionLayout layout) {
+  private static RoutedFragments routeFragments(IndexedGraph graph, PartitionLayout layout) {
     Shuffle shuffle = graph.getThread().getShuffle();
-    List<PartitionFragment> fragments = new GraphSplitter(graph, order, layout).splitGraph();
+    List<PartitionFragment> fragments = new GraphSplitter(graph, layout).splitGraph();
     RoutedFragments routed = new RoutedFragments(new ArrayList<>(), new ArrayList<>());
     ColumnWriter writer = new ColumnWriter();
     while (!fragments.isEmpty()) {

@@ -21,9 +21,9 @@ final class GraphSplitter {
   private final int[] sourceBuffer = RowChunk.allocateSourceBuffer();
   private final List<List<RowChunk>> edgesByPartition = new ArrayList<>();
 
-  GraphSplitter(IndexedGraph graph, VertexOrder order, PartitionLayout layout) {
+  GraphSplitter(IndexedGraph graph, PartitionLayout layout) {
     this.graph = graph;
-    this.order = order;
+    order = graph.idOrder();
     lookup = new RangeLookup(layout.metadata().firstVertices());
     weighted = layout.metadata().weighted();
     partitionCount = layout.metadata().getPartitionCount();
@@ -37,7 +37,7 @@ final class GraphSplitter {
   List<PartitionFragment> splitGraph() {
     splitEdges();
     int[] ends = new int[partitionCount];
-    int[] ownedByPartition = IndexArrays.sortByGroup(findOwnedPartitions(), ends);
+    int[] ownedByPartition = IndexArrays.sortByGroup(lookup.findRanges(order.ownedIndexes()), ends);
     List<PartitionFragment> fragments = new ArrayList<>();
     for (int partition = 0, start = 0; partition < partitionCount; start = ends[partition++]) {
       if (start < ends[partition] || !edgesByPartition.get(partition).isEmpty()) {
@@ -51,14 +51,6 @@ final class GraphSplitter {
       }
     }
     return fragments;
-  }
-
-  private int[] findOwnedPartitions() {
-    int[] partitions = order.ownedIndexes().clone();
-    for (int i = 0; i < partitions.length; i++) {
-      partitions[i] = lookup.findRange(partitions[i]);
-    }
-    return partitions;
   }
 
   private void splitEdges() {

@@ -20,7 +20,7 @@ public final class RangeCutter {
   private static final long MIN_PARTITION_WORK = 1 << 13;
 
   /** Keeps a partition below 2 million vertices, so that a local index fits in 21 bits. */
-  private static final long MAX_PARTITION_WORK = 1_900_000L * VertexWork.MIN_VERTEX_WORK;
+  static final long MAX_PARTITION_WORK = 1_900_000L * VertexWork.MIN_VERTEX_WORK;
 
   private final IndexedGraph graph;
   private final VertexOrder order;
@@ -29,20 +29,17 @@ public final class RangeCutter {
   private long totalWork;
   private int shareCount;
 
-  public RangeCutter(IndexedGraph graph, VertexOrder order, GraphOptions options) {
+  public RangeCutter(IndexedGraph graph, GraphOptions options) {
     this.graph = graph;
-    this.order = order;
+    order = graph.idOrder();
     this.options = options;
     thread = graph.getThread();
   }
 
   /** Computes the layout, and gives the edges global indexes. This is a collective operation. */
   public CompletableFuture<PartitionLayout> cutRanges() {
-    int partitionCount =
-        options.partitionCount() > 0
-            ? options.partitionCount()
-            : getPartitionsPerThread() * thread.getShuffle().getThreadCount();
-    return new VertexWork.Estimator(graph, order, partitionCount)
+    int partitionCount = getTargetPartitionCount(thread.getShuffle(), options);
+    return new VertexWork.Estimator(graph, partitionCount)
         .estimateWork(options.remoteTargetWork())
         .thenCompose(work -> thread.compute("cut ranges", () -> encodeCuts(work)))
         .thenCompose(thread::allGather)
@@ -54,24 +51,30 @@ public final class RangeCutter {
         + vertexWork.getWork(order.rangeStart() + rangeIndex);
   }
 
-  private int getPartitionsPerThread() {
-    Shuffle shuffle = thread.getShuffle();
+  /** Returns the number of partitions of a graph that is neither very small nor very large. */
+  public static int getTargetPartitionCount(Shuffle shuffle, GraphOptions options) {
+    return options.partitionCount() > 0
+        ? options.partitionCount()
+        : getPartitionsPerThread(shuffle) * shuffle.getThreadCount();
+  }
+
+  private static int getPartitionsPerThread(Shuffle shuffle) {
     return Math.max(
         MIN_PARTITIONS_PER_THREAD,
         Math.ceilDiv(PARTITIONS_PER_WORKER * shuffle.getWorkerCount(), shuffle.getThreadCount()));
   }
 
-  private int chooseShareCount() {
+  static int chooseShareCount(Shuffle shuffle, GraphOptions options, long totalWork) {
     int minCount = (int) Math.ceilDiv(totalWork, MAX_PARTITION_WORK);
     if (options.partitionCount() > 0) {
       return Math.max(options.partitionCount(), minCount);
     }
-    int threadCount = thread.getShuffle().getThreadCount();
+    int threadCount = shuffle.getThreadCount();
     long maxCount = Math.ceilDiv(totalWork, MIN_PARTITION_WORK);
     if (maxCount < threadCount) {
       return (int) maxCount;
     }
-    int perThread = Math.max(getPartitionsPerThread(), Math.ceilDiv(minCount, threadCount));
+    int perThread = Math.max(getPartitionsPerThread(shuffle), Math.ceilDiv(minCount, threadCount));
     return (int) Math.min(perThread, maxCount / threadCount) * threadCount;
   }
 
@@ -82,7 +85,7 @@ public final class RangeCutter {
   private ByteBuffer encodeCuts(VertexWork vertexWork) {
     long[] workSums = vertexWork.prefixSums();
     totalWork = workSums[workSums.length - 1];
-    shareCount = chooseShareCount();
+    shareCount = chooseShareCount(thread.getShuffle(), options, totalWork);
     IntArrayList endVertices = new IntArrayList();
     IntArrayList endShares = new IntArrayList();
     // One for each partition that ends in this range, and one for the rest of the range.

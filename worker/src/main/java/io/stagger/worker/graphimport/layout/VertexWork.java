@@ -59,9 +59,9 @@ record VertexWork(int intervalBits, int[] workByInterval, long[] prefixSums) {
     private final int intervalBits;
     private final int intervalsPerThread;
 
-    Estimator(IndexedGraph graph, VertexOrder order, int partitionCount) {
+    Estimator(IndexedGraph graph, int partitionCount) {
       this.graph = graph;
-      this.order = order;
+      order = graph.idOrder();
       thread = graph.getThread();
       threadCount = thread.getShuffle().getThreadCount();
       int vertexCount = graph.directory().getIdCount();
@@ -76,17 +76,8 @@ record VertexWork(int intervalBits, int[] workByInterval, long[] prefixSums) {
      * edges with global indexes in the same pass. This is a collective operation.
      */
     CompletableFuture<VertexWork> estimateWork(int remoteTargetWork) {
-      long edgeCount = graph.countEdges();
-      long startNanos = thread.getNanoTime();
       return thread
-          .compute("renumber edges", this::sampleTargets)
-          .thenCompose(packets -> {
-            // The speeds from parsing are stale after a long clustering.
-            if (!order.equals(graph.idOrder())) {
-              thread.shareSpeed(edgeCount, thread.getNanoTime() - startNanos);
-            }
-            return thread.allToAll(packets);
-          })
+          .computeAllToAll("renumber edges", this::sampleTargets)
           .thenCompose(packets ->
               thread.compute("count targets", () -> encodeWork(packets, remoteTargetWork)))
           .thenCompose(thread::allGather)

@@ -57,7 +57,7 @@ public final class RowLoader {
   private final CancellableReader reader;
   private long claimedBytes;
   private long rowCount;
-  private long parseNanos;
+
   private int nextTargetThread;
 
   public RowLoader(
@@ -80,6 +80,7 @@ public final class RowLoader {
 
   /** Loads this thread's rows. This is a collective operation. */
   public CompletableFuture<ThreadRows> loadRows() {
+    long startNanos = thread.getComputeNanos();
     requestSplit();
     return exhausted.thenCompose(_ -> {
       CompletableFuture<IdDictionary> filled =
@@ -87,7 +88,7 @@ public final class RowLoader {
               ? thread.computeAfter(
                   thread.allToAll(List.of()), "receive rows", this::addReceivedRows)
               : CompletableFuture.completedFuture(dictionary);
-      thread.shareSpeed(rowCount, parseNanos);
+      thread.shareSpeed(rowCount, thread.getComputeNanos() - startNanos);
       CompletableFuture<Long> badRowCount = sumBadRowCounts();
       return filled
           .thenCompose(ids -> ids.sortSharedIds(thread))
@@ -127,16 +128,14 @@ public final class RowLoader {
 
   private void submitParseTask(InputSplit split) {
     List<Packet> packets = new ArrayList<>();
-    long startNanos = thread.getNanoTime();
+
     thread.failJobOnError(
         thread
             .compute("parse", () -> parseRows(split, packets))
-            .thenCompose(hasMoreRows -> {
-              parseNanos += thread.getNanoTime() - startNanos;
-              return thread
-                  .sendAhead(packets)
-                  .thenRun(hasMoreRows ? () -> submitParseTask(split) : this::requestSplit);
-            }));
+            .thenCompose(hasMoreRows ->
+                thread
+                    .sendAhead(packets)
+                    .thenRun(hasMoreRows ? () -> submitParseTask(split) : this::requestSplit)));
   }
 
   /** Parses a bounded number of rows, and returns whether {@code split} may have more. */

@@ -44,6 +44,7 @@ public final class ShuffleThread {
   private final Siblings siblings;
   private CompletableFuture<Void> speedsShared = CompletableFuture.completedFuture(null);
   private @Nullable Batch openBatch;
+  private long computeNanos;
   private int exchangeNumber;
   private int siblingOperationNumber;
 
@@ -69,8 +70,9 @@ public final class ShuffleThread {
     return shuffle;
   }
 
-  public long getNanoTime() {
-    return context.getEventLoop().nanoTime();
+  /** Returns the total duration of the tasks of this thread that have ended. */
+  public long getComputeNanos() {
+    return computeNanos;
   }
 
   /** Fails the job if {@code future} fails. */
@@ -109,7 +111,14 @@ public final class ShuffleThread {
   /** Runs {@code task} on a compute thread, as the trace span {@code name}. */
   public <T> CompletableFuture<T> compute(String name, Callable<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    executor.submitTask(TaskExecutor.Priority.NORMAL, name, task, result::complete);
+    executor.submitTimedTask(
+        TaskExecutor.Priority.NORMAL,
+        name,
+        task,
+        (value, nanos) -> {
+          computeNanos += nanos;
+          result.complete(value);
+        });
     return result;
   }
 
@@ -127,6 +136,16 @@ public final class ShuffleThread {
       CompletableFuture<T> value, Function<List<T>, R> combiner) {
     int number = siblingOperationNumber++;
     return value.thenCompose(result -> siblings.addValue(number, index, result, combiner));
+  }
+
+  /** Like {@link #computeAfter}, but the first sibling computes the result of all. Collective. */
+  public <T, R> CompletableFuture<R> computeOnce(
+      CompletableFuture<T> input, String name, Function<T, R> task) {
+    CompletableFuture<List<R>> result =
+        getSiblingIndex() == 0
+            ? computeAfter(input, name, task).thenApply(List::of)
+            : CompletableFuture.completedFuture(List.of());
+    return combineWithSiblings(result, results -> results.getFirst().getFirst());
   }
 
   /**
@@ -166,6 +185,20 @@ public final class ShuffleThread {
     CompletableFuture<List<Packet>> packets =
         exchangePackets(new Operation(batch, 0), List.of(new Packet(0, content)));
     return index == 0 ? packets : CompletableFuture.completedFuture(List.of());
+  }
+
+  /** Runs {@code reducer} on thread 0 with the {@code content} of all, and gives all its result. */
+  public CompletableFuture<ByteBuffer> allReduce(
+      ByteBuffer content, String name, Function<List<Packet>, ByteBuffer> reducer) {
+    CompletableFuture<List<Packet>> packets = gather(content);
+    return allToAll(
+            index == 0
+                ? computeAfter(
+                    packets,
+                    name,
+                    parts -> List.of(new Packet(Packet.ALL_THREADS, reducer.apply(parts))))
+                : packets)
+        .thenApply(results -> results.getFirst().content());
   }
 
   /** Creates packets on a compute thread, and passes them to {@link #allToAll}. */
