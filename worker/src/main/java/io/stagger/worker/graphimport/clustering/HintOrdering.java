@@ -13,7 +13,8 @@ import java.util.concurrent.CompletableFuture;
  * neighbor. If that order does not keep a sample of the edges short, it clusters the graph instead.
  */
 final class HintOrdering {
-  private static final int MAX_SHORT_SPAN = Integer.MAX_VALUE / Partitioner.SHORT_EDGE_DIVISOR;
+  /** Exceeds the largest hosts. A random order has 12% of such edges. */
+  private static final int MAX_SHORT_SPAN = Integer.MAX_VALUE / 16;
 
   private final OwnedEdges edges;
   private final ShuffleThread thread;

@@ -6,13 +6,13 @@ import io.stagger.api.graph.VertexIds;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.worker.runtime.shuffle.Packet;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of an earlier result that one thread has read. A result lists its vertices partition by
@@ -22,15 +22,10 @@ public final class OrderHints {
   /** The position of a vertex without a row. All others are non-negative. */
   public static final int NO_POSITION = -1;
 
-  private static final int MIN_ROW_BYTES = 4;
-
   private final List<String> fileNames;
   private final boolean textIds;
   private final IdDictionary dictionary;
-  private final List<int[]> idColumns = new ArrayList<>();
-  private final IntArrayList rowPositions = new IntArrayList();
-  private @Nullable FileSplit currentSplit;
-  private long offset;
+  private final Map<FileSplit, List<int[]>> columnsBySplit = new LinkedHashMap<>();
 
   /** Takes the names of all files of the result, which are none if there is no result. */
   public OrderHints(List<String> fileNames, boolean textIds) {
@@ -46,16 +41,9 @@ public final class OrderHints {
 
   /** Adds the next {@code count} rows of {@code split}. */
   public void addRows(FileSplit split, VertexIds ids, int count) {
-    if (!split.equals(currentSplit)) {
-      currentSplit = split;
-      offset = split.start();
-    }
-    idColumns.add(dictionary.addIds(ids, count));
-    int fileIndex = Math.max(0, Collections.binarySearch(fileNames, split.file().name()));
-    double fileWidth = (double) Integer.MAX_VALUE / fileNames.size();
-    for (int row = 0; row < count; row++, offset += MIN_ROW_BYTES) {
-      rowPositions.add((int) (fileWidth * (fileIndex + (double) offset / split.file().size())));
-    }
+    columnsBySplit
+        .computeIfAbsent(split, _ -> new ArrayList<>())
+        .add(dictionary.addIds(ids, count));
   }
 
   /** Returns the position of each owned id. This is a collective operation. */
@@ -75,12 +63,7 @@ public final class OrderHints {
   private List<Packet> encodeRuns(List<Packet> firstIds) {
     VertexIds ids = dictionary.sortIds();
     int[] positions = new int[ids.getCount()];
-    int row = 0;
-    for (int[] column : idColumns) {
-      for (int index : column) {
-        positions[index] = rowPositions.getInt(row++);
-      }
-    }
+    columnsBySplit.forEach((split, columns) -> storePositions(split, columns, positions));
     ColumnWriter writer = new ColumnWriter();
     List<Packet> runs = new ArrayList<>();
     int to = ids.getCount();
@@ -95,6 +78,24 @@ public final class OrderHints {
       to = from;
     }
     return runs;
+  }
+
+  /** Spreads the rows of {@code split} evenly over its part of all positions. */
+  private void storePositions(FileSplit split, List<int[]> columns, int[] positions) {
+    int fileIndex = Math.max(0, Collections.binarySearch(fileNames, split.file().name()));
+    double fileWidth = (double) Integer.MAX_VALUE / fileNames.size();
+    double byteWidth = fileWidth / split.file().size();
+    double rowWidth =
+        byteWidth
+            * (split.end() - split.start())
+            / columns.stream().mapToLong(column -> column.length).sum();
+    double position = fileWidth * fileIndex + byteWidth * split.start();
+    for (int[] column : columns) {
+      for (int index : column) {
+        positions[index] = (int) position;
+        position += rowWidth;
+      }
+    }
   }
 
   private int[] matchRuns(List<Packet> runs, VertexIds ownedIds) {
