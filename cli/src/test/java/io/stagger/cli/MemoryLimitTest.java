@@ -53,6 +53,19 @@ class MemoryLimitTest {
     runCommand("verify kmeans --input @points --result @result").requireSuccess();
   }
 
+  @Test
+  void streamsUploadedPointsThatExceedTheMemoryOfAllWorkers() throws IOException {
+    runCommand("cluster start --cluster @cluster --workers 4 --coordinators 1 --worker-memory 160m")
+        .requireSuccess();
+    runCommand("generate points --points 600k --dimensions 256 --output @points").requireSuccess();
+
+    runCommand(
+            "kmeans --cluster @cluster --input @points --upload always --output @result --max-rounds 1 --k 8")
+        .requireSuccess();
+
+    runCommand("verify kmeans --input @points --result @result").requireSuccess();
+  }
+
   private CommandResult runCommand(String commandLine) throws IOException {
     return CommandResult.runCommand(directory, commandLine);
   }

@@ -55,7 +55,7 @@ final class RunReader implements AutoCloseable {
   /** {@code splits} are the ranges of {@code run}, which are of consecutive files. */
   RunReader(List<FileRange> run, List<FileSplit> splits, ReadOptions options) {
     this.run = run;
-    this.splits = splits;
+    this.splits = new ArrayList<>(splits);
     this.options = options;
   }
 
@@ -65,6 +65,7 @@ final class RunReader implements AutoCloseable {
       remainingRowCount = countRows();
     }
     if (!readBatch(1)) {
+      close();
       return Optional.empty();
     }
     int dimensionCount = schema.dimensionCount();
@@ -118,6 +119,7 @@ final class RunReader implements AutoCloseable {
       throw StaggerException.invalidInput(
           splits.get(nextSplit - 1).file().name() + " changed during the import");
     }
+    close();
     return block;
   }
 
@@ -126,8 +128,9 @@ final class RunReader implements AutoCloseable {
    */
   @Override
   public synchronized void close() {
-    nextSplit = splits.size();
     closeReader();
+    // The splits of an upload hold its fetched blocks, and the attempt holds this reader.
+    splits.clear();
   }
 
   /** Returns the skipped rows of the splits that have been read to their end. */
