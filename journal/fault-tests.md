@@ -306,7 +306,7 @@ The checker's jobs were tiny and read one shared file system, so it had missed a
 |---|---|---|
 | Seed 902, ab242fd | k-means labels in the wrong row order when a shard is on two machines. The release has this bug. | e6631c1; see [lost shards](lost-shards.md) |
 | Seeds 902, 905 and 912 | An import of a uniform graph above the admitted size ran out of memory instead of being refused, and once halted a worker. | 7153760 counts distinct ids, and 11fa0ee skips clustering that does not fit. |
-| `OutageTest`, 1 of 3 runs | k-means was accepted only with the heartbeat that reported its model, up to 500 ms late, so an outage before that refused it. The cause is inferred: the error was not captured. | 65e0650 reports at once. |
+| `OutageTest`, 1 of 3 runs | k-means was accepted only with the heartbeat that reported its model, up to 500 ms late, so an outage before that refused it. The test took the job for accepted without checking. With the fix reverted, 5 of 8 repetitions ended `FAILED` with `accepted=false` and `REFUSED`, so no promise was broken. | 65e0650 reports at once. The test now asserts the acceptance. |
 | Seeds 903 and 909 | The checker could not parse an intermediate round with `--id-column`. | The checker |
 | Seeds 904 and 908 | Jobs on shards failed with `DATA_LOST` while a drained machine was removed. That is the specified outcome. | 5de9175 allows it only for an unaccepted job on shards during that fault. Seed 904 then passed. |
 | `PartialPublishTest` | It never reached its kill. It needed worker 0 to feed five workers and not two others, but in the grid that worker has four peers. | 1b63f8a feeds three and not the fourth, with the same ordinals and time limits. |

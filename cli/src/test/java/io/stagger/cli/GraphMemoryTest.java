@@ -18,15 +18,18 @@ import org.junit.jupiter.api.io.TempDir;
 /** Injects faults into PageRank on about the largest uniform graph that four workers accept. */
 @Timeout(240)
 class GraphMemoryTest {
-  private static final int WORKER_MEBIBYTES = 160;
+  private static final int WORKER_MEBIBYTES = Integer.getInteger("worker.mebibytes", 160);
   private static final int MIN_WORKER_MEBIBYTES = 96;
   private static final int OUT_DEGREE = 8;
   private static final int REFUSED_EXIT_CODE = 3;
 
   @TempDir static Path directory;
 
-  /** Each refusal lowers it, so that the test depends on no memory formula. */
-  private static int vertexCount = 1_100_000;
+  /**
+   * Starts at 3 million for 360 MiB, in proportion to the heap. Each refusal lowers it, so that the
+   * test depends on no memory formula.
+   */
+  private static int vertexCount = (int) (3e6 * (WORKER_MEBIBYTES - 48) / (360 - 48));
 
   private String jobId;
 

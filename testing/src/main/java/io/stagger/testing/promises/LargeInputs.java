@@ -24,7 +24,7 @@ final class LargeInputs {
   static final int CENTROID_COUNT = 32;
 
   private static final int DIMENSION_COUNT = 64;
-  private static final int MIN_BYTES_PER_EDGE = 24;
+  private static final int INITIAL_BYTES_PER_EDGE = 70;
   private static final Pattern SHORTAGE =
       Pattern.compile("needs about ([\\d,]+) MiB .* have ([\\d,]+) MiB");
 
@@ -40,7 +40,8 @@ final class LargeInputs {
         (double) clusterMemoryBytes
             / (workload.inputKind == InputKind.POINTS
                 ? DIMENSION_COUNT * Float.BYTES
-                : MIN_BYTES_PER_EDGE);
+                : INITIAL_BYTES_PER_EDGE);
+    boolean mayGrow = workload.inputKind == InputKind.GRAPH;
     while (true) {
       writeFiles(directory, workload, (int) rowCount, 1);
       JobStatus job =
@@ -54,8 +55,13 @@ final class LargeInputs {
           (int) rowCount, workload, error == null ? "admitted" : error.message());
       if (error == null) {
         client.deleteDataset("probe");
-        return (int) rowCount;
+        if (!mayGrow) {
+          return (int) rowCount;
+        }
+        rowCount *= 2;
+        continue;
       }
+      mayGrow = false;
       if (error.code() != ErrorCode.REFUSED) {
         recorder
             .getHistory()

@@ -54,12 +54,15 @@ class OutageTest extends ClusterFixture {
               return true;
             },
             "commit");
-    String jobId = recorder.submitJob(plan).job().id();
+    Event.Job submitted = recorder.submitJob(plan).job();
+    assertThat(submitted.accepted()).as("%s", submitted).isTrue();
+    String jobId = submitted.id();
     breakpoint.get().resumeThread();
     cluster.killNodes(cluster.getCoordinators()).close();
     cluster.findLeader();
 
-    assertThat(cluster.getClient().getJob(jobId).state()).isIn(JobState.QUEUED, JobState.RUNNING);
+    var job = cluster.getClient().getJob(jobId);
+    assertThat(job.state()).as("%s", job).isIn(JobState.QUEUED, JobState.RUNNING);
     cluster.startNodes(cluster.getWorkers());
     assertThat(runJob(plan)).isEqualTo(jobId);
     assertPromisesHold();
