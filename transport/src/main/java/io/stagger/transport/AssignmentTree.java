@@ -7,31 +7,52 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Distributes a stage assignment. It grows with the number of partitions, so a large one travels
- * down a tree of members and no node sends more than a few copies.
+ * Distributes a stage assignment. It grows with the number of partitions, so the leader sends a
+ * large one to sqrt(N) workers, which forward it. The tree depends only on the workers, so its
+ * connections can stay open.
  */
 public final class AssignmentTree {
-  private static final int MIN_FAN_OUT = 4;
-  private static final int BYTES_PER_SENDER = 1 << 20;
+  /** Sending this much takes about as long as a second hop. */
+  private static final int MAX_DIRECT_BYTES = 1 << 20;
 
   private AssignmentTree() {}
 
-  /** Sends the encoded {@code assignment} to {@code members}. */
-  public static void distribute(Network network, List<WorkerInfo> members, ByteBuffer assignment) {
-    int fanOut = Math.max(MIN_FAN_OUT, BYTES_PER_SENDER / assignment.remaining());
-    int subtreeSize = Math.ceilDiv(members.size(), fanOut);
-    for (int root = 0; root < members.size(); root += subtreeSize) {
-      AssignmentDelivery.Builder delivery = AssignmentDelivery.newBuilder();
-      for (WorkerInfo member :
-          members.subList(root + 1, Math.min(members.size(), root + subtreeSize))) {
-        delivery.addDescendants(
-            WorkerInfo.newBuilder()
-                .setHost(member.getHost())
-                .setPort(member.getPort())
-                .setIncarnation(member.getIncarnation()));
-      }
-      byte[] header = LeaderMessage.newBuilder().setAssignment(delivery).build().toByteArray();
-      network.send(Peer.of(members.get(root)), Service.CONTROL, header, assignment);
+  /** Sends the encoded {@code assignment} from the leader to {@code workers}. */
+  public static void distribute(Network network, List<WorkerInfo> workers, ByteBuffer assignment) {
+    boolean isDirect = (long) workers.size() * assignment.remaining() <= MAX_DIRECT_BYTES;
+    for (int worker = 0; worker < workers.size(); ) {
+      List<WorkerInfo> children = isDirect ? List.of() : listChildren(workers, worker);
+      sendAssignment(network, workers.get(worker), children, assignment);
+      worker += 1 + children.size();
     }
+  }
+
+  /** Sends the encoded {@code assignment} from the receiver of {@code delivery} to its children. */
+  public static void forward(Network network, AssignmentDelivery delivery, ByteBuffer assignment) {
+    for (WorkerInfo child : delivery.getDescendantsList()) {
+      sendAssignment(network, child, List.of(), assignment);
+    }
+  }
+
+  /** Lists the workers to which the one at index {@code worker} forwards a large assignment. */
+  public static List<WorkerInfo> listChildren(List<WorkerInfo> workers, int worker) {
+    int subtreeSize = (int) Math.ceil(Math.sqrt(workers.size()));
+    return worker % subtreeSize == 0
+        ? workers.subList(worker + 1, Math.min(workers.size(), worker + subtreeSize))
+        : List.of();
+  }
+
+  private static void sendAssignment(
+      Network network, WorkerInfo target, List<WorkerInfo> children, ByteBuffer assignment) {
+    AssignmentDelivery.Builder delivery = AssignmentDelivery.newBuilder();
+    for (WorkerInfo child : children) {
+      delivery.addDescendants(
+          WorkerInfo.newBuilder()
+              .setHost(child.getHost())
+              .setPort(child.getPort())
+              .setIncarnation(child.getIncarnation()));
+    }
+    byte[] header = LeaderMessage.newBuilder().setAssignment(delivery).build().toByteArray();
+    network.send(Peer.of(target), Service.CONTROL, header, assignment);
   }
 }

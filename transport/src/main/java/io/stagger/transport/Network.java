@@ -1,6 +1,8 @@
 package io.stagger.transport;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -42,6 +44,12 @@ public interface Network {
   default void send(Peer target, Service service, byte[] header) {
     send(target, service, header, ByteBuffer.allocate(0));
   }
+
+  /**
+   * Opens connections to {@code peers} in the background, and keeps them open until the next call.
+   * This is a hint that shortens the delay of a first message.
+   */
+  default void keepConnected(Map<Service, List<Peer>> peers) {}
 
   /**
    * Registers the listener that learns of a peer whose process has ended: its control connection

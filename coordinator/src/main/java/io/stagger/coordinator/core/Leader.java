@@ -27,6 +27,7 @@ final class Leader {
   private final Term term;
   private final WorkerSessions sessions;
   private final DirectiveSender directives;
+  private final WorkerListSender workerLists;
   private final JobMonitor monitor;
   private final FailureDomainProbe domainProbe;
   private final Admission admission;
@@ -44,6 +45,7 @@ final class Leader {
     this.term = term;
     sessions = new WorkerSessions(term, settings.failureTimeout());
     directives = new DirectiveSender(term, sessions);
+    workerLists = new WorkerListSender(term);
     monitor = new JobMonitor(term, sessions);
     waiters = new ConditionWaiters(term.getLoop());
     domainProbe = new FailureDomainProbe(term, sessions, directives, waiters);
@@ -195,6 +197,7 @@ final class Leader {
       repair.onTick();
       leases.onTick();
       directives.onTick();
+      workerLists.onTick();
       requestReconcile();
       term.getLoop().schedule(TICK_INTERVAL, this::onTick);
     }

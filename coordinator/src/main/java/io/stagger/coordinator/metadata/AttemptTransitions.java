@@ -13,7 +13,6 @@ import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,14 +20,6 @@ import java.util.stream.IntStream;
 
 /** Starts and aborts stage attempts, and changes their placement when members are lost. */
 final class AttemptTransitions {
-  /** Sorts worker-2 before worker-10. */
-  private static final Comparator<String> NAME_ORDER =
-      Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
-
-  private static final Comparator<WorkerInfo> MEMBER_ORDER =
-      Comparator.comparing(WorkerInfo::getFailureDomain, NAME_ORDER)
-          .thenComparing(WorkerInfo::getNodeId, NAME_ORDER);
-
   private final ClusterState state;
   private final JobTable jobs;
 
@@ -60,7 +51,7 @@ final class AttemptTransitions {
     }
     return state.getWorkers().listSchedulable().stream()
         .filter(worker -> !excluded.contains(worker.getIncarnation()))
-        .sorted(MEMBER_ORDER)
+        .sorted(WorkerTable.ATTEMPT_ORDER)
         .toList();
   }
 

@@ -6,6 +6,7 @@ import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The registered workers, each with its current incarnation. */
 public final class WorkerTable {
+  /** Sorts worker-2 before worker-10. */
+  private static final Comparator<String> NAME_ORDER =
+      Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+
+  /** The order of an attempt's workers. */
+  public static final Comparator<WorkerInfo> ATTEMPT_ORDER =
+      Comparator.comparing(WorkerInfo::getFailureDomain, NAME_ORDER)
+          .thenComparing(WorkerInfo::getNodeId, NAME_ORDER);
+
   private final Map<String, WorkerRecord> byNodeId = new TreeMap<>();
   private final Map<Long, WorkerRecord> byIncarnation = new HashMap<>();
 

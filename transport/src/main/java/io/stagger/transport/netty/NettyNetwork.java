@@ -12,10 +12,14 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,7 +36,14 @@ public final class NettyNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** No service sends this header: it is neither an attempt's id nor a Protocol Buffers message. */
+  private static final byte[] KEEP_ALIVE_HEADER = "keep-alive".getBytes(StandardCharsets.US_ASCII);
+
+  /** Firewalls and tunnels may forget a flow well before the idle timeout. */
+  private static final int KEEP_ALIVES_PER_IDLE_TIMEOUT = 4;
+
   private final NettyEventLoop eventLoop;
+  private final KeepAliveSchedule keepAlives;
   private final SessionFactory sessionFactory;
   private final Channel listener;
   private final Peer localPeer;
@@ -55,6 +66,7 @@ public final class NettyNetwork implements Network {
       int advertisedPort)
       throws IOException {
     this.eventLoop = eventLoop;
+    keepAlives = new KeepAliveSchedule(eventLoop, this::sendKeepAlive);
     nextWarningNanos = eventLoop.nanoTime();
     sessionFactory = new SessionFactory(eventLoop, credentials);
     listener = sessionFactory.bindListener(bindAddress, this::acceptChannel);
@@ -119,6 +131,18 @@ public final class NettyNetwork implements Network {
         .sendFrame(new OutgoingFrame(target.incarnation(), header, payload));
   }
 
+  @Override
+  public void keepConnected(Map<Service, List<Peer>> peers) {
+    List<Link.Key> keys = new ArrayList<>();
+    peers.forEach((service, targets) ->
+        targets.forEach(peer -> keys.add(new Link.Key(peer.host(), peer.port(), service))));
+    keepAlives.replaceLinks(keys, idleTimeout.dividedBy(KEEP_ALIVES_PER_IDLE_TIMEOUT));
+  }
+
+  private void sendKeepAlive(Link.Key key) {
+    send(new Peer(key.host(), key.port(), Peer.ANY_INCARNATION), key.service(), KEEP_ALIVE_HEADER);
+  }
+
   private Link getLink(Link.Key key) {
     return links.computeIfAbsent(key, _ -> new Link(key, new LinkOwner()));
   }
@@ -145,7 +169,7 @@ public final class NettyNetwork implements Network {
     Receiver dispatcher =
         (sender, header, payload) -> {
           Receiver receiver = receivers.get(key.service());
-          if (receiver != null) {
+          if (receiver != null && !Arrays.equals(header, KEEP_ALIVE_HEADER)) {
             receiver.onMessage(sender, header, payload);
           }
         };

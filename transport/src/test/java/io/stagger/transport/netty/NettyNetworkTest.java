@@ -24,6 +24,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -189,6 +190,24 @@ class NettyNetworkTest {
     }
     assertThat(sender.exitedPeers).isEmpty();
     assertThat(receiver.exitedPeers).isEmpty();
+  }
+
+  @Test
+  void opensStandbyConnectionWithoutAMessageAndClosesItOnceReleased() throws Exception {
+    sender.eventLoop.execute(() -> {
+      sender.network.setIdleTimeout(Duration.ofMillis(400));
+      sender.network.keepConnected(Map.of(Service.STAGE, List.of(receiver.peer)));
+    });
+    await()
+        .during(Duration.ofSeconds(1))
+        .until(
+            () -> receiver.eventLoop.getGroup().submit(receiver.network::getLinkCount).get() == 1);
+    sender.sendMessage(receiver.peer, Service.STAGE, 1, ByteBuffer.allocate(0));
+    assertThat(receiver.takeMessage().header()).containsExactly(1);
+    sender.eventLoop.execute(() -> sender.network.keepConnected(Map.of()));
+    await()
+        .until(
+            () -> receiver.eventLoop.getGroup().submit(receiver.network::getLinkCount).get() == 0);
   }
 
   @Test

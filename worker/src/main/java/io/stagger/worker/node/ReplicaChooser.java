@@ -45,7 +45,7 @@ final class ReplicaChooser {
   }
 
   /** With equal domains, each position in this list maps the owners one-to-one onto holders. */
-  private int[] listCandidates(int owner) {
+  int[] listCandidates(int owner) {
     int ownerDomain = 0;
     while (!domains.get(ownerDomain).contains(owner)) {
       ownerDomain++;

@@ -20,6 +20,7 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.proto.WorkerMessage;
 import io.stagger.transport.runtime.Cancellable;
@@ -195,14 +196,26 @@ public final class WorkerNode {
   }
 
   private void onAssignment(AssignmentDelivery delivery, ByteBuffer payload) {
-    AssignmentTree.distribute(environment.network(), delivery.getDescendantsList(), payload);
+    AssignmentTree.forward(environment.network(), delivery, payload);
     // The event loop must stay free to send those copies.
     environment
         .blockingPool()
         .submit(
             () -> DeflatedMessages.decodeMessage(payload, StageAssignment.parser()),
-            attempts::startAttempt,
+            this::applyAssignment,
             cause -> LOG.warn("ignoring an assignment that cannot be decoded", cause));
+  }
+
+  private void applyAssignment(StageAssignment assignment) {
+    if (assignment.getKind() != StageKind.STAGE_KIND_UNSPECIFIED) {
+      attempts.startAttempt(assignment);
+      return;
+    }
+    List<WorkerInfo> workers = assignment.getMembersList();
+    int worker = workers.stream().map(WorkerInfo::getNodeId).toList().indexOf(settings.nodeId());
+    if (worker >= 0) {
+      environment.network().keepConnected(new StandbyPeers(workers, worker).listPeers());
+    }
   }
 
   private final class Host implements AttemptHost {
