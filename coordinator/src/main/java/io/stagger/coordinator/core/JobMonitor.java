@@ -97,12 +97,15 @@ final class JobMonitor {
         worker, StragglerDetector.MIN_PAUSE.multipliedBy(sessions.hasAnswered(worker, 0) ? 1 : 4));
   }
 
-  void recordReports(Heartbeat heartbeat) {
+  void recordReports(long incarnation, Heartbeat heartbeat) {
     for (AttemptReport report : heartbeat.getAttemptsList()) {
       String jobId = jobIdsByAttempt.get(report.getAttemptId());
       if (jobId != null) {
         getActivity(jobId)
-            .recordReport(heartbeat.getNodeId(), report, term.getLoop().currentTimeMillis());
+            .recordReport(
+                heartbeat.getNodeId(),
+                sessions.getClockOffset(incarnation).shiftSpans(report),
+                term.getLoop().currentTimeMillis());
       }
     }
   }

@@ -133,7 +133,7 @@ final class Leader {
     if (!term.getState().getWorkers().isUp(sender.incarnation())) {
       directives.requestRegistration(sender, heartbeat.getNodeId());
     } else if (sessions.recordHeartbeat(sender.incarnation(), heartbeat)) {
-      monitor.recordReports(heartbeat);
+      monitor.recordReports(sender.incarnation(), heartbeat);
       scheduler.handleReports(sender.incarnation(), heartbeat.getAttemptsList());
       repair.recordLostBlocks(sender.incarnation(), heartbeat.getLostBlocksList());
       directives.answerHeartbeat(sender, heartbeat);

@@ -39,6 +39,7 @@ final class WorkerSessions {
 
   private static final class Session {
     private Heartbeat heartbeat = Heartbeat.getDefaultInstance();
+    private final ClockOffset clockOffset = new ClockOffset();
     private long lastTick;
 
     Session(long lastTick) {
@@ -71,8 +72,13 @@ final class WorkerSessions {
       return false;
     }
     session.heartbeat = heartbeat;
+    session.clockOffset.addSample(heartbeat.getSendMillis(), term.getLoop().currentTimeMillis());
     session.lastTick = tickCount;
     return true;
+  }
+
+  ClockOffset getClockOffset(long incarnation) {
+    return getSession(incarnation).clockOffset;
   }
 
   Heartbeat getLastHeartbeat(long incarnation) {

@@ -113,6 +113,7 @@ public final class WorkerNode {
             .setSequence(++heartbeatCount)
             .setTerm(directive.getTerm())
             .setProbe(directive.getProbe())
+            .setSendMillis(environment.loop().currentTimeMillis())
             .setOutputVersion(outputVersion)
             .setFreeDiskBytes(environment.store().getFreeBytes())
             .addAllAttempts(attempts.takeReports())

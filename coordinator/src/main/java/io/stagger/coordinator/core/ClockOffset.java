@@ -1,0 +1,34 @@
+package io.stagger.coordinator.core;
+
+import io.stagger.transport.proto.AttemptReport;
+import io.stagger.transport.proto.TraceSpan;
+import java.util.Arrays;
+
+/**
+ * Estimates how far a worker's clock is behind the leader's, from the least delayed of its recent
+ * heartbeats. Machines differ by 100 ms or more, which would make the wrong worker look late in a
+ * trace.
+ */
+final class ClockOffset {
+  private static final int SAMPLE_COUNT = 32;
+
+  private final long[] differenceMillis = new long[SAMPLE_COUNT];
+  private long addedCount;
+
+  /** Ignores a {@code sendMillis} of 0, which a worker of an earlier version sends. */
+  void addSample(long sendMillis, long receiveMillis) {
+    if (sendMillis != 0) {
+      differenceMillis[(int) (addedCount++ % SAMPLE_COUNT)] = receiveMillis - sendMillis;
+    }
+  }
+
+  /** Returns {@code report} with its spans on the leader's clock. */
+  AttemptReport shiftSpans(AttemptReport report) {
+    long offsetMicros = 1_000 * Arrays.stream(differenceMillis).limit(addedCount).min().orElse(0);
+    AttemptReport.Builder shifted = report.toBuilder().clearSpans();
+    for (TraceSpan span : report.getSpansList()) {
+      shifted.addSpans(span.toBuilder().setStartMicros(span.getStartMicros() + offsetMicros));
+    }
+    return shifted.build();
+  }
+}
