@@ -1,6 +1,7 @@
 package io.stagger.benchmarks.machines;
 
 import io.stagger.client.model.JobStatus;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ record JobRun(
     @Nullable JobStatus status,
     long rowCount,
     ResultDigest digest,
-    List<WorkerUsage> workers) {
+    List<NodeUsage> nodes) {
 
   String getName() {
     return formatName(build, repeat, nightIndex, job);
@@ -40,6 +41,7 @@ record JobRun(
   Map<String, Double> listFigures() {
     Map<String, Double> figures = new LinkedHashMap<>();
     if (status != null) {
+      List<NodeUsage> workers = listWorkers();
       JobStatus.NetworkBytes bytes = status.networkBytes();
       figures.put("client", seconds - status.seconds().total());
       figures.put("import", status.seconds().importSeconds());
@@ -51,21 +53,34 @@ record JobRun(
       figures.put("bytes/row", (double) (bytes.importBytes() + bytes.iterateBytes()) / rowCount);
       figures.put("workers", (double) workers.size());
       figures.put("cpu", averageCpuSeconds().values().stream().mapToDouble(value -> value).sum());
-      figures.put("MiB", workers.stream().mapToDouble(WorkerUsage::peakMib).max().orElse(0));
+      figures.put("MiB", workers.stream().mapToDouble(NodeUsage::peakMib).max().orElse(0));
     }
     return figures;
   }
 
   String formatDetails() {
-    return "%s%n    mean CPU seconds of a worker: %s"
+    return "%s%n    mean CPU seconds of a worker: %s%n    of the busiest coordinator: %s"
         .formatted(
             listFigures().entrySet().stream()
                 .map(figure -> figure.getKey() + " " + formatFigure(figure.getValue()))
                 .collect(Collectors.joining(", ")),
-            averageCpuSeconds().entrySet().stream()
-                .filter(thread -> thread.getValue() >= 0.05)
-                .map(thread -> "%s %.2f".formatted(thread.getKey(), thread.getValue()))
-                .collect(Collectors.joining(", ")));
+            formatThreads(averageCpuSeconds()),
+            nodes.stream()
+                .filter(node -> !node.isWorker())
+                .max(Comparator.comparingDouble(NodeUsage::sumCpuSeconds))
+                .map(node -> formatThreads(node.cpuSeconds()))
+                .orElse(""));
+  }
+
+  private static String formatThreads(Map<String, Double> cpuSeconds) {
+    return cpuSeconds.entrySet().stream()
+        .filter(thread -> thread.getValue() >= 0.05)
+        .map(thread -> "%s %.2f".formatted(thread.getKey(), thread.getValue()))
+        .collect(Collectors.joining(", "));
+  }
+
+  private List<NodeUsage> listWorkers() {
+    return nodes.stream().filter(NodeUsage::isWorker).toList();
   }
 
   static String formatFigure(double value) {
@@ -74,7 +89,8 @@ record JobRun(
 
   private Map<String, Double> averageCpuSeconds() {
     Map<String, Double> means = new TreeMap<>();
-    for (WorkerUsage worker : workers) {
+    List<NodeUsage> workers = listWorkers();
+    for (NodeUsage worker : workers) {
       worker
           .cpuSeconds()
           .forEach((name, value) -> means.merge(name, value / workers.size(), Double::sum));

@@ -88,6 +88,15 @@ final class Machine {
         .findAny();
   }
 
+  /** Reads the usage of this machine's one node. */
+  NodeUsage readUsage() throws IOException {
+    return getCluster().listNodes().stream()
+        .flatMap(node -> node.findProcess().stream())
+        .map(process -> NodeUsage.readUsage(process, getWorkerIndex() >= 0))
+        .findAny()
+        .orElse(NodeUsage.NONE);
+  }
+
   /** Starts the nodes that are down, in a new copy of the template after {@link #deleteNodes}. */
   void startNodes(Build build) throws IOException, InterruptedException {
     Path path = getCluster().path();

@@ -118,7 +118,7 @@ record PlanRunner(
             .toList();
     Set<String> initialHosts = barrier.getLiveHosts();
     List<Outcome> outcomes = new ArrayList<>();
-    List<WorkerUsage> usages = new ArrayList<>();
+    List<NodeUsage> usages = new ArrayList<>();
     var fault = new WorkerFault(plan, machine, build, night, names, getLiveWorkers());
     try (var _ =
         new StragglerInjector(
@@ -128,14 +128,14 @@ record PlanRunner(
             plan.seed,
             1)) {
       // Loads the sampler's classes outside the timed span.
-      readUsage();
+      machine.readUsage();
       barrier.awaitMachines();
-      usages.add(readUsage());
+      usages.add(machine.readUsage());
       for (PlannedJob job : jobs) {
         String name = names.get(outcomes.size());
         outcomes.add(client.runJob(name, build, job, inputs.getDirectory(job), night.jobOptions()));
         barrier.awaitMachines();
-        usages.add(readUsage());
+        usages.add(machine.readUsage());
       }
     }
     String label = (nightIndex == 0 ? "first " : "warm ") + night.label();
@@ -152,7 +152,7 @@ record PlanRunner(
     client.saveTraces();
     for (int index = 0; index < jobs.size(); index++) {
       Outcome outcome = outcomes.get(index);
-      WorkerUsage usage = usages.get(index + 1).subtractUsage(usages.get(index));
+      NodeUsage usage = usages.get(index + 1).subtractUsage(usages.get(index));
       var run =
           new JobRun(
               build.label(),
@@ -164,8 +164,8 @@ record PlanRunner(
               outcome.status(),
               inputs.getRowCount(jobs.get(index)),
               verifier.gatherDigest(names.get(index), build, outcome.status(), initialHosts),
-              barrier.gatherValues(usage, WorkerUsage.class).stream()
-                  .filter(worker -> worker.peakMib() > 0)
+              barrier.gatherValues(usage, NodeUsage.class).stream()
+                  .filter(node -> node.peakMib() > 0)
                   .toList());
       if (machine.runsClient()) {
         System.out.printf("  %s: %s%n", run.getName(), run.formatDetails());
@@ -191,13 +191,5 @@ record PlanRunner(
 
   private BitSet getLiveWorkers() {
     return machine.selectWorkers(barrier.getLiveHosts());
-  }
-
-  private WorkerUsage readUsage() throws IOException {
-    return machine
-        .findWorker()
-        .flatMap(Node::findProcess)
-        .map(WorkerUsage::readUsage)
-        .orElse(WorkerUsage.NONE);
   }
 }

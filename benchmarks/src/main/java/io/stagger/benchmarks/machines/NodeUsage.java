@@ -9,14 +9,14 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The resources that a worker's process has used.
+ * The resources that a node's process has used.
  *
  * @param cpuSeconds by thread name without its number; threads that have ended are not counted
  */
-record WorkerUsage(Map<String, Double> cpuSeconds, double peakMib) {
-  static final WorkerUsage NONE = new WorkerUsage(Map.of(), 0);
+record NodeUsage(Map<String, Double> cpuSeconds, double peakMib, boolean isWorker) {
+  static final NodeUsage NONE = new NodeUsage(Map.of(), 0, false);
 
-  static WorkerUsage readUsage(ProcessHandle process) {
+  static NodeUsage readUsage(ProcessHandle process, boolean isWorker) {
     Map<String, Double> cpuSeconds = new TreeMap<>();
     try (DirectoryStream<Path> threads =
         Files.newDirectoryStream(Path.of("/proc/" + process.pid() + "/task"))) {
@@ -24,14 +24,18 @@ record WorkerUsage(Map<String, Double> cpuSeconds, double peakMib) {
     } catch (IOException e) {
       return NONE;
     }
-    return new WorkerUsage(cpuSeconds, ProcessMemory.readMemory(process).peakMib());
+    return new NodeUsage(cpuSeconds, ProcessMemory.readMemory(process).peakMib(), isWorker);
   }
 
-  WorkerUsage subtractUsage(WorkerUsage earlier) {
+  double sumCpuSeconds() {
+    return cpuSeconds.values().stream().mapToDouble(seconds -> seconds).sum();
+  }
+
+  NodeUsage subtractUsage(NodeUsage earlier) {
     Map<String, Double> difference = new TreeMap<>(cpuSeconds);
     difference.replaceAll(
         (name, seconds) -> Math.max(0, seconds - earlier.cpuSeconds.getOrDefault(name, 0.0)));
-    return new WorkerUsage(difference, peakMib);
+    return new NodeUsage(difference, peakMib, isWorker);
   }
 
   private static void addThread(Path thread, Map<String, Double> cpuSeconds) {
