@@ -18,6 +18,9 @@ record StandbyPeers(List<WorkerInfo> workers, int worker) {
   /** One for each partition of a worker, by default. */
   private static final int REPLICA_HOLDER_COUNT = 16;
 
+  /** Up to about this size, a large graph's import sends to every worker directly. */
+  private static final int MAX_MESH_WORKER_COUNT = 256;
+
   Map<Service, List<Peer>> listPeers() {
     var groups = new PartitionGroups(workers);
     int[] row = groups.listWorkers(groups.getGroup(worker));
@@ -30,7 +33,9 @@ record StandbyPeers(List<WorkerInfo> workers, int worker) {
             .limit(REPLICA_HOLDER_COUNT)
             .toArray();
     IntStream stagePeers =
-        IntStream.concat(IntStream.concat(IntStream.of(row), column), IntStream.of(holders));
+        workers.size() <= MAX_MESH_WORKER_COUNT
+            ? IntStream.range(0, workers.size())
+            : IntStream.concat(IntStream.concat(IntStream.of(row), column), IntStream.of(holders));
     return Map.of(
         Service.STAGE,
         selectRemote(stagePeers.distinct().mapToObj(workers::get).toList()),
