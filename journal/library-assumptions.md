@@ -1,4 +1,4 @@
-# Assumptions about Ratis, Netty and the HTTP server
+# Assumptions about Ratis, Netty, oneDNN and the HTTP server
 
 The coordinators and the transport were compared with the source of each library. [raft-recovery.md](raft-recovery.md) has the earlier
 findings in Ratis, and [format-assumptions.md](format-assumptions.md) covers Parquet, S3 and `.npy`.
@@ -73,6 +73,25 @@ Read: `ServerImpl`, `ExchangeImpl.close`, `SSLStreams` and the request body stre
 | `Content-Length` is a valid number when the handler runs. | Holds. The server also rejects it beside `Transfer-Encoding`. |
 | `maxReqTime` does not end a long poll. | Holds. It stops counting once the body is read. It does count an upload's wait for one of the eight permits. |
 | A client that disconnects frees one of the 4,096 connections. | Holds. If it disconnects while the server discards a refused body, that takes until `maxReqTime`. |
+
+## oneDNN 3.13
+
+Read: the headers and the exported symbols of the shipped library, and `brgemm.cpp`, `brgemm_utils.cpp` (the first third of each), `cpu_isa_traits.cpp`
+and excerpts of `brgemm_types.hpp` and of the kernel's constructor. Those sources came from other commits than 3.13.
+
+| Assumption | Finding |
+|---|---|
+| The constants for data types and instruction sets | Hold, by the shipped headers. |
+| The constants for a strided batch and the row-major layout | Hold in every version that was seen. They are internal, so the self-test and `ScoreBatchTest` remain the check. |
+| The argument lists of the four C++ functions | Hold. A mangled name encodes them, so a change fails the lookup and selects the Java kernel. Another version already has a 64-bit batch size. |
+| There is no public interface to these kernels. | There is an experimental one, but this build leaves `DNNL_EXPERIMENTAL_UKERNEL` undefined. |
+| The descriptor may be freed once the kernel exists. | Holds. The kernel copies it, and it owns memory only with post-operations. |
+| The descriptor needs no constructor, and zeros do. | Not confirmed field by field. The products are exact in tests from 1 to 16,383 dimensions. |
+| A kernel is thread-safe and starts no OpenMP threads. | Holds. `brgemm_kernel_execute` passes all state in a structure on its stack, and calls the generated code directly. |
+| The limit on the instruction set excludes AMX. | Holds. `set_isa_impl` asks `mayiuse`, and the call overrides the environment variable. |
+| Setting that limit succeeds. | Only once in a process. A second class loader gets status 2 and falls back to the Java kernel with a warning, which a benchmark reproduced. A worker loads the class once. |
+| Without VNNI, 7-bit rows cannot saturate. | Holds. A 16-bit sum of two products is at most 2 x 127 x 127. |
+| The 32-bit sums cannot overflow. | Holds. 16,384 x 255 x 127 is below 2^29. |
 
 ## A result counted as exported too early
 
