@@ -1,5 +1,6 @@
 package io.stagger.algorithms.kmeans;
 
+import java.util.Arrays;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.kernel.VectorSums;
 import io.stagger.api.exact.ExactSumFormat;
@@ -14,19 +15,20 @@ final class ClusterSumUpdater {
   private static final int BATCH_ROW_COUNT = 16;
 
   private static final int SUMS_PER_CACHE_LINE = 8;
-  private static final long[] NO_SUMS = {};
 
   private final PointRows points;
   private final RowTable changes;
   private final int dimensionCount;
-  private final double[] limbUnits;
+  private final double[] roundingOffsets;
   private final int[] rows = new int[BATCH_ROW_COUNT];
 
   /** The sums of the old and of the new cluster of each row of a batch. */
   private final long[][] clusterSums = new long[2 * BATCH_ROW_COUNT][];
 
   private final float[] point;
-  private final long[] limb;
+
+  /** Takes the subtractions for {@link #NO_LABEL}. */
+  private final long[] discardedSums;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing prefetches.
   private long checksum;
@@ -35,21 +37,24 @@ final class ClusterSumUpdater {
     this.points = points;
     this.changes = changes;
     dimensionCount = points.getDimensionCount();
-    limbUnits = format.listLimbUnits();
-    point = new float[VectorSums.getPaddedLength(dimensionCount)];
-    limb = new long[point.length];
+    roundingOffsets = Arrays.stream(format.listLimbUnits()).map(unit -> 0x1.8p52 * unit).toArray();
+    point = new float[dimensionCount];
+    discardedSums = new long[format.getRowLength() + 1];
   }
 
-  /** Moves each row from the cluster in {@code oldLabels} to that in {@code newLabels}. */
+  /** Moves each row to its cluster in {@code newLabels}, and updates {@code oldLabels}. */
   void moveRows(int[] oldLabels, int[] newLabels) {
-    for (int row = 0; row < newLabels.length; ) {
-      int count = 0;
-      for (; row < newLabels.length && count < rows.length; row++) {
-        rows[count] = row;
-        count += oldLabels[row] == newLabels[row] ? 0 : 1;
+    int count = 0;
+    for (int row = 0; row < newLabels.length; row++) {
+      if (oldLabels[row] != newLabels[row]) {
+        rows[count++] = row;
+        if (count == rows.length) {
+          moveBatch(count, oldLabels, newLabels);
+          count = 0;
+        }
       }
-      moveBatch(count, oldLabels, newLabels);
     }
+    moveBatch(count, oldLabels, newLabels);
   }
 
   private void moveBatch(int count, int[] oldLabels, int[] newLabels) {
@@ -58,46 +63,41 @@ final class ClusterSumUpdater {
       clusterSums[2 * index] = getSums(oldLabels[rows[index]]);
       clusterSums[2 * index + 1] = getSums(newLabels[rows[index]]);
     }
-    for (int index = 0; index < 2 * count; index++) {
-      prefetchSums(clusterSums[index]);
-    }
+    prefetchSums(2 * count);
     for (int index = 0; index < count; index++) {
-      moveRow(rows[index], clusterSums[2 * index], clusterSums[2 * index + 1]);
+      int row = rows[index];
+      points.copyRow(row, point, 0);
+      movePoint(clusterSums[2 * index], clusterSums[2 * index + 1], oldLabels[row] < newLabels[row]);
+      oldLabels[row] = newLabels[row];
     }
   }
 
   private long[] getSums(int label) {
-    return label == NO_LABEL
-        ? NO_SUMS
-        : changes.getOrCreateRow(label, limbUnits.length * dimensionCount + 1);
+    return label == NO_LABEL ? discardedSums : changes.getOrCreateRow(label, discardedSums.length);
   }
 
-  /** Skips the low limbs, which few points change. */
-  private void prefetchSums(long[] sums) {
-    for (int index = 0;
-        index < Math.min(sums.length, dimensionCount);
-        index += SUMS_PER_CACHE_LINE) {
-      checksum += sums[index];
+  /** Reads the first limb and the count of {@code sumCount} clusters. */
+  private void prefetchSums(int sumCount) {
+    long sum = 0;
+    for (int cluster = 0; cluster < sumCount; cluster++) {
+      sum += clusterSums[cluster][discardedSums.length - 1];
     }
-  }
-
-  private void moveRow(int row, long[] oldSums, long[] newSums) {
-    points.copyRow(row, point, 0);
-    boolean hasRemainder = true;
-    for (int index = 0; index < limbUnits.length && hasRemainder; index++) {
-      hasRemainder = VectorSums.extractLimb(point, limbUnits[index], limb);
-      addLimb(index, newSums, 1);
-      if (oldSums.length > 0) {
-        addLimb(index, oldSums, -1);
+    for (int index = dimensionCount; index > 0; index -= SUMS_PER_CACHE_LINE) {
+      for (int cluster = 0; cluster < sumCount; cluster++) {
+        sum += clusterSums[cluster][index];
       }
     }
+    checksum += sum;
   }
 
-  /** The first limb also counts the point. */
-  private void addLimb(int limbIndex, long[] sums, int sign) {
-    synchronized (sums) {
-      VectorSums.addLimb(limb, dimensionCount, sign, sums, limbIndex * dimensionCount);
-      sums[sums.length - 1] += limbIndex == 0 ? sign : 0;
+  /** Locks the sums of the lower label first. */
+  private void movePoint(long[] oldSums, long[] newSums, boolean isOldLabelLower) {
+    synchronized (isOldLabelLower ? oldSums : newSums) {
+      synchronized (isOldLabelLower ? newSums : oldSums) {
+        VectorSums.movePoint(point, roundingOffsets, oldSums, newSums);
+        oldSums[oldSums.length - 1]--;
+        newSums[newSums.length - 1]++;
+      }
     }
   }
 }

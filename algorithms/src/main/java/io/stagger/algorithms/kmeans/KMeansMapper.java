@@ -84,10 +84,8 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
       changes.addRow(INERTIA_KEY, inertia, 1);
       System.arraycopy(inertia, 0, combinedInertia, 0, inertia.length);
     }
-    int[] mappedLabels = search.getLabels();
     new ClusterSumUpdater(points, context.clusterFormat, changes)
-        .moveRows(combinedLabels, mappedLabels);
-    System.arraycopy(mappedLabels, 0, combinedLabels, 0, mappedLabels.length);
+        .moveRows(combinedLabels, search.getLabels());
   }
 
   @Override

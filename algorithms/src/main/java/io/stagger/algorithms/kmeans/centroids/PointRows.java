@@ -73,10 +73,12 @@ public final class PointRows {
    * instruction, but a loop this short keeps dozens of cache misses in flight.
    */
   public void prefetchRows(int[] rows, int count) {
+    if (count == 0) {
+      return;
+    }
     int rowBytes = storedBytes.capacity() / partition.rowCount();
     MemorySegment values = partition.getStoredValues();
     if (values.isMapped()
-        && count > 0
         && rows[count - 1] - rows[0] >= (count - 1) * MIN_SPARSE_ROW_DISTANCE) {
       // A page fault would also read megabytes around each row.
       for (int index = 0; index < count; index++) {

@@ -18,46 +18,44 @@ public final class VectorSums {
 
   private VectorSums() {}
 
-  /** Returns the length that the arrays of {@link #extractLimb} need. */
-  public static int getPaddedLength(int dimensionCount) {
-    return Math.ceilDiv(dimensionCount, LONG_LANES) * LONG_LANES;
-  }
-
   /**
-   * Rounds each of {@code terms} to a multiple of {@code unit}, writes that multiple to {@code
-   * limb}, and replaces the term by its exact remainder. Returns whether any remainder is not zero.
+   * Moves {@code point} from {@code oldSums} to {@code newSums}. A limb is the value rounded to its
+   * unit, and the next limb takes the exact remainder. Few vectors have one, so most cache lines of
+   * the low limbs stay untouched.
+   *
+   * @param roundingOffsets 1.5 * 2^52 units of each limb
    */
-  public static boolean extractLimb(float[] terms, double unit, long[] limb) {
-    DoubleVector offsets = DoubleVector.broadcast(DOUBLES, 0x1.8p52 * unit);
-    LongVector remainderBits = LongVector.zero(LONGS);
-    for (int index = 0; index < terms.length; index += LONG_LANES) {
+  public static void movePoint(
+      float[] point, double[] roundingOffsets, long[] oldSums, long[] newSums) {
+    int vectorEnd = point.length & -LONG_LANES;
+    for (int dimension = 0; dimension < vectorEnd; dimension += LONG_LANES) {
       DoubleVector values =
           (DoubleVector)
-              FloatVector.fromArray(HALF_FLOATS, terms, index)
+              FloatVector.fromArray(HALF_FLOATS, point, dimension)
                   .convertShape(VectorOperators.F2D, DOUBLES, 0);
-      DoubleVector shifted = offsets.add(values);
-      shifted.reinterpretAsLongs().sub(offsets.reinterpretAsLongs()).intoArray(limb, index);
-      DoubleVector remainders = offsets.sub(shifted).add(values);
-      ((FloatVector) remainders.convertShape(VectorOperators.D2F, HALF_FLOATS, 0))
-          .intoArray(terms, index);
-      remainderBits = remainders.reinterpretAsLongs().or(remainderBits);
+      for (int limb = 0; limb < roundingOffsets.length; limb++) {
+        DoubleVector offsets = DoubleVector.broadcast(DOUBLES, roundingOffsets[limb]);
+        DoubleVector shifted = offsets.add(values);
+        LongVector units = shifted.reinterpretAsLongs().sub(offsets.reinterpretAsLongs());
+        int index = limb * point.length + dimension;
+        LongVector.fromArray(LONGS, oldSums, index).sub(units).intoArray(oldSums, index);
+        LongVector.fromArray(LONGS, newSums, index).add(units).intoArray(newSums, index);
+        values = offsets.sub(shifted).add(values);
+        if (!DoubleVector.zero(DOUBLES).compare(VectorOperators.NE, values).anyTrue()) {
+          break;
+        }
+      }
     }
-    return LongVector.zero(LONGS).compare(VectorOperators.NE, remainderBits).anyTrue();
-  }
-
-  /** Adds {@code length} elements of {@code limb} times {@code sign} (1 or -1) to {@code sums}. */
-  public static void addLimb(long[] limb, int length, int sign, long[] sums, int offset) {
-    LongVector signMask = LongVector.broadcast(LONGS, sign >> 1);
-    int vectorEnd = length & -LONG_LANES;
-    for (int index = 0; index < vectorEnd; index += LONG_LANES) {
-      LongVector.fromArray(LONGS, limb, index)
-          .lanewise(VectorOperators.XOR, signMask)
-          .sub(signMask)
-          .add(LongVector.fromArray(LONGS, sums, offset + index))
-          .intoArray(sums, offset + index);
-    }
-    for (int index = vectorEnd; index < length; index++) {
-      sums[offset + index] += sign * limb[index];
+    for (int dimension = vectorEnd; dimension < point.length; dimension++) {
+      double value = point[dimension];
+      for (int limb = 0; limb < roundingOffsets.length && value != 0; limb++) {
+        double offset = roundingOffsets[limb];
+        long units =
+            Double.doubleToRawLongBits(offset + value) - Double.doubleToRawLongBits(offset);
+        oldSums[limb * point.length + dimension] -= units;
+        newSums[limb * point.length + dimension] += units;
+        value += offset - (offset + value);
+      }
     }
   }
 }
