@@ -1,27 +1,20 @@
 package io.stagger.algorithms.kmeans.kernel;
 
 /** Encodes vectors in 32-bit words, and computes their dot products as integers. Thread-safe. */
-public sealed interface Multiplier
-    permits VectorFloatMultiplier, VectorInt16Multiplier, VectorInt8Multiplier {
+public sealed interface Multiplier permits VectorFloatMultiplier, VectorInt8Multiplier {
   /** The most rows in one call of {@link #multiplyRows}. They fit in the L1 cache with a panel. */
   int MAX_ROW_COUNT = 48;
 
   /** Row counts are rounded up to a multiple of this. */
   int ROW_STEP = 4;
 
-  /** With fewer dimensions, digits are no faster than float32, and exclude fewer centroids. */
-  int MIN_COARSE_DIMENSION_COUNT = 8;
+  /** With fewer dimensions, int8 is no faster than float32, and excludes fewer centroids. */
+  int MIN_INT8_DIMENSION_COUNT = 8;
 
+  /** Returns the int8 multiplier, if this machine has one, or else that for float32. */
   static Multiplier createFastest(int dimensionCount) {
-    return dimensionCount >= MIN_COARSE_DIMENSION_COUNT && Int8SelfTest.MAX_ROW_DIGIT > 0
+    return dimensionCount >= MIN_INT8_DIMENSION_COUNT && Int8SelfTest.MAX_ROW_DIGIT > 0
         ? new VectorInt8Multiplier(dimensionCount, Int8SelfTest.MAX_ROW_DIGIT)
-        : createPortable(dimensionCount);
-  }
-
-  /** Returns the fastest multiplier that needs no native library. */
-  static Multiplier createPortable(int dimensionCount) {
-    return dimensionCount >= MIN_COARSE_DIMENSION_COUNT
-        ? new VectorInt16Multiplier(dimensionCount)
         : createFloat(dimensionCount);
   }
 

@@ -61,19 +61,6 @@ public final class PanelEncoder {
     }
   }
 
-  /** Spreads heavy dimensions, which would set the scale of digits, by a Hadamard transform. */
-  void rotateColumns() {
-    // The transform needs a power of two. Two overlapping blocks cover any other dimension count.
-    int blockLength = Integer.highestOneBit(origin.length) * WIDTH;
-    int lastOffset = origin.length * WIDTH - blockLength;
-    for (int offset = 0; offset <= lastOffset; offset += Math.max(1, lastOffset)) {
-      VectorColumns.flipSigns(coordinates);
-      for (int length = WIDTH; length < blockLength; length *= 2) {
-        VectorColumns.rotatePairs(coordinates, offset, blockLength, length);
-      }
-    }
-  }
-
   private float computeRoot(float sumOfSquares) {
     return (float) Math.sqrt(sumOfSquares) * (1 + roundingMargin);
   }

@@ -54,8 +54,6 @@ public final class ScoreBatch {
   final ProductBuffer remainderBuffer;
   final long rowAddress;
 
-  final int[] rowChunks = new int[MAX_ROW_COUNT * VectorInt16Multiplier.CHUNK_WORD_COUNT];
-
   /** Owns the gathered rows at {@link #rowAddress}. */
   private final MemorySegment memory;
 
@@ -74,11 +72,11 @@ public final class ScoreBatch {
     gapBits = new int[selected.length];
     failureMasks = new int[selected.length / VectorShapes.LANES];
 
-    long rowBytes = MAX_ROW_COUNT * (dimensionCount + ProductBuffer.ROW_BYTES);
+    long rowBytes = MAX_ROW_COUNT * (dimensionCount + 2L * VectorShapes.VECTOR_BYTES);
     memory = Arena.ofAuto().allocate(rowBytes, 64);
     rowAddress = memory.address();
     buffer = new ProductBuffer(dimensionCount);
-    remainderBuffer = new ProductBuffer(dimensionCount / 2 + 2);
+    remainderBuffer = new ProductBuffer(Math.ceilDiv(dimensionCount, Integer.BYTES));
   }
 
   /**
