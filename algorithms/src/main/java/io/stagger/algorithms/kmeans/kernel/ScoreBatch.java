@@ -30,6 +30,8 @@ public final class ScoreBatch {
    */
   public final int[] labels = new int[WIDTH];
 
+  public final PanelPrefetcher prefetcher = new PanelPrefetcher();
+
   public int candidateCount;
 
   /** The centroids to multiply. */
@@ -92,7 +94,6 @@ public final class ScoreBatch {
       int[] canonical,
       PanelBounds bounds,
       float[] drifts) {
-    bounds.prefetchLevels();
     buffer.loadPanel(panel);
     int labelCount = selectLabels(canonical, bounds);
     Arrays.fill(thresholds, Float.POSITIVE_INFINITY);

@@ -94,6 +94,10 @@ public final class PartitionSearch {
     Pass pass = new Pass(index, scratch);
     pass.prepareCaches(pruning);
     for (int panel = 0; panel < panelCount; panel++) {
+      if (panel % 8 == 0) {
+        scratch.batch().prefetcher.prefetchPanels(pass.panels, panel, Math.min(panel + 8, pass.panels.length));
+        scratch.batch().prefetcher.prefetchBounds(pass.bounds, panel, Math.min(panel + 8, pass.bounds.length));
+      }
       pass.searchPanel(panel);
       if (pass.isTooCoarse()) {
         multiplier = context.floatMultiplier;
