@@ -1,10 +1,10 @@
 package io.stagger.algorithms.kmeans;
 
-import java.util.Arrays;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.kernel.VectorSums;
 import io.stagger.api.exact.ExactSumFormat;
 import io.stagger.api.exact.RowTable;
+import java.util.Arrays;
 
 /** Moves points between the sums of clusters. Holds scratch space for one thread. */
 final class ClusterSumUpdater {
@@ -67,7 +67,8 @@ final class ClusterSumUpdater {
     for (int index = 0; index < count; index++) {
       int row = rows[index];
       points.copyRow(row, point, 0);
-      movePoint(clusterSums[2 * index], clusterSums[2 * index + 1], oldLabels[row] < newLabels[row]);
+      movePoint(
+          clusterSums[2 * index], clusterSums[2 * index + 1], oldLabels[row] < newLabels[row]);
       oldLabels[row] = newLabels[row];
     }
   }

@@ -78,8 +78,7 @@ public final class PointRows {
     }
     int rowBytes = storedBytes.capacity() / partition.rowCount();
     MemorySegment values = partition.getStoredValues();
-    if (values.isMapped()
-        && rows[count - 1] - rows[0] >= (count - 1) * MIN_SPARSE_ROW_DISTANCE) {
+    if (values.isMapped() && rows[count - 1] - rows[0] >= (count - 1) * MIN_SPARSE_ROW_DISTANCE) {
       // A page fault would also read megabytes around each row.
       for (int index = 0; index < count; index++) {
         values.asSlice((long) rows[index] * rowBytes, rowBytes).load();

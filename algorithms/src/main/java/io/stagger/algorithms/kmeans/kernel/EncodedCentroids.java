@@ -12,6 +12,9 @@ public final class EncodedCentroids {
 
   final int count;
 
+  /** The index of an identical centroid, at most the own one. Only the lowest can be nearest. */
+  final int[] canonical;
+
   /** The rows of all centroids, and then those of their remainders. */
   final int[] words;
 
@@ -30,12 +33,14 @@ public final class EncodedCentroids {
 
   final float roundingMargin;
 
-  /** Encodes {@code count} rows of the row-major {@code values}. */
-  public EncodedCentroids(float[] values, int count, Multiplier multiplier, PanelEncoder encoder) {
+  /** Encodes the row-major {@code values}. */
+  public EncodedCentroids(
+      float[] values, int[] canonical, Multiplier multiplier, PanelEncoder encoder) {
     this.multiplier = multiplier;
     roundingMargin = encoder.roundingMargin;
     rowLength = getRowLength(multiplier.getWordCount());
-    this.count = count;
+    this.canonical = canonical;
+    count = canonical.length;
     words = new int[count * rowLength * (multiplier.isCoarse() ? 2 : 1)];
     remainderFactors = new float[count];
     remainderResiduals = new float[count];

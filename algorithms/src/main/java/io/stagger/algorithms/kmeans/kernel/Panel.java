@@ -1,5 +1,9 @@
 package io.stagger.algorithms.kmeans.kernel;
 
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** {@link #WIDTH} vectors in the encoding of a {@link Multiplier}, one in each column. */
@@ -36,5 +40,54 @@ public final class Panel {
 
   public float getMaxNorm() {
     return maxNorm;
+  }
+
+  /**
+   * Moves column i of all {@code panels} to {@code newIndexes[i]}, which is cheaper than encoding
+   * it again. Emptied panels are reused.
+   */
+  public static void permuteColumns(Panel[] panels, int[] newIndexes, Multiplier multiplier) {
+    Panel[] sources = panels.clone();
+    Arrays.fill(panels, null);
+    Deque<Panel> emptyPanels = new ArrayDeque<>();
+    int index = 0;
+    for (Panel source : sources) {
+      for (int column = 0; column < WIDTH; column++, index++) {
+        int target = newIndexes[index] / WIDTH;
+        if (panels[target] == null) {
+          panels[target] =
+              emptyPanels.isEmpty()
+                  ? new Panel(multiplier, source.remainder != null)
+                  : emptyPanels.pop();
+        }
+        source.copyColumn(column, panels[target], newIndexes[index] % WIDTH);
+      }
+      emptyPanels.push(source);
+    }
+    for (Panel panel : panels) {
+      panel.updateMaxima();
+    }
+  }
+
+  void updateMaxima() {
+    maxNorm = 0;
+    maxResidual = 0;
+    for (int column = 0; column < WIDTH; column++) {
+      maxNorm = Math.max(maxNorm, norms[column]);
+      maxResidual = Math.max(maxResidual, residuals[column]);
+    }
+  }
+
+  private void copyColumn(int column, Panel target, int targetColumn) {
+    for (int offset = 0; offset < words.length; offset += WIDTH) {
+      target.words[offset + targetColumn] = words[offset + column];
+    }
+    target.scales[targetColumn] = scales[column];
+    target.offsets[targetColumn] = offsets[column];
+    target.norms[targetColumn] = norms[column];
+    target.residuals[targetColumn] = residuals[column];
+    if (remainder != null) {
+      remainder.copyColumn(column, Objects.requireNonNull(target.remainder), targetColumn);
+    }
   }
 }

@@ -46,8 +46,6 @@ public final class PanelEncoder {
       norms[column] = computeRoot(squaredNorms[column]) + MIN_NORM;
     }
     multiplier.encodeColumns(this, isRow, target);
-    target.maxNorm = 0;
-    target.maxResidual = 0;
     for (int column = 0; column < WIDTH; column++) {
       float margin = roundingMargin * norms[column];
       residuals[column] = computeRoot(residuals[column]) + margin;
@@ -56,9 +54,8 @@ public final class PanelEncoder {
             computeRoot(target.remainder.residuals[column]) + margin;
       }
       norms[column] += residuals[column];
-      target.maxNorm = Math.max(target.maxNorm, norms[column]);
-      target.maxResidual = Math.max(target.maxResidual, residuals[column]);
     }
+    target.updateMaxima();
   }
 
   private float computeRoot(float sumOfSquares) {

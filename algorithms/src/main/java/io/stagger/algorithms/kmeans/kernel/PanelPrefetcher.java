@@ -18,12 +18,21 @@ public final class PanelPrefetcher {
     int sum = 0;
     for (int index = fromIndex; index < toIndex; index++) {
       for (Panel panel = panels[index]; panel != null; panel = panel.remainder) {
-        sum += panel.words.length + panel.scales.length + panel.offsets.length + panel.norms.length + panel.residuals.length;
+        sum +=
+            panel.words.length
+                + panel.scales.length
+                + panel.offsets.length
+                + panel.norms.length
+                + panel.residuals.length;
       }
     }
     for (int index = fromIndex; index < toIndex; index++) {
       for (Panel panel = panels[index]; panel != null; panel = panel.remainder) {
-        sum += readLines(panel.scales) + readLines(panel.offsets) + readLines(panel.norms) + readLines(panel.residuals);
+        sum +=
+            readLines(panel.scales)
+                + readLines(panel.offsets)
+                + readLines(panel.norms)
+                + readLines(panel.residuals);
         int[] words = panel.words;
         for (int word = 0; word < words.length; word += CACHE_LINE_BYTES / Integer.BYTES) {
           sum += words[word];
@@ -37,7 +46,8 @@ public final class PanelPrefetcher {
     int sum = 0;
     for (int index = fromIndex; index < toIndex; index++) {
       PanelBounds panelBounds = bounds[index];
-      sum += panelBounds == null ? 0 : panelBounds.levels.length + readLines(panelBounds.thresholds);
+      sum +=
+          panelBounds == null ? 0 : panelBounds.levels.length + readLines(panelBounds.thresholds);
     }
     for (int index = fromIndex; index < toIndex; index++) {
       if (bounds[index] != null) bounds[index].prefetchLevels();
@@ -46,6 +56,7 @@ public final class PanelPrefetcher {
   }
 
   private static int readLines(float[] columns) {
-    return Float.floatToRawIntBits(columns[WIDTH / 2 - 4]) + Float.floatToRawIntBits(columns[WIDTH - 1]);
+    return Float.floatToRawIntBits(columns[WIDTH / 2 - 4])
+        + Float.floatToRawIntBits(columns[WIDTH - 1]);
   }
 }

@@ -85,21 +85,12 @@ public final class ScoreBatch {
    * Finds the candidates of {@code panel} among the centroids whose bound fails, and renews those
    * bounds. Returns the number of centroids that it multiplied.
    *
-   * @param canonical the lowest known index of an identical centroid, for each centroid
    * @param drifts as in {@link PanelBounds}
    */
   public int screenPanel(
-      Panel panel,
-      EncodedCentroids centroids,
-      int[] canonical,
-      PanelBounds bounds,
-      float[] drifts) {
-    buffer.loadPanel(panel);
-    int labelCount = selectLabels(canonical, bounds);
-    Arrays.fill(thresholds, Float.POSITIVE_INFINITY);
-    candidateCount = 0;
-    centroids.multiplier.multiplyRows(centroids, this, buffer, 0, labelCount);
-    VectorScores.addCandidates(this, panel, centroids, 0, candidateRows, labelCount);
+      Panel panel, EncodedCentroids centroids, PanelBounds bounds, float[] drifts) {
+    int labelCount = selectLabels(centroids.canonical, bounds);
+    startPanel(panel, centroids, labelCount);
     bounds.moveThresholds(thresholds);
     int count = VectorBounds.selectCentroids(this, panel, centroids, bounds, drifts);
     for (int fromIndex = 0; fromIndex < count; fromIndex += MAX_ROW_COUNT) {
@@ -107,8 +98,7 @@ public final class ScoreBatch {
       centroids.multiplier.multiplyRows(centroids, this, buffer, fromIndex, rowCount);
       long negativeRows = VectorGaps.computeGaps(this, panel, fromIndex, rowCount);
       if (negativeRows != 0) {
-        int newCount = listCandidateRows(negativeRows, fromIndex, canonical);
-        VectorScores.addCandidates(this, panel, centroids, fromIndex, candidateRows, newCount);
+        VectorScores.addCandidates(this, panel, centroids, fromIndex, negativeRows);
       }
     }
     VectorBounds.storeGaps(this, panel, centroids, bounds, drifts, count);
@@ -118,6 +108,24 @@ public final class ScoreBatch {
     // Lower thresholds keep every bound valid.
     System.arraycopy(thresholds, 0, bounds.thresholds, 0, WIDTH);
     return labelCount + count;
+  }
+
+  /** Writes each column's threshold among the {@link #labels} to {@code scores[offset...]}. */
+  public void scoreLabels(Panel panel, EncodedCentroids centroids, float[] scores, int offset) {
+    for (int column = 0; column < WIDTH; column++) {
+      selected[column] = centroids.canonical[labels[column]];
+    }
+    startPanel(panel, centroids, WIDTH);
+    System.arraycopy(thresholds, 0, scores, offset, WIDTH);
+  }
+
+  /** Makes {@code labelCount} selected centroids the first candidates. */
+  private void startPanel(Panel panel, EncodedCentroids centroids, int labelCount) {
+    buffer.loadPanel(panel);
+    Arrays.fill(thresholds, Float.POSITIVE_INFINITY);
+    candidateCount = 0;
+    centroids.multiplier.multiplyRows(centroids, this, buffer, 0, labelCount);
+    VectorScores.addCandidates(this, panel, centroids, 0, (1L << labelCount) - 1);
   }
 
   /**
@@ -165,21 +173,8 @@ public final class ScoreBatch {
       int centroid = canonical[label];
       selected[count] = centroid;
       previousLabels[count] = centroid;
-      candidateRows[count] = count;
       count += (bounds.levels[centroid] - PanelBounds.EXCLUDED) >>> 31;
       bounds.levels[centroid] = PanelBounds.EXCLUDED;
-    }
-    return count;
-  }
-
-  /** Lists the bits of {@code rowMask}, less duplicates, in {@link #candidateRows}. */
-  private int listCandidateRows(long rowMask, int fromIndex, int[] canonical) {
-    int count = 0;
-    for (long mask = rowMask; mask != 0; mask &= mask - 1) {
-      int row = Long.numberOfTrailingZeros(mask);
-      int centroid = selected[fromIndex + row];
-      candidateRows[count] = row;
-      count += canonical[centroid] == centroid ? 1 : 0;
     }
     return count;
   }

@@ -31,49 +31,51 @@ final class VectorScores {
   private VectorScores() {}
 
   /**
-   * Appends {@code count} of the multiplied {@code rows} to the candidates, and lowers the
-   * thresholds.
+   * Appends the multiplied rows in {@code rowMask} to the candidates, and lowers the thresholds.
    */
   static void addCandidates(
-      ScoreBatch batch,
-      Panel panel,
-      EncodedCentroids centroids,
-      int fromIndex,
-      int[] rows,
-      int count) {
-
+      ScoreBatch batch, Panel panel, EncodedCentroids centroids, int fromIndex, long rowMask) {
     float referenceError = REFERENCE_MARGIN * panel.maxNorm * panel.maxNorm;
-    for (int column = 0; column < WIDTH; column += LANES) {
-      FloatVector offsets = FloatVector.fromArray(FLOATS, panel.offsets, column);
-      FloatVector scales = FloatVector.fromArray(FLOATS, panel.scales, column);
-      FloatVector thresholds = FloatVector.fromArray(FLOATS, batch.thresholds, column);
-      FloatVector residuals = FloatVector.fromArray(FLOATS, panel.residuals, column).mul(2);
-      FloatVector norms = FloatVector.fromArray(FLOATS, panel.norms, column).mul(2);
-      long firstAddress = batch.buffer.productAddress + (long) column * Integer.BYTES;
-      for (int index = 0; index < count; index++) {
-        long address = (firstAddress + rows[index] * ROW_BYTES) & ADDRESS_MASK;
-        int centroid = batch.selected[fromIndex + rows[index]];
-        float norm = centroids.norms[centroid];
-        FloatVector errors = residuals.mul(norm).add(norms.mul(centroids.residuals[centroid]));
-        FloatVector scores =
-            scales
-                .mul(
-                    IntVector.fromMemorySegment(INTS, MEMORY, address, ORDER)
-                        .convert(VectorOperators.I2F, 0))
-                .add(offsets)
-                .mul(centroids.factors[centroid])
-                .add(centroids.squaredNorms[centroid]);
-        FloatVector upper =
-            scores.add(errors).add(4 * centroids.roundingMargin * norm * norm + referenceError);
-        thresholds = upper.blend(thresholds, upper.compare(VectorOperators.GT, thresholds));
-        scores
-            .sub(errors)
-            .intoArray(batch.candidateScores, (batch.candidateCount + index) * WIDTH + column);
-        batch.candidates[batch.candidateCount + index] = centroid;
+    int count = batch.candidateCount;
+    for (long mask = rowMask; mask != 0; mask &= mask - 1) {
+      int row = Long.numberOfTrailingZeros(mask);
+      int centroid = batch.selected[fromIndex + row];
+      if (centroids.canonical[centroid] != centroid) {
+        continue;
       }
-      thresholds.intoArray(batch.thresholds, column);
+      long address = (batch.buffer.productAddress + row * ROW_BYTES) & ADDRESS_MASK;
+      float norm = centroids.norms[centroid];
+      FloatVector doubleNorm = FloatVector.broadcast(FLOATS, 2 * norm);
+      FloatVector doubleResidual = FloatVector.broadcast(FLOATS, 2 * centroids.residuals[centroid]);
+      FloatVector factor = FloatVector.broadcast(FLOATS, centroids.factors[centroid]);
+      FloatVector squaredNorm = FloatVector.broadcast(FLOATS, centroids.squaredNorms[centroid]);
+      FloatVector margin =
+          FloatVector.broadcast(
+              FLOATS, 4 * centroids.roundingMargin * norm * norm + referenceError);
+      for (int column = 0; column < WIDTH; column += LANES) {
+        FloatVector errors =
+            FloatVector.fromArray(FLOATS, panel.residuals, column)
+                .mul(doubleNorm)
+                .add(FloatVector.fromArray(FLOATS, panel.norms, column).mul(doubleResidual));
+        FloatVector scores =
+            FloatVector.fromArray(FLOATS, panel.scales, column)
+                .mul(
+                    IntVector.fromMemorySegment(
+                            INTS, MEMORY, address + (long) column * Integer.BYTES, ORDER)
+                        .convert(VectorOperators.I2F, 0))
+                .add(FloatVector.fromArray(FLOATS, panel.offsets, column))
+                .mul(factor)
+                .add(squaredNorm);
+        FloatVector upper = scores.add(errors).add(margin);
+        FloatVector thresholds = FloatVector.fromArray(FLOATS, batch.thresholds, column);
+        upper
+            .blend(thresholds, upper.compare(VectorOperators.GT, thresholds))
+            .intoArray(batch.thresholds, column);
+        scores.sub(errors).intoArray(batch.candidateScores, count * WIDTH + column);
+      }
+      batch.candidates[count++] = centroid;
     }
-    batch.candidateCount += count;
+    batch.candidateCount = count;
   }
 
   /**

@@ -15,8 +15,7 @@ final class CentroidIndex {
 
   final Centroids centroids;
 
-  /** The index of an identical centroid, at most the own one. Only the lowest can be nearest. */
-  final int[] canonical;
+  private final int[] canonical;
 
   /**
    * The scaled length of each centroid's path through all indexes so far, rounded up. The
@@ -58,7 +57,6 @@ final class CentroidIndex {
   synchronized EncodedCentroids getEncoding(Multiplier multiplier, PanelEncoder encoder) {
     return encodings.computeIfAbsent(
         multiplier,
-        _ ->
-            new EncodedCentroids(centroids.getValues(), centroids.getCount(), multiplier, encoder));
+        _ -> new EncodedCentroids(centroids.getValues(), canonical, multiplier, encoder));
   }
 }

@@ -43,7 +43,7 @@ public final class PartitionSearch {
   private final int[] labels;
   private final int panelCount;
 
-  /** The row of each column of each panel. The last row fills the last panel. */
+  /** The row of each column of each panel. Repetitions of one row fill whole panels. */
   private final int[] order;
 
   private Multiplier multiplier;
@@ -95,8 +95,14 @@ public final class PartitionSearch {
     pass.prepareCaches(pruning);
     for (int panel = 0; panel < panelCount; panel++) {
       if (panel % 8 == 0) {
-        scratch.batch().prefetcher.prefetchPanels(pass.panels, panel, Math.min(panel + 8, pass.panels.length));
-        scratch.batch().prefetcher.prefetchBounds(pass.bounds, panel, Math.min(panel + 8, pass.bounds.length));
+        scratch
+            .batch()
+            .prefetcher
+            .prefetchPanels(pass.panels, panel, Math.min(panel + 8, pass.panels.length));
+        scratch
+            .batch()
+            .prefetcher
+            .prefetchBounds(pass.bounds, panel, Math.min(panel + 8, pass.bounds.length));
       }
       pass.searchPanel(panel);
       if (pass.isTooCoarse()) {
@@ -156,7 +162,6 @@ public final class PartitionSearch {
       drifts = new float[PanelBounds.getPaddedCount(centroidCount)];
       if (pruning != Pruning.OFF && !isSorted && centroidCount > 4 * WIDTH) {
         isSorted = sortRows(pruning);
-        hasPanels &= !isSorted;
       }
     }
 
@@ -164,13 +169,40 @@ public final class PartitionSearch {
     private boolean sortRows(Pruning pruning) {
       if (rows.getDimensionCount() <= RowOrder.MAX_TILED_DIMENSION_COUNT) {
         RowOrder.sortByPosition(rows, order);
+        hasPanels = false;
         return true;
       }
       if (pruning == Pruning.SORTED && hasLabels) {
-        RowOrder.sortByScore(rows, labels, index.centroids, context, order);
+        sortByScore();
         return true;
       }
       return false;
+    }
+
+    private void sortByScore() {
+      float[] scores = new float[order.length];
+      Panel[] encoded = new Panel[panelCount];
+      for (int panel = 0; panel < panelCount; panel++) {
+        encoded[panel] = loadPanel(panel);
+        loadLabels(panel * WIDTH);
+        scratch.batch().scoreLabels(encoded[panel], encoding, scores, panel * WIDTH);
+      }
+      int[] newIndexes = RowOrder.sortByScore(scores);
+      int[] oldOrder = order.clone();
+      for (int oldIndex = 0; oldIndex < order.length; oldIndex++) {
+        order[newIndexes[oldIndex]] = oldOrder[oldIndex];
+      }
+      hasPanels = panels.length == panelCount;
+      if (hasPanels) {
+        Panel.permuteColumns(encoded, newIndexes, multiplier);
+        System.arraycopy(encoded, 0, panels, 0, panelCount);
+      }
+    }
+
+    private void loadLabels(int firstIndex) {
+      for (int column = 0; column < WIDTH; column++) {
+        scratch.batch().labels[column] = labels[order[firstIndex + column]];
+      }
     }
 
     private void findBounds() {
@@ -214,12 +246,8 @@ public final class PartitionSearch {
       Panel panel = loadPanel(panelIndex);
       ScoreBatch batch = scratch.batch();
       int firstIndex = panelIndex * WIDTH;
-      for (int column = 0; column < WIDTH; column++) {
-        batch.labels[column] = labels[order[firstIndex + column]];
-      }
-      int count =
-          batch.screenPanel(
-              panel, encoding, index.canonical, loadBounds(panelIndex, panel), drifts);
+      loadLabels(firstIndex);
+      int count = batch.screenPanel(panel, encoding, loadBounds(panelIndex, panel), drifts);
       scoreCount += (long) count * WIDTH;
       int columns = batch.findAmbiguousColumns(panel, encoding);
       distanceCount +=

@@ -1,6 +1,5 @@
 package io.stagger.algorithms.kmeans.search;
 
-import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.kernel.Panel;
 import java.util.Arrays;
@@ -11,37 +10,36 @@ final class RowOrder {
   static final int MAX_TILED_DIMENSION_COUNT = 6;
 
   private static final int BAND_COUNT = 4;
+  private static final int SAMPLE_SIZE = 256;
 
   private RowOrder() {}
 
   /**
-   * Cuts the rows into bands by the score of their own centroid. A band keeps the input order, in
-   * which neighbours are often related.
+   * Cuts columns into bands by the {@code scores} of their own centroids, and returns the new index
+   * of each. A band keeps the input order, in which neighbours are often related.
    */
-  static void sortByScore(
-      PointRows rows, int[] labels, Centroids centroids, SearchContext context, int[] order) {
-    float[] point = new float[rows.getDimensionCount()];
-    long[] keys = new long[labels.length];
-    for (int row = 0; row < keys.length; row++) {
-      rows.copyRow(row, point, 0);
-      float distance =
-          context.estimator.estimateDistance(point, 0, centroids.getValues(), labels[row]);
-      keys[row] =
-          createKey(
-              distance - context.estimator.estimateDistance(point, 0, context.origin, 0), row);
+  static int[] sortByScore(float[] scores) {
+    float[] sample = new float[SAMPLE_SIZE];
+    for (int index = 0; index < SAMPLE_SIZE; index++) {
+      sample[index] = scores[index * scores.length / SAMPLE_SIZE];
     }
-    Arrays.sort(keys);
-    int[] bands = new int[keys.length];
-    int[] nextIndexes = new int[BAND_COUNT];
-    for (int rank = keys.length - 1; rank >= 0; rank--) {
-      int band = rank * BAND_COUNT / keys.length;
-      bands[(int) keys[rank]] = band;
-      nextIndexes[band] = rank;
+    Arrays.sort(sample);
+    int[] bands = new int[scores.length];
+    int[] nextIndexes = new int[BAND_COUNT + 1];
+    for (int index = 0; index < scores.length; index++) {
+      for (int band = 1; band < BAND_COUNT; band++) {
+        float limit = sample[band * SAMPLE_SIZE / BAND_COUNT];
+        bands[index] += Float.floatToRawIntBits(limit - scores[index]) >>> 31;
+      }
+      nextIndexes[bands[index] + 1]++;
     }
-    for (int row = 0; row < keys.length; row++) {
-      keys[nextIndexes[bands[row]]++] = row;
+    for (int band = 1; band < BAND_COUNT; band++) {
+      nextIndexes[band] += nextIndexes[band - 1];
     }
-    copyRows(keys, order);
+    for (int index = 0; index < bands.length; index++) {
+      bands[index] = nextIndexes[bands[index]]++;
+    }
+    return bands;
   }
 
   /** Cuts the rows into slabs along the first dimension, each slab along the second, and so on. */

@@ -64,8 +64,7 @@ class ScoreBatchTest {
     Arrays.setAll(batch.labels, column -> column);
     batch.screenPanel(
         panel,
-        new EncodedCentroids(centroids, WIDTH, multiplier, encoder),
-        IntStream.range(0, WIDTH).toArray(),
+        new EncodedCentroids(centroids, IntStream.range(0, WIDTH).toArray(), multiplier, encoder),
         bounds,
         new float[WIDTH]);
     return batch;
