@@ -64,12 +64,12 @@ class PartitionSearchTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void prunesRepeatedModelOnlyIfBoundsFitTheBudget(boolean usesFloat) {
+  void prunesRepeatedModelOnlyIfBoundsFitTheBudget(boolean isPortable) {
     KMeansFixture fixture = KMeansFixture.generate(PointShape.TOPICS, 3000, 70);
     float[][] points = Arrays.copyOf(fixture.points(), 2000);
     float[][] model = Arrays.copyOfRange(fixture.points(), 2000, 3000);
     for (long maxBytes : new long[] {0, 1 << 20}) {
-      PartitionSearch search = createSearch(points, model.length, usesFloat, maxBytes);
+      PartitionSearch search = createSearch(points, model.length, isPortable, maxBytes);
       search.suggestLabels(computeExpectedLabels(points, model));
       search.updateLabels(KMeansFixture.createCentroids(model), Pruning.SORTED);
 
@@ -103,7 +103,7 @@ class PartitionSearchTest {
   }
 
   private static PartitionSearch createSearch(
-      float[][] points, int centroidCount, boolean usesFloat, long maxBytes) {
+      float[][] points, int centroidCount, boolean isPortable, long maxBytes) {
     int length = points[0].length;
     return new PartitionSearch(
         PointRows.of(
@@ -114,7 +114,7 @@ class PartitionSearchTest {
         new SearchContext(
             centroidCount,
             new DistanceEstimator(length, 1),
-            usesFloat ? Multiplier.createFloat(length) : Multiplier.createFastest(length),
+            isPortable ? Multiplier.createPortable(length) : Multiplier.createFastest(length),
             new CacheBudget(maxBytes, 0)));
   }
 }

@@ -44,7 +44,7 @@ final class RandomizedRunner {
             new KMeansJob(
                 settings,
                 fixture.getDataset(),
-                Multiplier.createFloat(dimensionCount),
+                Multiplier.createPortable(dimensionCount),
                 _ -> createBudget()));
     mappers = new ArrayList<>(partitions.stream().map(jobs.getFirst()::createMapper).toList());
     owners = new int[partitions.size()];

@@ -18,6 +18,9 @@ public final class EncodedCentroids {
   /** The rows of all centroids, and then those of their remainders. */
   final int[] words;
 
+  /** Replaces {@link #words} for a {@link VectorPackedMultiplier}. */
+  final double[][] packedRows;
+
   // These arrays are padded to whole vectors.
 
   /** Turns a scaled product into -2 x.c. */
@@ -41,14 +44,14 @@ public final class EncodedCentroids {
     rowLength = getRowLength(multiplier.getWordCount());
     this.canonical = canonical;
     count = canonical.length;
-    words = new int[count * rowLength * (multiplier.isCoarse() ? 2 : 1)];
+    int[] rows = new int[count * rowLength * (multiplier.hasRemainder() ? 2 : 1)];
     remainderFactors = new float[count];
     remainderResiduals = new float[count];
     factors = new float[VectorShapes.padLength(count)];
     norms = new float[factors.length];
     residuals = new float[factors.length];
     squaredNorms = new float[factors.length];
-    Panel panel = new Panel(multiplier, multiplier.isCoarse());
+    Panel panel = new Panel(multiplier, multiplier.hasRemainder());
     for (int first = 0; first < count; first += WIDTH) {
       for (int column = 0; column < WIDTH; column++) {
         encoder.setColumn(
@@ -56,9 +59,11 @@ public final class EncodedCentroids {
       }
       encoder.encodePanel(multiplier, true, panel);
       for (int column = 0; column < Math.min(WIDTH, count - first); column++) {
-        copyColumn(encoder, panel, column, first + column);
+        copyColumn(encoder, panel, column, rows, first + column);
       }
     }
+    packedRows = multiplier.packRows(rows, rowLength);
+    words = packedRows.length == 0 ? rows : new int[0];
   }
 
   /** Pads {@code wordCount} to pairs of vectors. */
@@ -71,16 +76,16 @@ public final class EncodedCentroids {
     return 2 * (panel.maxResidual * norms[centroid] + panel.maxNorm * residuals[centroid]);
   }
 
-  private void copyWords(Panel panel, int column, int row) {
+  private void copyWords(Panel panel, int column, int[] rows, int row) {
     for (int word = 0; word < panel.words.length / WIDTH; word++) {
-      words[row * rowLength + word] = panel.words[word * WIDTH + column];
+      rows[row * rowLength + word] = panel.words[word * WIDTH + column];
     }
   }
 
-  private void copyColumn(PanelEncoder encoder, Panel panel, int column, int centroid) {
-    copyWords(panel, column, centroid);
+  private void copyColumn(PanelEncoder encoder, Panel panel, int column, int[] rows, int centroid) {
+    copyWords(panel, column, rows, centroid);
     if (panel.remainder != null) {
-      copyWords(panel.remainder, column, count + centroid);
+      copyWords(panel.remainder, column, rows, count + centroid);
       remainderFactors[centroid] = -2 * panel.remainder.scales[column];
       remainderResiduals[centroid] = panel.remainder.residuals[column];
     }

@@ -33,7 +33,7 @@ final class Int8SelfTest {
     System.getLogger(Int8SelfTest.class.getName())
         .log(
             System.Logger.Level.WARNING,
-            "k-means uses its slower float32 kernel, because oneDNN is unusable: " + reason);
+            "k-means uses its slower Java kernel, because oneDNN is unusable: " + reason);
     return 0;
   }
 

@@ -1,7 +1,8 @@
 package io.stagger.algorithms.kmeans.kernel;
 
 /** Encodes vectors in 32-bit words, and computes their dot products as integers. Thread-safe. */
-public sealed interface Multiplier permits VectorFloatMultiplier, VectorInt8Multiplier {
+public sealed interface Multiplier
+    permits VectorFloatMultiplier, VectorPackedMultiplier, VectorInt8Multiplier {
   /** The most rows in one call of {@link #multiplyRows}. They fit in the L1 cache with a panel. */
   int MAX_ROW_COUNT = 48;
 
@@ -11,10 +12,19 @@ public sealed interface Multiplier permits VectorFloatMultiplier, VectorInt8Mult
   /** With fewer dimensions, int8 is no faster than float32, and excludes fewer centroids. */
   int MIN_INT8_DIMENSION_COUNT = 8;
 
-  /** Returns the int8 multiplier, if this machine has one, or else that for float32. */
+  /** The same for packed float64. */
+  int MIN_PACKED_DIMENSION_COUNT = 48;
+
   static Multiplier createFastest(int dimensionCount) {
     return dimensionCount >= MIN_INT8_DIMENSION_COUNT && Int8SelfTest.MAX_ROW_DIGIT > 0
         ? new VectorInt8Multiplier(dimensionCount, Int8SelfTest.MAX_ROW_DIGIT)
+        : createPortable(dimensionCount);
+  }
+
+  /** Returns the fastest multiplier that needs no native library. */
+  static Multiplier createPortable(int dimensionCount) {
+    return dimensionCount >= MIN_PACKED_DIMENSION_COUNT && VectorShapes.HAS_FMA
+        ? new VectorPackedMultiplier(dimensionCount)
         : createFloat(dimensionCount);
   }
 
@@ -25,8 +35,23 @@ public sealed interface Multiplier permits VectorFloatMultiplier, VectorInt8Mult
   /** Returns the number of words of an encoded vector. */
   int getWordCount();
 
-  /** Returns whether the encoding rounds so much that its remainder is encoded too. */
+  /** Returns whether the encoding rounds to small integers. */
   boolean isCoarse();
+
+  /** Returns whether an encoded remainder would narrow the error of a product. */
+  default boolean hasRemainder() {
+    return false;
+  }
+
+  /** Puts {@code panel} in {@code buffer}, in the form that {@link #multiplyRows} reads. */
+  default void loadPanel(Panel panel, ProductBuffer buffer) {
+    buffer.putWords(panel.words);
+  }
+
+  /** Returns {@link EncodedCentroids#packedRows}. */
+  default double[][] packRows(int[] words, int rowLength) {
+    return new double[0][];
+  }
 
   /**
    * Sets the words, scales, offsets and squared residuals of {@code target} and its remainder. May

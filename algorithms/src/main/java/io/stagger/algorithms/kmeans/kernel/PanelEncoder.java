@@ -15,7 +15,7 @@ public final class PanelEncoder {
   /** Added to every norm. Its margin exceeds all errors from underflow. */
   static final float MIN_NORM = 0x1p-50f;
 
-  /** Coordinate i of a column is at {@code i * WIDTH + column}. Zeros pad d to a multiple of 4. */
+  /** Coordinate i of a column is at {@code i * WIDTH + column}. Zeros fill the last word. */
   final float[] coordinates;
 
   final float[] squaredNorms = new float[WIDTH];
@@ -27,7 +27,7 @@ public final class PanelEncoder {
   public PanelEncoder(float scale, float[] origin) {
     this.scale = scale;
     this.origin = origin;
-    coordinates = new float[Math.ceilDiv(origin.length, 4) * 4 * WIDTH];
+    coordinates = new float[(origin.length + 3) * WIDTH];
     roundingMargin = (origin.length + 128) * 0x1p-24f;
   }
 
@@ -56,6 +56,19 @@ public final class PanelEncoder {
       norms[column] += residuals[column];
     }
     target.updateMaxima();
+  }
+
+  /** Spreads heavy dimensions, which would set the scale of digits, by a Hadamard transform. */
+  void rotateColumns() {
+    // The transform needs a power of two. Two overlapping blocks cover any other dimension count.
+    int blockLength = Integer.highestOneBit(origin.length) * WIDTH;
+    int lastOffset = origin.length * WIDTH - blockLength;
+    for (int offset = 0; offset <= lastOffset; offset += Math.max(1, lastOffset)) {
+      VectorColumns.flipSigns(coordinates);
+      for (int length = WIDTH; length < blockLength; length *= 2) {
+        VectorColumns.rotatePairs(coordinates, offset, blockLength, length);
+      }
+    }
   }
 
   private float computeRoot(float sumOfSquares) {

@@ -21,7 +21,7 @@ final class ProductBuffer {
     productAddress = panelAddress + wordCount * ROW_BYTES;
   }
 
-  void loadPanel(Panel panel) {
-    words.put(0, panel.words);
+  void putWords(int[] source) {
+    words.put(0, source);
   }
 }

@@ -30,8 +30,6 @@ public final class ScoreBatch {
    */
   public final int[] labels = new int[WIDTH];
 
-  public final PanelPrefetcher prefetcher = new PanelPrefetcher();
-
   public int candidateCount;
 
   /** The centroids to multiply. */
@@ -56,7 +54,7 @@ public final class ScoreBatch {
   final ProductBuffer remainderBuffer;
   final long rowAddress;
 
-  /** Owns the gathered rows at {@link #rowAddress}. */
+  /** Owns {@link #rowAddress}, where a step may keep intermediate values of its rows. */
   private final MemorySegment memory;
 
   private final int[] previousLabels = new int[WIDTH];
@@ -74,7 +72,7 @@ public final class ScoreBatch {
     gapBits = new int[selected.length];
     failureMasks = new int[selected.length / VectorShapes.LANES];
 
-    long rowBytes = MAX_ROW_COUNT * (dimensionCount + 2L * VectorShapes.VECTOR_BYTES);
+    long rowBytes = MAX_ROW_COUNT * (dimensionCount + 2 * ProductBuffer.ROW_BYTES);
     memory = Arena.ofAuto().allocate(rowBytes, 64);
     rowAddress = memory.address();
     buffer = new ProductBuffer(dimensionCount);
@@ -89,6 +87,7 @@ public final class ScoreBatch {
    */
   public int screenPanel(
       Panel panel, EncodedCentroids centroids, PanelBounds bounds, float[] drifts) {
+    bounds.prefetchLevels();
     int labelCount = selectLabels(centroids.canonical, bounds);
     startPanel(panel, centroids, labelCount);
     bounds.moveThresholds(thresholds);
@@ -121,7 +120,7 @@ public final class ScoreBatch {
 
   /** Makes {@code labelCount} selected centroids the first candidates. */
   private void startPanel(Panel panel, EncodedCentroids centroids, int labelCount) {
-    buffer.loadPanel(panel);
+    centroids.multiplier.loadPanel(panel, buffer);
     Arrays.fill(thresholds, Float.POSITIVE_INFINITY);
     candidateCount = 0;
     centroids.multiplier.multiplyRows(centroids, this, buffer, 0, labelCount);
@@ -143,7 +142,7 @@ public final class ScoreBatch {
   /** Keeps the candidates of {@code columns}, with intervals that are a hundred times narrower. */
   private void refineCandidates(
       Panel panel, Panel remainder, EncodedCentroids centroids, int columns) {
-    remainderBuffer.loadPanel(remainder);
+    centroids.multiplier.loadPanel(remainder, remainderBuffer);
     int oldCount = candidateCount;
     candidateCount = 0;
     for (int index = 0; index < oldCount; ) {

@@ -2,9 +2,13 @@ package io.stagger.algorithms.kmeans.kernel;
 
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.INTS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ROUNDING_OFFSET;
 
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
 
 /** Transforms the columns of {@link PanelEncoder#coordinates}, and preserves their distances. */
 final class VectorColumns {
@@ -50,5 +54,45 @@ final class VectorColumns {
       low.add(high).mul(SQUARE_ROOT_OF_HALF).intoArray(coordinates, index);
       low.sub(high).mul(SQUARE_ROOT_OF_HALF).intoArray(coordinates, index + length);
     }
+  }
+
+  /**
+   * Rounds a vector of columns to digits of {@code digitBits}, in the scales of {@code target}, and
+   * replaces the coordinates by their remainders.
+   *
+   * @param rowOffset what is added to each digit of a row, to make it unsigned
+   */
+  static void quantizeColumns(
+      float[] coordinates, int column, int digitBits, boolean isRow, int rowOffset, Panel target) {
+    FloatVector scales = FloatVector.fromArray(FLOATS, target.scales, column);
+    FloatVector inverses = FloatVector.broadcast(FLOATS, 1f).div(scales);
+    FloatVector roundingOffsets =
+        FloatVector.broadcast(FLOATS, ROUNDING_OFFSET + (isRow ? rowOffset : 0));
+    FloatVector squares = FloatVector.zero(FLOATS);
+    FloatVector sums = FloatVector.zero(FLOATS);
+    int digitsPerWord = Integer.SIZE / digitBits;
+    for (int word = 0; word < target.words.length / WIDTH; word++) {
+      IntVector words = IntVector.zero(INTS);
+      for (int dimension = word * digitsPerWord;
+          dimension < (word + 1) * digitsPerWord;
+          dimension++) {
+        FloatVector values = FloatVector.fromArray(FLOATS, coordinates, dimension * WIDTH + column);
+        FloatVector rounded = values.mul(inverses).add(roundingOffsets);
+        FloatVector digits = rounded.sub(roundingOffsets);
+        FloatVector errors = values.sub(digits.mul(scales));
+        errors.intoArray(coordinates, dimension * WIDTH + column);
+        squares = errors.mul(errors).add(squares);
+        sums = digits.add(sums);
+        // Shifts the digit in at the top.
+        words =
+            rounded
+                .reinterpretAsInts()
+                .lanewise(VectorOperators.LSHL, Integer.SIZE - digitBits)
+                .or(IntVector.zero(INTS).or(words).lanewise(VectorOperators.LSHR, digitBits));
+      }
+      IntVector.zero(INTS).or(words).intoArray(target.words, word * WIDTH + column);
+    }
+    squares.intoArray(target.residuals, column);
+    scales.mul((float) -rowOffset).mul(sums).intoArray(target.offsets, column);
   }
 }

@@ -1,6 +1,7 @@
 package io.stagger.algorithms.kmeans.kernel;
 
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
+import static io.stagger.algorithms.kmeans.kernel.ProductBuffer.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HAS_FMA;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
@@ -18,8 +19,6 @@ record VectorFloatMultiplier(int dimensionCount) implements Multiplier {
   private static final float PRODUCT_OFFSET = 6;
 
   private static final float PRODUCT_UNIT = Math.ulp(PRODUCT_OFFSET);
-
-  private static final long ROW_BYTES = (long) WIDTH * Float.BYTES;
 
   @Override
   public int getWordCount() {

@@ -94,16 +94,6 @@ public final class PartitionSearch {
     Pass pass = new Pass(index, scratch);
     pass.prepareCaches(pruning);
     for (int panel = 0; panel < panelCount; panel++) {
-      if (panel % 8 == 0) {
-        scratch
-            .batch()
-            .prefetcher
-            .prefetchPanels(pass.panels, panel, Math.min(panel + 8, pass.panels.length));
-        scratch
-            .batch()
-            .prefetcher
-            .prefetchBounds(pass.bounds, panel, Math.min(panel + 8, pass.bounds.length));
-      }
       pass.searchPanel(panel);
       if (pass.isTooCoarse()) {
         multiplier = context.floatMultiplier;
@@ -139,7 +129,7 @@ public final class PartitionSearch {
     Pass(CentroidIndex index, SearchScratch scratch) {
       this.index = index;
       this.scratch = scratch;
-      encodesRemainders = multiplier.isCoarse() && context.budget.isAmple();
+      encodesRemainders = multiplier.hasRemainder() && context.budget.isAmple();
       centroidCount = index.centroids.getCount();
       encoding = index.getEncoding(multiplier, scratch.encoder());
     }

@@ -15,7 +15,7 @@ import java.util.Deque;
  * all have that many if one of them prunes. Thread-safe.
  */
 public final class SearchContext {
-  /** A provisional and an exact model may be in use together. */
+  /** The recovery of a slice maps the previous model, between maps of the current one. */
   public static final int MAX_INDEX_COUNT = 2;
 
   private static final int ORIGIN_GROUP_COUNT = 15;

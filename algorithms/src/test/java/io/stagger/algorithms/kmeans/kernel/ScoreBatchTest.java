@@ -27,7 +27,15 @@ class ScoreBatchTest {
     Random random = new Random(dimensionCount);
     float[] points = sampleRows(dimensionCount, random);
     float[] centroids = sampleRows(dimensionCount, random);
-    List<Multiplier> multipliers = new ArrayList<>(List.of(Multiplier.createFloat(dimensionCount)));
+    // Parallel and opposite vectors have the extreme products.
+    for (int index = 0; index < 8 * dimensionCount; index++) {
+      centroids[index] = index < 4 * dimensionCount ? points[index] : -points[index];
+    }
+    List<Multiplier> multipliers =
+        new ArrayList<>(
+            List.of(
+                Multiplier.createFloat(dimensionCount),
+                new VectorPackedMultiplier(dimensionCount)));
     for (int maxDigit = Int8SelfTest.MAX_ROW_DIGIT; maxDigit >= 63; maxDigit /= 2) {
       multipliers.add(new VectorInt8Multiplier(dimensionCount, maxDigit));
     }
