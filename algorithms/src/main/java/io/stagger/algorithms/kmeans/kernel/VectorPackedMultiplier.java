@@ -75,10 +75,13 @@ record VectorPackedMultiplier(int dimensionCount) implements Multiplier {
       computeScales(source.coordinates, column, target);
       VectorColumns.quantizeColumns(source.coordinates, column, DIGIT_BITS, isRow, 0, target);
     }
-    // The other vector's scale is at most its norm over MAX_CHUNK_NORM. Each takes half the error.
-    float errorPerScale = MAX_WORD_ERROR * getWordCount() / MAX_CHUNK_NORM / 2;
+    // For scales s and t, 2st <= (s^2 / |x|) |c| + |x| (t^2 / |c|). So residuals cover the sums'
+    // error.
     for (int column = 0; column < WIDTH; column++) {
-      double residual = Math.sqrt(target.residuals[column]) + errorPerScale * target.scales[column];
+      double scale = target.scales[column];
+      double sumError =
+          MAX_WORD_ERROR * getWordCount() * scale * scale / (2 * target.norms[column]);
+      double residual = Math.sqrt(target.residuals[column]) + sumError;
       target.residuals[column] = (float) (residual * residual);
     }
   }
