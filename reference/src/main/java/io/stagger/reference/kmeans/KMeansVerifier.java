@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +109,29 @@ public final class KMeansVerifier {
       Path resultDirectory)
       throws IOException {
     float[][] points = metric.prepareRows(inputRows);
+    return verifyResult(
+        points,
+        ids,
+        initialCentroids,
+        initial ->
+            LloydReference.computeClustering(
+                points, metric.prepareRows(initial), maxRounds, metric),
+        resultDirectory);
+  }
+
+  /**
+   * Lets the caller supply a clustering that it has already computed.
+   *
+   * @param points the result of {@link ReferenceMetric#prepareRows}
+   * @param reference returns the expected clustering for the initial centroids
+   */
+  public static Report verifyResult(
+      float[][] points,
+      List<String> ids,
+      float @Nullable [][] initialCentroids,
+      Function<float[][], LloydReference.Clustering> reference,
+      Path resultDirectory)
+      throws IOException {
     float[][] centroids = readMatrix(resultDirectory.resolve("centroids.npy"));
     ToLongFunction<int[]> wrongLabelCounter =
         ids.isEmpty()
@@ -121,8 +145,7 @@ public final class KMeansVerifier {
       throw invalidInput(
           "the points and the initial centroids must be non-empty and have equal dimension counts");
     }
-    LloydReference.Clustering expected =
-        LloydReference.computeClustering(points, metric.prepareRows(initial), maxRounds, metric);
+    LloydReference.Clustering expected = reference.apply(initial);
     long equalCentroidCount =
         IntStream.range(0, Math.min(initial.length, centroids.length))
             .filter(row -> Arrays.equals(centroids[row], expected.centroids()[row]))

@@ -2,6 +2,7 @@ package io.stagger.reference.kmeans;
 
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Synchronous Lloyd's algorithm with every distance in float64, on the common thread pool. */
@@ -35,10 +36,21 @@ public final class LloydReference {
    */
   public static Clustering computeClustering(
       float[][] points, float[][] initialCentroids, int maxRounds, ReferenceMetric metric) {
+    return computeClustering(points, initialCentroids, maxRounds, metric, _ -> {});
+  }
+
+  /** Also passes the centroids after each update to {@code onRound}. */
+  public static Clustering computeClustering(
+      float[][] points,
+      float[][] initialCentroids,
+      int maxRounds,
+      ReferenceMetric metric,
+      Consumer<float[][]> onRound) {
     float[][] centroids = initialCentroids;
     int[] labels = new ExhaustiveSearch(centroids).computeLabels(points);
     for (int round = 1; round <= maxRounds; round++) {
       float[][] updated = computeCentroids(points, labels, centroids, metric);
+      onRound.accept(updated);
       if (Arrays.deepEquals(updated, centroids)) {
         return new Clustering(centroids, labels, round);
       }

@@ -31,8 +31,10 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** k-means on generated points, from a seed or from the first rows. */
 final class KMeansInput implements WorkloadInput {
@@ -47,6 +49,7 @@ final class KMeansInput implements WorkloadInput {
   private final int centroidCount;
   private final List<float[][]> expectedCentroidsByRound = new ArrayList<>();
   private final Map<String, KMeansVerifier.Report> reportsByDigest = new HashMap<>();
+  private LloydReference.@Nullable Clustering expectedClustering;
 
   KMeansInput(Path directory, Workload workload, long seed, int centroidCount) throws IOException {
     this.workload = workload;
@@ -76,7 +79,7 @@ final class KMeansInput implements WorkloadInput {
         KMeansVerifier.readPoints(
             WorkloadInput.listFiles(directory), ReadOptions.parse(workload.getInputOptions()), ids);
     if (!seeded) {
-      expectedCentroidsByRound.add(Arrays.copyOf(points, centroidCount));
+      computeReference(Arrays.copyOf(points, centroidCount));
     }
   }
 
@@ -127,20 +130,31 @@ final class KMeansInput implements WorkloadInput {
     return new OutputSummary(hash, wrongRowCount, 0, 0, 0);
   }
 
+  /** Runs before the first fault, so that its duration counts against no recovery timeout. */
+  private void computeReference(float[][] initialCentroids) {
+    expectedCentroidsByRound.add(initialCentroids);
+    expectedClustering =
+        LloydReference.computeClustering(
+            metric.prepareRows(points),
+            metric.prepareRows(initialCentroids),
+            MAX_ROUNDS,
+            metric,
+            expectedCentroidsByRound::add);
+  }
+
   private long countWrongFinalRows(Path directory, String hash) throws IOException {
     if (expectedCentroidsByRound.isEmpty()) {
       // Only a final result has the seeded centroids. The first one is that of the fault-free job.
-      expectedCentroidsByRound.add(readRows(directory.resolve("initial-centroids.npy")));
+      computeReference(readRows(directory.resolve("initial-centroids.npy")));
     }
     KMeansVerifier.Report report = reportsByDigest.get(hash);
     if (report == null) {
       report =
           KMeansVerifier.verifyResult(
-              points,
+              metric.prepareRows(points),
               ids,
               seeded ? null : expectedCentroidsByRound.getFirst(),
-              MAX_ROUNDS,
-              metric,
+              _ -> Objects.requireNonNull(expectedClustering),
               directory);
       reportsByDigest.put(hash, report);
     }
@@ -148,17 +162,12 @@ final class KMeansInput implements WorkloadInput {
   }
 
   private long countWrongCentroids(Path directory, int round) {
-    while (expectedCentroidsByRound.size() <= round) {
-      float[][] previous = expectedCentroidsByRound.getLast();
-      expectedCentroidsByRound.add(
-          LloydReference.computeClustering(
-                  metric.prepareRows(points),
-                  expectedCentroidsByRound.size() == 1 ? metric.prepareRows(previous) : previous,
-                  1,
-                  metric)
-              .centroids());
+    if (round > MAX_ROUNDS) {
+      return centroidCount;
     }
-    float[][] expected = expectedCentroidsByRound.get(round);
+    // The centroids no longer change once the reference has converged.
+    float[][] expected =
+        expectedCentroidsByRound.get(Math.min(round, expectedCentroidsByRound.size() - 1));
     float[][] actual = readRows(directory.resolve("centroids.npy"));
     return IntStream.range(0, centroidCount)
         .filter(row -> actual.length != centroidCount || !Arrays.equals(actual[row], expected[row]))
