@@ -5,10 +5,10 @@ describe_installation() {
   echo "$aot_directory $(<"$JAVA_HOME/release")"
 }
 
-# Whether the caches were created, or failed to be, for the present jars, directory and JDK.
-is_aot_directory_current() {
-  local stamp=$aot_directory/stamp
-  [[ $stamp -nt $cli_jar && $(<"$stamp") == "$(describe_installation)" ]]
+# is_cache_directory_current DIRECTORY: whether its caches were created, or failed to be, for the
+# present jars, directory and JDK.
+is_cache_directory_current() {
+  [[ $1/stamp -nt $cli_jar && $(<"$1/stamp") == "$(describe_installation)" ]]
 }
 
 # Sets the JVM arguments that select the caches and give workers the Vector API.
@@ -16,28 +16,44 @@ select_aot_options() {
   client_aot_option=-Xshare:auto
   coordinator_aot_option=-Xshare:auto
   worker_aot_option=--add-modules=jdk.incubator.vector
-  if is_aot_directory_current && [[ -f $aot_directory/worker.options ]]; then
+  local_aot_option=$worker_aot_option
+  if is_cache_directory_current "$aot_directory" && [[ -f $aot_directory/worker.options ]]; then
     client_aot_option=-XX:AOTCache=$aot_directory/client.aot
     coordinator_aot_option=-XX:AOTCache=$aot_directory/coordinator.aot
     worker_aot_option=@$aot_directory/worker.options
   fi
+  if is_cache_directory_current "$aot_directory/local" && [[ -f $aot_directory/local/worker.options ]]; then
+    local_aot_option=@$aot_directory/local/worker.options
+  fi
 }
 
+# Creates the caches of a cluster's workers, coordinators and clients.
 create_aot_caches() {
-  if [[ -n ${STAGGER_SKIP_CDS:-} ]] || is_aot_directory_current ||
-    ! mkdir -p "$aot_directory" 2>/dev/null || [[ ! -w $aot_directory ]]; then
+  create_caches "$aot_directory" train_cluster
+}
+
+# Creates the cache of --local, whose one JVM has all three roles.
+create_local_aot_cache() {
+  create_caches "$aot_directory/local" train_local
+}
+
+# create_caches DIRECTORY TRAINING_FUNCTION
+create_caches() {
+  local cache_directory=$1 work_directory=$1/work.$$
+  if [[ -n ${STAGGER_SKIP_CDS:-} ]] || is_cache_directory_current "$cache_directory" ||
+    ! mkdir -p "$cache_directory" 2>/dev/null || [[ ! -w $cache_directory ]]; then
     return
   fi
-  rm -f "$aot_directory/worker.options"
-  describe_installation >"$aot_directory/stamp"
+  rm -f "$cache_directory/worker.options"
+  describe_installation >"$cache_directory/stamp"
   echo "Recording classes and profiles for faster starts (once for each build)" >&2
-  local work_directory=$aot_directory/work.$$
-  train_and_assemble </dev/null >"$aot_directory/log" 2>&1 ||
-    echo "That failed; see $aot_directory/log" >&2
+  train_and_assemble "$2" </dev/null >"$cache_directory/log" 2>&1 ||
+    echo "That failed; see $cache_directory/log" >&2
   rm -rf "$work_directory"
   select_aot_options
 }
 
+# train_and_assemble TRAINING_FUNCTION: that function must record worker.conf.
 train_and_assemble() {
   mkdir "$work_directory" || return
   generate_input web graph --edges 6m &
@@ -46,17 +62,25 @@ train_and_assemble() {
   generate_input points points --points 60k &
   extract_vector_api >"$work_directory/worker.options" || return
   wait
+  "$1" && assemble_cache worker "$worker_options" "@$work_directory/worker.options" && wait &&
+    echo "\"-XX:AOTCache=$cache_directory/worker.aot\"" >>"$work_directory/worker.options" &&
+    mv -f "$work_directory"/{*.aot,worker.options} "$cache_directory"
+}
+
+train_cluster() {
   # Profiles would only make the client compile code that it hardly runs.
-  local recording=("@$STAGGER_HOME/bin/lib/client.options" -XX:AOTMode=record -XX:-AOTRecordTraining
-    -cp "$cli_jar")
+  local recording=("${client_options[@]}" -XX:AOTMode=record -XX:-AOTRecordTraining -cp "$cli_jar")
   (worker_aot_option=@$work_directory/worker.options run_java "${recording[@]}" \
     -XX:AOTConfiguration="$work_directory/coordinator.conf" io.stagger.cli.StartupTraining \
     "$work_directory" "$JAVA_HOME/bin/java" "@$STAGGER_HOME/bin/lib/jvm.options" "${recording[@]}" \
     -XX:AOTConfiguration="$work_directory/client.conf") || return
   { assemble_cache coordinator && assemble_cache client; } &
-  assemble_cache worker "$worker_options" "@$work_directory/worker.options" && wait $! &&
-    echo "\"-XX:AOTCache=$aot_directory/worker.aot\"" >>"$work_directory/worker.options" &&
-    mv -f "$work_directory"/{client.aot,coordinator.aot,worker.aot,worker.options} "$aot_directory"
+}
+
+train_local() {
+  (run_java "${local_options[@]}" "@$work_directory/worker.options" -XX:AOTMode=record \
+    -XX:AOTConfiguration="$work_directory/worker.conf" -XX:ActiveProcessorCount=8 \
+    -cp "$cli_jar" io.stagger.cli.LocalTraining "$work_directory")
 }
 
 # generate_input NAME ARGUMENT...
@@ -71,8 +95,8 @@ extract_vector_api() {
   "$JAVA_HOME/bin/jimage" extract --dir "$work_directory" --include "regex:/$module/jdk/.*" \
     "$JAVA_HOME/lib/modules" &&
     "$JAVA_HOME/bin/jar" c0f "$work_directory/vector.jar" -C "$work_directory/$module" . &&
-    mv -f "$work_directory/vector.jar" "$aot_directory" &&
-    echo "\"-Xbootclasspath/a:$aot_directory/vector.jar\"" &&
+    mv -f "$work_directory/vector.jar" "$cache_directory" &&
+    echo "\"-Xbootclasspath/a:$cache_directory/vector.jar\"" &&
     echo -XX:+{UnlockExperimentalVMOptions,EnableVector{Support,Reboxing,AggressiveReboxing}} &&
     "$JAVA_HOME/bin/java" --describe-module java.base |
     awk "/ $module/"' { print "--add-exports=java.base/" $3 "=ALL-UNNAMED" }'

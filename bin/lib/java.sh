@@ -85,6 +85,8 @@ run_java() {
 STAGGER_HOME=${BASH_SOURCE[0]%/bin/lib/*}
 find_jdk
 worker_options=@$STAGGER_HOME/bin/lib/worker.options
+client_options=("@$STAGGER_HOME/bin/lib/"{command,client}.options)
+local_options=("@$STAGGER_HOME/bin/lib/"{command,worker,local}.options)
 product_directory=$STAGGER_HOME
 if [[ -f $STAGGER_HOME/pom.xml ]]; then product_directory=$STAGGER_HOME/cli/target; fi
 cli_jar=$product_directory/lib/stagger-cli.jar

@@ -71,14 +71,21 @@ public final class Main {
 
   public static void main(String[] arguments) throws InterruptedException {
 
-    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     List<String> argumentList = List.of(arguments);
     boolean hostsCluster = argumentList.contains("--local");
     if (hostsCluster
         && argumentList.stream().noneMatch(argument -> argument.startsWith("--worker"))) {
       EarlyClusterStart.startCluster();
     }
-    ClassPreloading.preloadClient(hostsCluster);
+    if (hostsCluster) {
+      ClassPreloading.preloadCommand();
+      ClassPreloading.preloadCluster();
+    }
+    runAndExit(arguments);
+  }
+
+  static void runAndExit(String... arguments) throws InterruptedException {
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     int exitCode = runCommand(arguments);
     EarlyClusterStart.discardCluster();
     // After a signal, the JVM exits once the hooks have removed temporary files.

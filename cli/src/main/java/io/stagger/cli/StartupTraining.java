@@ -22,7 +22,8 @@ final class StartupTraining {
    * command for {@link ClientTraining}.
    */
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    ClassPreloading.preloadClient(true);
+    ClassPreloading.preloadCommand();
+    ClassPreloading.preloadCluster();
     Path path = Path.of(arguments[0]);
     String recordingOptions = "-XX:AOTMode=record\n-XX:AOTConfiguration=" + path.resolve("%p");
     try (var cluster =
@@ -31,24 +32,7 @@ final class StartupTraining {
             Map.of(
                 "workers", "2", "worker-threads", "4", "worker-java-option", recordingOptions))) {
       String clusterOption = "--cluster=" + cluster.getDirectory().path();
-      for (String shape : List.of("web", "hashed")) {
-        runCommand(
-            "pagerank",
-            clusterOption,
-            "--deadline=2m",
-            "--input=" + path.resolve(shape),
-            "--output=" + path.resolve("ranks"),
-            "--overwrite");
-      }
-      runCommand(
-          "kmeans",
-          clusterOption,
-          "--deadline=2m",
-          "--input=" + path.resolve("points"),
-          "--output=" + path.resolve("clusters"),
-          "--k=512",
-          "--max-rounds=8",
-          "--json");
+      runJobs(path, clusterOption);
       List<String> clientCommand = new ArrayList<>(List.of(arguments).subList(1, arguments.length));
       clientCommand.addAll(List.of(ClientTraining.class.getName(), path.toString(), clusterOption));
       if (new ProcessBuilder(clientCommand).inheritIO().start().waitFor() != 0) {
@@ -61,6 +45,27 @@ final class StartupTraining {
       Files.move(path.resolve("pid" + worker.pid()), path.resolve("worker.conf"));
     }
     System.exit(0);
+  }
+
+  static void runJobs(Path path, String clusterOption) {
+    for (String shape : List.of("web", "hashed")) {
+      runCommand(
+          "pagerank",
+          clusterOption,
+          "--deadline=2m",
+          "--input=" + path.resolve(shape),
+          "--output=" + path.resolve("ranks"),
+          "--overwrite");
+    }
+    runCommand(
+        "kmeans",
+        clusterOption,
+        "--deadline=2m",
+        "--input=" + path.resolve("points"),
+        "--output=" + path.resolve("clusters"),
+        "--k=512",
+        "--max-rounds=8",
+        "--json");
   }
 
   static void runCommand(String... arguments) {

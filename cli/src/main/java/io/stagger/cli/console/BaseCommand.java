@@ -4,6 +4,7 @@ import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
+import java.io.PrintStream;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Option;
 
@@ -12,9 +13,11 @@ public abstract class BaseCommand implements Callable<Integer> {
   @Option(names = "--json", order = 1000, description = "Print one JSON document, for errors too.")
   boolean json;
 
+  protected final PrintStream standardOutput = System.out;
+
   /** Prints the result, and returns the exit code for success. */
   protected final int printResult(Object document, String text) {
-    System.out.println(json ? Json.formatIndented(document) : TextFormat.escapeControls(text));
+    standardOutput.println(json ? Json.formatIndented(document) : TextFormat.escapeControls(text));
     return ExitCodes.SUCCESS;
   }
 

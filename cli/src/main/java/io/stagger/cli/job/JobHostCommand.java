@@ -3,6 +3,7 @@ package io.stagger.cli.job;
 import io.stagger.api.StaggerException;
 import io.stagger.cli.console.ClusterCommand;
 import io.stagger.cli.launcher.EarlyClusterStart;
+import io.stagger.cli.launcher.InProcessCluster;
 import io.stagger.cli.launcher.TemporaryCluster;
 import io.stagger.client.StaggerClient;
 import java.util.Optional;
@@ -34,12 +35,21 @@ abstract class JobHostCommand extends ClusterCommand {
     if (clusterOption != null) {
       throw StaggerException.invalidInput("--local and --cluster exclude each other");
     }
-    Optional<TemporaryCluster> started = EarlyClusterStart.takeCluster();
-    try (TemporaryCluster cluster =
-        started.isPresent()
-            ? started.get()
-            : TemporaryCluster.startForMachine(localOptions.toMap())) {
+    if (localOptions.javaOptions != null) {
+      try (var cluster =
+          TemporaryCluster.start(
+              1, InProcessCluster.sizeForMachine(localOptions.toMap()).values())) {
+        return action.runJobs(() -> new JobRunner(cluster.getClient(), null));
+      }
+    }
+    Optional<InProcessCluster> started = EarlyClusterStart.takeCluster();
+    // What a job jar prints must stay out of the command's result.
+    System.setOut(System.err);
+    try (InProcessCluster cluster =
+        started.isPresent() ? started.get() : InProcessCluster.start(localOptions.toMap())) {
       return action.runJobs(() -> new JobRunner(cluster.getClient(), null));
+    } finally {
+      System.setOut(standardOutput);
     }
   }
 }

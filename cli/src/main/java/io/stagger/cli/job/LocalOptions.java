@@ -11,12 +11,13 @@ final class LocalOptions extends NamedOptions {
       names = "--workers",
       paramLabel = "N",
       description =
-          "With --local: the worker processes that share the cores. Default: one for every 4 cores, at least 2.")
+          "With --local: the workers that share the cores. Default: one for every 8 cores, at least 2.")
   @Nullable Integer workerCount;
 
   @Option(
       names = "--worker-java-option",
       paramLabel = "OPTION",
-      description = "With --local: an additional JVM option for workers. Repeatable.")
+      description =
+          "With --local: run the workers in JVMs of their own, with this option. Repeatable.")
   @Nullable List<String> javaOptions;
 }

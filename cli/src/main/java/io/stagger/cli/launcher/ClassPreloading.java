@@ -29,8 +29,8 @@ public final class ClassPreloading {
 
   private ClassPreloading() {}
 
-  /** Prepares a client; with {@code hostsCluster}, also the credentials and a coordinator. */
-  public static void preloadClient(boolean hostsCluster) {
+  /** Prepares the JSON codecs and the exit. Uses no security provider. */
+  public static void preloadCommand() {
     startTask(
         Executors.callable(() ->
             Json.preloadCodecs(
@@ -40,13 +40,19 @@ public final class ClassPreloading {
                 JobStatus.class)));
 
     startTask(() -> MethodHandles.lookup().ensureInitialized(SystemCalls.class));
-    if (hostsCluster) {
-      startTask(() -> new JcaContentSignerBuilder("SHA256withECDSA"));
-      preloadNode();
-    } else {
-      startTask(() -> SSLContext.getInstance("TLSv1.3"));
-      startTask(() -> KeyPairGenerator.getInstance("X25519").generateKeyPair());
-    }
+  }
+
+  /** Prepares the credentials and the nodes of a cluster in this process. */
+  public static void preloadCluster() {
+    startTask(() -> new JcaContentSignerBuilder("SHA256withECDSA"));
+    preloadNode();
+  }
+
+  /** Prepares a client's first TLS handshake. */
+  public static void preloadHandshake() {
+    startTask(EcdsaProvider::multiplyGenerator);
+    startTask(() -> SSLContext.getInstance("TLSv1.3"));
+    startTask(() -> KeyPairGenerator.getInstance("X25519").generateKeyPair());
   }
 
   /** Initializes what a command needs after {@code job} has ended, while it waits for that. */
@@ -78,7 +84,8 @@ public final class ClassPreloading {
     return signature.verify(signed);
   }
 
-  private static void startTask(Callable<?> task) {
+  /** Runs {@code task} for its side effects on class initialization, if there are spare cores. */
+  public static void startTask(Callable<?> task) {
     if (Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT) {
       startThread(task);
     }

@@ -30,7 +30,7 @@ public record ClusterDirectory(Path path) {
   private static final String MACHINE_FILE = "machine.properties";
   private static final String FORMAT_VERSION = "1";
   private static final String LOOPBACK_HOST = "127.0.0.1";
-  private static final Map<String, String> LOCAL_SETTINGS =
+  static final Map<String, String> LOCAL_SETTINGS =
       Map.of("local", "true", "host", LOOPBACK_HOST, "allowed-root", "/\ns3://");
 
   public static boolean hasCluster(Path path) {

@@ -15,6 +15,7 @@ import org.bouncycastle.crypto.params.ECDomainParameters;
 import org.bouncycastle.crypto.params.ECPublicKeyParameters;
 import org.bouncycastle.crypto.signers.DSADigestSigner;
 import org.bouncycastle.crypto.signers.ECDSASigner;
+import org.bouncycastle.math.ec.ECPoint;
 
 /**
  * Lets Bouncy Castle verify the P-256 signatures of a client's TLS handshakes. The JDK first builds
@@ -39,6 +40,11 @@ public final class EcdsaProvider extends Provider {
     // The insertion loads every listed provider. This ends the list before Kerberos and PKCS #11.
     Security.setProperty("security.provider.6", "");
     Security.insertProviderAt(new EcdsaProvider(), 1);
+  }
+
+  /** Initializes and compiles the curve's arithmetic. */
+  static ECPoint multiplyGenerator() {
+    return Verifier.CURVE.getG().multiply(Verifier.CURVE.getN().shiftRight(1));
   }
 
   /** An {@link InvalidKeyException} passes the operation to the next provider. */

@@ -26,7 +26,7 @@ public final class NodeMain {
   static final String WARM_UP_PROPERTY = "stagger.warmUp";
 
   // The rest is for the garbage collector, network buffers and blocks in transit.
-  private static final double JOB_MEMORY_FRACTION = 0.8;
+  static final double JOB_MEMORY_FRACTION = 0.8;
 
   private NodeMain() {}
 

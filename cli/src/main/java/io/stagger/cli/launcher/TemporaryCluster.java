@@ -3,9 +3,7 @@ package io.stagger.cli.launcher;
 import io.stagger.client.StaggerClient;
 import io.stagger.coordinator.server.CoordinatorAddress;
 import io.stagger.coordinator.server.CoordinatorServer;
-import io.stagger.coordinator.server.TransientCoordinator;
 import io.stagger.files.FileOperations;
-import io.stagger.transport.netty.NettyEventLoop;
 import io.stagger.transport.security.ClusterCredentials;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,32 +37,13 @@ public final class TemporaryCluster implements AutoCloseable {
     files.runBeforeDeletion(this::stopNodes);
   }
 
-  /** Starts a cluster that uses all available cores, for the jobs of this process alone. */
-  public static TemporaryCluster startForMachine(Map<String, String> overrides)
-      throws IOException, InterruptedException {
-    // Two workers give two failure domains. About four threads each were measured to be fastest.
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    int workerCount =
-        Integer.parseInt(
-            overrides.getOrDefault("workers", "" + Math.max(2, Math.ceilDiv(coreCount, 4))));
-    int threadCount = Math.ceilDiv(coreCount, Math.max(1, workerCount));
-    var settings =
-        new Settings(Map.of("workers", "" + workerCount, "worker-threads", "" + threadCount));
-    return start(1, settings.withOverrides(overrides).values(), false);
-  }
-
   /** Returns once the cluster accepts jobs. A sole coordinator runs inside this process. */
   public static TemporaryCluster start(int coordinatorCount, Map<String, String> settings)
       throws IOException, InterruptedException {
-    return start(coordinatorCount, settings, true);
-  }
 
-  private static TemporaryCluster start(
-      int coordinatorCount, Map<String, String> settings, boolean opensApiPort)
-      throws IOException, InterruptedException {
     TemporaryCluster cluster = new TemporaryCluster(coordinatorCount);
     try {
-      cluster.startNodes(coordinatorCount == 1, opensApiPort, settings);
+      cluster.startNodes(coordinatorCount == 1, settings);
       return cluster;
     } catch (IOException | InterruptedException | RuntimeException e) {
       cluster.close();
@@ -85,8 +64,7 @@ public final class TemporaryCluster implements AutoCloseable {
     files.close();
   }
 
-  private void startNodes(
-      boolean embedCoordinator, boolean opensApiPort, Map<String, String> settings)
+  private void startNodes(boolean embedCoordinator, Map<String, String> settings)
       throws IOException, InterruptedException {
 
     // Jobs follow the start at once, which leaves no idle time for a warm-up.
@@ -99,13 +77,7 @@ public final class TemporaryCluster implements AutoCloseable {
     ClusterCredentials credentials = directory.createCredentials(addresses);
     launcher.sendStartSignal(launched);
 
-    if (!opensApiPort) {
-      var coordinator =
-          new TransientCoordinator(
-              addresses.getFirst(), credentials, new NettyEventLoop("coordinator-loop"));
-      closeEmbeddedCoordinator = coordinator::close;
-      client = coordinator.createClient();
-    } else if (embedCoordinator) {
+    if (embedCoordinator) {
       CoordinatorServer coordinator =
           CoordinatorServer.start(
               NodeMain.createCoordinatorConfig(

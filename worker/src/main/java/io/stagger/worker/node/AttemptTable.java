@@ -26,6 +26,9 @@ final class AttemptTable {
   /** Leaves the processor to the export that usually follows a job. */
   private static final Duration MEMORY_RELEASE_DELAY = Duration.ofSeconds(2);
 
+  /** Frees the memory while the client of the next job starts, and not in that job's import. */
+  private static final Duration MEMORY_RELEASE_DELAY_AFTER_EXPORT = Duration.ofMillis(100);
+
   private record Frame(Peer sender, byte[] header, ByteBuffer payload) {}
 
   private final WorkerEnvironment environment;
@@ -63,7 +66,11 @@ final class AttemptTable {
       finalReports.add(attempt.takeReport());
       attempts.remove(attempt.getAssignment().getAttemptId());
       String jobId = attempt.getAssignment().getJobId();
-      environment.loop().schedule(MEMORY_RELEASE_DELAY, () -> releaseCacheIfIdle(jobId));
+      Duration delay =
+          attempt.getAssignment().getKind() == StageKind.STAGE_KIND_EXPORT
+              ? MEMORY_RELEASE_DELAY_AFTER_EXPORT
+              : MEMORY_RELEASE_DELAY;
+      environment.loop().schedule(delay, () -> releaseCacheIfIdle(jobId));
     }
     applyPlacementChanges();
     hasUnreleasedMemory |= jobStates.keySet().removeIf(jobId -> !isJobActive(jobId));
