@@ -129,6 +129,16 @@ public record ReadOptions(
         inputSchema);
   }
 
+  /**
+   * Returns whether to reject a string id that looks like a missing value or other syntax. {@code
+   * --ids string} accepts every text, and so does a table of a job's output.
+   */
+  public boolean checksTextIds() {
+    boolean isResultTable =
+        sideInput != null && Boolean.FALSE.equals(hasHeader) && Boolean.FALSE.equals(hasComments);
+    return idType == null && !isResultTable;
+  }
+
   /** Returns whether to reject coordinates that float32 distorts. Centroids are always rounded. */
   public boolean rejectsRounding() {
     return !allowsRounding && sideInput == null;

@@ -4,6 +4,7 @@ import static io.stagger.formats.TestFiles.createFile;
 import static io.stagger.formats.TestFiles.readEdges;
 import static io.stagger.formats.TestFiles.readPoints;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,6 +48,29 @@ class InputSchemaTest {
         "POINT => 2019,2020~1.5,2.5 => [1.5, 2.5] => header=true",
         "POINT => .5,.5 & 9000000.1,.5~9000000.4,.6 => [0.5, 0.5] [9000000.0, 0.5] [9000000.0, 0.6] => allow-rounding=true",
         "POINT => x,n~.5,7~.5,9 & x,n~.5,3~.5,8~.5,1~.5,4 => [0.5] [0.5] [0.5] [0.5] [0.5] [0.5] => columns=x",
+        "EDGE => linkTo,linkFrom~6,5 => 5|6",
+        "EDGE => dstip,srcip~6,5 & targets,sources~7,6 => 5|6 6|7",
+        "EDGE => node2,node1~6,5 => 5|6 => columns=node1,node2",
+        "EDGE => node1,node2~5,6 & node2,node1~7,6 => 5|6 6|7",
+        "EDGE => end1,end2~5,6 => 5|6",
+        "WEIGHTED_EDGE => edgeWeights,u,v~2,5,6 => 5|6|2.0",
+        "EDGE => # Columns: target source~# ---~6 5 => 5|6",
+        "EDGE => % dst src~6 5 => 5|6",
+        "EDGE => payer,payee~-----,-----~x,y => x|y",
+        "EDGE => sep=;~src;dst~x;y => x|y",
+        "EDGE =>   src dst~0 x y~1 y z => x|y y|z",
+        "EDGE => 3 4~1 2~2 3~3 1~1 3 => 1|2 2|3 3|1 1|3 => header=true",
+        "EDGE => 1,2~x,y~y,z => x|y y|z => header=true",
+        "EDGE => 0,link~x,y~y,z => x|y y|z => header=true",
+        "EDGE => x,y|z~x,y|w => x,y|z x,y|w => delimiter=pipe",
+        "EDGE => x,y~source,target~y,x => x|y source|target y|x => ids=string",
+        "EDGE => src,dst~x,#N/A~y,x => x|#N/A y|x => ids=string",
+        "EDGE => src,dst~x,<NA>~y,x => x|<NA> y|x => ids=string",
+        "EDGE => src,dst~'x','y' => 'x'|'y' => ids=string",
+        "EDGE => src\tdst~x\ty,z~y\tx,z => x|y,z y|x,z => ids=string",
+        "EDGE => src,dst~x,y & a5b7 a.csv~c9d1 b.csv => x|y a5b7|a.csv c9d1|b.csv => ids=string",
+        "EDGE => from,to~5,6~6,5~1e+05,5 => 5|6 6|5 100000|5 => ids=integer",
+        "POINT => x,userid~5,70 => [5.0] => columns=x",
         "EDGE => dst,src~2,1 & 4,3 => 1|2 3|4",
         "EDGE => dst,src & 2,1~4,3 => 1|2 3|4 => column-names=dst,src",
         "EDGE => 2,1~4,3 & :END_ID,:START_ID => 1|2 3|4 => column-names=:END_ID,:START_ID",
@@ -137,6 +161,8 @@ class InputSchemaTest {
         "Row(a=5, b=6)~Row(a=6, b=7) => each line is a record",
         "# payer payee~1 2 & # receiver sender~4 3 => the columns are [receiver, sender]",
         "# payer payee~1 2~2 3 & receiver,sender~4,3 => the columns are [receiver, sender]",
+        "from,to~x,y~From,To~y,x => line 3: the row repeats the header",
+        "# src dst~5 6~# dst src~7 6 => line 3: the comment changes the order",
         "citing,cited~1,2 & cited,citer~4,3 => their order differs",
         "year,citing,cited~1999,1,2 => --columns SOURCE,TARGET",
         "% bip unweighted~1 1 => no square matrix",
@@ -168,6 +194,47 @@ class InputSchemaTest {
     ReadOptions unstated = ReadOptions.parseSideInput("vertices", Map.of(), Map.of());
     assertThatThrownBy(() -> readEdges(createFiles("title~x"), RowShape.VERTEX, unstated, 100))
         .hasMessageContaining("--file-option vertices.header=true");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"src=7,false", "payer=7,false", "day=7,true", "lang=en,true"})
+  void rejectsAPartitionColumnThatMayHoldIds(String directory, boolean isAccepted) {
+    InputFile file = createFile("in/" + directory + "/part", "a,b\n5,6".getBytes(UTF_8));
+    if (!isAccepted) {
+      assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 100))
+          .hasMessageContainingAll("partition column", "--columns a,b");
+    }
+    assertThat(
+            readEdges(file, RowShape.EDGE, isAccepted ? Map.of() : Map.of("columns", "a,b"), 100))
+        .containsExactly("5|6");
+  }
+
+  @Test
+  void rejectsTheHeaderOfAConcatenatedFile() {
+    Map<String, String> options = Map.of("header", "true");
+    assertThatThrownBy(() -> readRows("EDGE", "payer,payee~x,y~payee,payer~z,y", options, 100))
+        .hasMessageContaining("line 3: the row repeats the header");
+    assertThatThrownBy(() -> readRows("POINT", "0,1~.5,.5~0,1~1.5,.5", options, 100))
+        .hasMessageContaining("line 3: the row repeats the header");
+  }
+
+  @Test
+  void recognizesCountersAndLabelsWithoutNames() {
+    String edges = IntStream.range(0, 20).mapToObj(row -> row + ",50,60~").collect(joining());
+    assertThatThrownBy(() -> readRows("EDGE", edges, Map.of(), 1000))
+        .hasMessageContaining("--columns 2-3");
+    String points =
+        IntStream.range(0, 20).mapToObj(row -> ".5 1.5 " + row % 3 + ".0e+00~").collect(joining());
+    assertThatThrownBy(() -> readRows("POINT", points, Map.of(), 1000))
+        .hasMessageContaining("--columns 1-2");
+  }
+
+  @Test
+  void readsEveryIdOfAResultTable() {
+    ReadOptions options =
+        ReadOptions.parseSideInput("warm-start", ReadOptions.RESULT_TABLE_OPTIONS, Map.of());
+    assertThat(readEdges(createFiles("x\t1~NULL\t2"), RowShape.VERTEX_VALUE, options, 100))
+        .containsExactly("x|1.0", "NULL|2.0");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.stagger.cli.job;
 
 import io.stagger.api.StaggerException;
 import io.stagger.formats.Column;
+import io.stagger.formats.ColumnNames;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
@@ -42,7 +43,13 @@ public final class InitialCentroids {
             ReadOptions.parseSideInput(
                 "init", addColumns(sideOptions, head.formatSelection(selection)), inputOptions));
       }
-      if (selection.stream().anyMatch(index -> index >= 0)) {
+      boolean hasOtherNames =
+          names.size() > 1
+              && head.listIndexes(Column.Role.DATA).size() > 1
+              && !head.listIndexes(Column.Role.DATA).stream()
+                  .map(head.listNames()::get)
+                  .allMatch(ColumnNames.NUMBERED::matchesName);
+      if (hasOtherNames || selection.stream().anyMatch(index -> index >= 0)) {
         throw createOrderError(
             head, "those of --input are " + names.stream().limit(20).toList(), options);
       }

@@ -2,6 +2,7 @@ package io.stagger.formats.edge;
 
 import io.stagger.api.StaggerException;
 import io.stagger.formats.Column;
+import io.stagger.formats.ColumnNames;
 import io.stagger.formats.ColumnSelection;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
@@ -12,21 +13,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the columns of a {@link RowShape} to those of a file. */
 public final class EdgeColumns {
-  private static final Pattern SOURCE_NAME = compileIdName("source|src|from|start");
-  private static final Pattern TARGET_NAME =
-      compileIdName("target|tgt|dst|dest|destination|to|end");
-  private static final Pattern ID_NAME =
-      Pattern.compile(
-          ".*[a-z]I[dD]|(?i:(.*[ _.:-])?id|(node|vertex|page|url|host|domain|user)(id)?)");
-  private static final Pattern VALUE_NAME =
-      Pattern.compile("(?i)(.*[ _.])?(weight|value|(page)?rank|score|count)");
-
   private EdgeColumns() {}
 
   /**
@@ -42,6 +33,11 @@ public final class EdgeColumns {
     }
     if (head.isEmpty()) {
       return new InputSchema(head, List.of(), idType == null ? IdType.INTEGER : idType, "no rows");
+    }
+    if (options.columns().isEmpty()
+        && shape.getIdCount() == 2
+        && !namesIds(head, shape, head.listIndexes(Column.Role.KEY, Column.Role.DATA))) {
+      PartitionKeys.checkNoIdInPath(head, shape, options);
     }
     List<Integer> selection =
         options.columns().isEmpty()
@@ -129,10 +125,7 @@ public final class EdgeColumns {
                   formatAdvice(head, shape, indexes, options)));
     }
     if (shape == RowShape.EDGE
-        && indexes.stream()
-                .filter(index -> VALUE_NAME.matcher(head.columns().get(index).name()).matches())
-                .count()
-            == 1
+        && findColumn(head, indexes, ColumnNames.VALUE) >= 0
         && head.header() == FileHead.Header.DECLARED) {
       throw head.createError(
           "one of the columns %s is named like a value, not like an id; pass %s if they are the source and the target"
@@ -151,8 +144,9 @@ public final class EdgeColumns {
               .formatted(options.formatOption("columns", head.formatSelection(indexes)))
           : "";
     }
+    int start = !head.hasNames() && head.columns().getFirst().role() == Column.Role.KEY ? 1 : 0;
     List<Integer> example =
-        moveNamedIdsFirst(head, shape, indexes).subList(0, shape.getColumnCount());
+        moveNamedIdsFirst(head, shape, indexes).subList(start, start + shape.getColumnCount());
     boolean isKnown = !head.hasNames() || (!shape.hasValue() && namesIds(head, shape, indexes));
     return "; select them, as in "
         + options.formatOption(
@@ -166,8 +160,8 @@ public final class EdgeColumns {
     Column column = head.columns().get(dataIndex);
     boolean isSecondColumn =
         shape.hasValue()
-            ? column.kind() == Column.Kind.REAL || VALUE_NAME.matcher(column.name()).matches()
-            : TARGET_NAME.matcher(column.name()).matches();
+            ? column.kind() == Column.Kind.REAL || ColumnNames.VALUE.matchesName(column.name())
+            : ColumnNames.TARGET.matchesName(column.name());
     if (!isSecondColumn && getKind(head, rowIndex).isNumeric()) {
       throw head.createError(
           "the unnamed index beside column %s may hold ids or row numbers; pass %s if it holds ids%s"
@@ -190,14 +184,16 @@ public final class EdgeColumns {
       return indexes;
     }
     List<Integer> valueLast = new ArrayList<>(indexes);
-    int value = shape.hasValue() ? findColumn(head, indexes.reversed(), VALUE_NAME) : -1;
+    int value = shape.hasValue() ? findColumn(head, indexes, ColumnNames.VALUE) : -1;
     valueLast.sort(Comparator.comparing(index -> index == value));
     List<Integer> ordered = moveNamedIdsFirst(head, shape, valueLast);
-    int source = findColumn(head, ordered, SOURCE_NAME);
-    int target = findColumn(head, ordered, TARGET_NAME);
+    int source = findColumn(head, ordered, ColumnNames.SOURCE);
+    int target = findColumn(head, ordered, ColumnNames.TARGET);
     if (shape.getIdCount() == 2
-        && source != target
-        && (source == ordered.get(1) || target == ordered.get(0))) {
+        && (options.schema() == null || !options.schema().head().hasNames())
+        && (source == target
+            ? ColumnNames.isDescending(getName(head, ordered.get(0)), getName(head, ordered.get(1)))
+            : (source == ordered.get(1) || target == ordered.get(0)))) {
       throw head.createError(
           "the column names %s contradict the order source, target; pass %s"
               .formatted(head.listNames(), options.formatOption("columns", formatRoles(shape))));
@@ -214,7 +210,7 @@ public final class EdgeColumns {
       ReadOptions options) {
     Column first = head.columns().get(selection.getFirst());
     if (namesIds(head, shape, selection)
-        || findColumn(head, selection, VALUE_NAME) >= 0
+        || findColumn(head, selection, ColumnNames.VALUE) >= 0
         || first.role() != Column.Role.DATA) {
       return;
     }
@@ -268,28 +264,23 @@ public final class EdgeColumns {
    */
   private static List<Integer> listNamedIds(FileHead head, RowShape shape, List<Integer> indexes) {
     if (shape.getIdCount() == 1) {
-      int id = findColumn(head, indexes, ID_NAME);
-      return id >= 0 && id == findColumn(head, indexes.reversed(), ID_NAME)
-          ? List.of(id)
-          : List.of();
+      int id = findColumn(head, indexes, ColumnNames.ID);
+      return id >= 0 ? List.of(id) : List.of();
     }
-    int source = findColumn(head, indexes, SOURCE_NAME);
-    int target = findColumn(head, indexes, TARGET_NAME);
+    int source = findColumn(head, indexes, ColumnNames.SOURCE);
+    int target = findColumn(head, indexes, ColumnNames.TARGET);
     return source >= 0 && target >= 0 && source != target ? List.of(source, target) : List.of();
   }
 
-  private static Pattern compileIdName(String roles) {
-    return Pattern.compile(
-        "(?i)(.*[ _.:(-])?("
-            + roles
-            + ")([ _.)-].*|id|node.*|vertex.*|url|page.*|(?-i)(?<=[a-z])[A-Z].*)?");
+  /** Returns the only one of {@code indexes} that has such a name, or -1. */
+  private static int findColumn(FileHead head, List<Integer> indexes, ColumnNames names) {
+    List<Integer> matches =
+        indexes.stream().filter(index -> names.matchesName(getName(head, index))).toList();
+    return matches.size() == 1 ? matches.getFirst() : -1;
   }
 
-  private static int findColumn(FileHead head, List<Integer> indexes, Pattern pattern) {
-    return indexes.stream()
-        .filter(index -> pattern.matcher(head.columns().get(index).name()).matches())
-        .findFirst()
-        .orElse(-1);
+  private static String getName(FileHead head, int index) {
+    return head.columns().get(index).name();
   }
 
   private static Column.Kind getKind(FileHead head, int index) {

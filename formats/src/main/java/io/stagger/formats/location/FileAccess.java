@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.api.StaggerException;
 import io.stagger.formats.file.ByteSource;
+import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.file.SourceInputStream;
 import io.stagger.formats.s3.S3FileStore;
@@ -149,6 +150,7 @@ public final class FileAccess {
       if (!sorted.isEmpty() && !sorted.getFirst().name().equals(location)) {
         TransactionLogs.checkFiles(store, location, sorted);
       }
+      FileFormat.checkNoCompressedCopy(sorted);
       return sorted;
     } catch (IOException | IllegalArgumentException e) {
       throw InputFile.createReadError(location, e);

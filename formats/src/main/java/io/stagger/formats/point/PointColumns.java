@@ -2,6 +2,7 @@ package io.stagger.formats.point;
 
 import io.stagger.api.StaggerException;
 import io.stagger.formats.Column;
+import io.stagger.formats.ColumnNames;
 import io.stagger.formats.ColumnSelection;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
@@ -14,14 +15,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 
 /** Selects the id and the coordinates among the columns of a file. */
 public final class PointColumns {
-  /** Among columns of one type, only its name shows that a column identifies or labels a row. */
-  private static final Pattern KEY_NAME =
-      Pattern.compile(".*[a-z]I[dD]|(?i:(.*[_ .])?(id|index|label|class|target|cluster))");
-
   private PointColumns() {}
 
   /** Returns the schema of an input whose first file with rows has {@code head}. */
@@ -147,7 +143,7 @@ public final class PointColumns {
         reasons.put(indexes.get(position), "it is an index of the rows");
       } else if (column.kind().isInteger() && isBesideReals) {
         reasons.put(indexes.get(position), "it holds integers beside floating-point columns");
-      } else if (head.hasNames() && KEY_NAME.matcher(column.name()).matches()) {
+      } else if (ColumnNames.KEY.matchesName(column.name())) {
         reasons.put(indexes.get(position), "it is named like an id or a label");
       }
     }

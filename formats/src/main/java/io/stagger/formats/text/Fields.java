@@ -247,9 +247,20 @@ final class Fields {
     return separator != ' ' && !hasBrackets && !quotedFlags[field];
   }
 
-  boolean hasContent(int field, byte[] expected) {
-    return getLength(field) == expected.length
-        && Arrays.equals(bytes, starts[field], ends[field], expected, 0, expected.length);
+  boolean equalsIgnoreCase(int field, byte[] expected) {
+    if (getLength(field) != expected.length) {
+      return false;
+    }
+    int index = 0;
+    while (index < expected.length
+        && toLowerCase(bytes[starts[field] + index]) == toLowerCase(expected[index])) {
+      index++;
+    }
+    return index == expected.length;
+  }
+
+  private static int toLowerCase(byte character) {
+    return character >= 'A' && character <= 'Z' ? character + ('a' - 'A') : character;
   }
 
   /** Returns the field for an error message: in quotes, short, and free of control characters. */

@@ -1,6 +1,7 @@
 package io.stagger.formats.text;
 
 import io.stagger.formats.Column;
+import io.stagger.formats.ColumnNames;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,6 +25,11 @@ final class FirstRowEvidence {
   /** The same for a property that data rarely has. */
   private static final int MIN_ROW_COUNT = 3;
 
+  /** A sample of integers that has fewer rows is the whole file. */
+  private static final int LARGE_ROW_COUNT = 4000;
+
+  private static final double MAX_EDGE_COUNT = 1e11;
+
   private static final Pattern LABEL = Pattern.compile("\\d{1,8}");
   private static final Pattern NUMBER = Pattern.compile("\\d+");
   private static final Pattern CODE = Pattern.compile("\\d\\D*\\d");
@@ -44,7 +50,7 @@ final class FirstRowEvidence {
   /** Returns whether one of the next rows has a word of the first, or the sample has them all. */
   boolean hasRecurringWords() {
     return recursInNextRows(
-            listWords(first).stream().filter(HeaderDetector.USUAL_NAME.negate()).toList())
+            listWords(first).stream().filter(word -> !ColumnNames.USUAL.matchesName(word)).toList())
         || hasOnlyRecurringWords();
   }
 
@@ -76,6 +82,9 @@ final class FirstRowEvidence {
 
   /** Returns whether a row of integers may name the columns of the edges below it. */
   boolean hasLabelsOfIds() {
+    if (first.listTexts().equals(List.of("1", "0")) && !isOrdered()) {
+      return true;
+    }
     int maxLength = findMaxLength(first);
     return first.listTexts().stream().allMatch(LABEL.asMatchPredicate())
         && !recursInNextRows()
@@ -92,6 +101,24 @@ final class FirstRowEvidence {
         || isOnlyRow(FirstRowEvidence::hasProgression, SIGNIFICANT_ROW_COUNT);
   }
 
+  /** Returns whether the row may state the number of vertices and the number of rows. */
+  boolean hasGraphSize() {
+    double[] counts = parseNumbers(first);
+    Predicate<Fields> isInRange =
+        row ->
+            DoubleStream.of(parseNumbers(row)).limit(2).allMatch(id -> id >= 0 && id <= counts[0]);
+    double rowCount = counts.length < 2 ? 0 : counts[counts.length - 1];
+    if (rowCount < MIN_ROW_COUNT
+        || rowCount <= counts[0]
+        || rowCount > MAX_EDGE_COUNT
+        || !nextRows.stream().allMatch(isInRange)) {
+      return false;
+    }
+    List<Fields> rows = sampleReader.get();
+    boolean exceedsSample = rows.size() > LARGE_ROW_COUNT && rowCount > counts[0] + rows.size();
+    return (rowCount == rows.size() || exceedsSample) && rows.stream().allMatch(isInRange);
+  }
+
   boolean hasYears() {
     return DoubleStream.of(parseNumbers(first)).allMatch(FirstRowEvidence::isYear)
         && isOnlyRow(
@@ -103,23 +130,25 @@ final class FirstRowEvidence {
    * appearance, or they are sorted and have 0 or 1 again. In random order, it is rarely the first.
    */
   boolean continuesNumbering() {
-    boolean isLong = nextRows.size() >= SIGNIFICANT_ROW_COUNT;
-    if (isLong && first.getTrimmedCount() > 1 && isOnlyRepeatedRow()) {
-      return false;
-    }
-    boolean isOrdered =
-        !isLong
-            || IntStream.rangeClosed(1, MIN_ROW_COUNT)
-                .allMatch(row -> Math.abs(nextRows.get(row - 1).parseDouble(0)) <= 2 * row)
-            || IntStream.range(0, first.getTrimmedCount()).anyMatch(this::isSorted);
-    return isOrdered
+    return isOrdered()
+        && !isOnlyRepeatedEdge()
         && (nextRows.getFirst().listTexts().contains("2")
             || recursInNextRows(List.of("0", "1"))
             || findMaxCount(first) > 1);
   }
 
-  private boolean isOnlyRepeatedRow() {
-    return nextRows.getFirst().listTexts().equals(first.listTexts())
+  /** Also true if the rows are too few to tell. */
+  private boolean isOrdered() {
+    return nextRows.size() < SIGNIFICANT_ROW_COUNT
+        || IntStream.rangeClosed(1, MIN_ROW_COUNT)
+            .allMatch(row -> Math.abs(nextRows.get(row - 1).parseDouble(0)) <= 2 * row)
+        || IntStream.range(0, first.getTrimmedCount()).anyMatch(this::isSorted);
+  }
+
+  private boolean isOnlyRepeatedEdge() {
+    return nextRows.size() >= SIGNIFICANT_ROW_COUNT
+        && first.getTrimmedCount() > 1
+        && nextRows.getFirst().listTexts().equals(first.listTexts())
         && nextRows.stream().map(Fields::listTexts).distinct().count() == nextRows.size();
   }
 

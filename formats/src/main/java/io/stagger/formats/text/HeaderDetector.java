@@ -1,6 +1,7 @@
 package io.stagger.formats.text;
 
 import io.stagger.formats.Column;
+import io.stagger.formats.ColumnNames;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +36,6 @@ record HeaderDetector(
     AMBIGUOUS
   }
 
-  static final Predicate<String> USUAL_NAME =
-      Pattern.compile(
-              "(?i)(?=.)(source|src|from|target|dst|dest|destination|to)?[ _.-]?"
-                  + "(node|vertex|page|url|host|domain|user)?[ _.-]?(id|name)?")
-          .asMatchPredicate();
   private static final Pattern ADDRESS = Pattern.compile("^/|://|\\w@\\w");
 
   Verdict classifyRow(boolean followsComment) {
@@ -48,6 +43,9 @@ record HeaderDetector(
       return Verdict.HEADER;
     }
     double[] numbers = FirstRowEvidence.parseNumbers(first);
+    if (isSchemaFile() && shape != null && shape.getIdCount() == 2 && evidence.hasGraphSize()) {
+      return Verdict.AMBIGUOUS;
+    }
     if (hasAddress() || Arrays.stream(numbers).distinct().count() < numbers.length) {
       return Verdict.DATA;
     }
@@ -129,7 +127,13 @@ record HeaderDetector(
     }
     return evidence.hasYears()
         || (shape == null && evidence.hasLabelsOfCoordinates())
-        || (holdsEdges && (hasUsualNames() || evidence.hasLabelsOfIds()));
+        || (holdsEdges && (hasUsualNames() || hasNumberAboveWords() || evidence.hasLabelsOfIds()));
+  }
+
+  private boolean hasNumberAboveWords() {
+    return IntStream.range(0, Math.min(2, first.getCount()))
+            .anyMatch(column -> first.parseInteger(column) && isColumnOf(Column.Kind.TEXT, column))
+        && !evidence.recursInNextRows();
   }
 
   /** pandas names columns 0, 1, 2 and so on, which is also a common first row. */
@@ -145,7 +149,7 @@ record HeaderDetector(
       if (columns.length >= idCount && listColumns(namesIndex).length > 0) {
         return Verdict.HEADER;
       }
-      boolean isFirstId = columns.length == 1 && columns[0] == 0;
+      boolean isFirstId = columns.length == 1 && columns[0] == 0 && !hasNumberAboveWords();
       return !namesReals
               && (isFirstId
                   || others.isEmpty()
@@ -213,7 +217,7 @@ record HeaderDetector(
   }
 
   private boolean hasUsualNames() {
-    return first.listTexts().stream().limit(2).allMatch(USUAL_NAME);
+    return first.listTexts().stream().limit(2).allMatch(ColumnNames.USUAL::matchesName);
   }
 
   private boolean hasAddress() {

@@ -67,9 +67,9 @@ final class Numbers {
   }
 
   /**
-   * Returns a 64-bit integer in any notation, such as {@code 007} or the {@code 7.0} of pandas.
-   * Empty if digits may be lost, as in {@code 1.23457E+11}, or if the point may separate thousands,
-   * as in {@code 45.000}.
+   * Returns a 64-bit integer in any notation, such as {@code 007}, the {@code 7.0} of pandas or the
+   * {@code 1e+05} of R. Empty if digits may be lost, as in {@code 1.23457E+11}, or if the point may
+   * separate thousands, as in {@code 45.000}.
    */
   static Optional<BigInteger> parseDecimalId(String text) {
     Matcher matcher = DECIMAL_ID.matcher(text);
@@ -83,6 +83,9 @@ final class Numbers {
             ? id.abs().bitLength() <= Double.PRECISION
             : id.bitLength() <= (id.signum() < 0 ? Long.SIZE - 1 : Long.SIZE);
     return Optional.of(id)
-        .filter(_ -> isInRange && value.scale() >= 0 && value.compareTo(new BigDecimal(id)) == 0);
+        .filter(_ ->
+            isInRange
+                && (value.scale() >= 0 || text.matches("\\d(\\.\\d)?e\\+0\\d"))
+                && value.compareTo(new BigDecimal(id)) == 0);
   }
 }

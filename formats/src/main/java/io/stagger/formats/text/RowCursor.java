@@ -1,22 +1,28 @@
 package io.stagger.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stagger.api.StaggerException;
 import io.stagger.formats.BadRowException;
 import io.stagger.formats.Delimiter;
+import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Iterates over the rows of a split of delimited text, and checks their column count. */
 final class RowCursor {
-  private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#N/A|#[A-Z]+(/0)?[!?]");
+  static final Pattern SPREADSHEET_ERROR = Pattern.compile("#N/A|#[A-Z]+(/0)?[!?]");
   private static final Pattern HASHTAG = Pattern.compile("#+[^\\s#=*-].*");
 
   private final LineBuffer lines;
   private final Fields fields;
+  private final Dialect dialect;
   private final int columnCount;
+  private final List<String> names;
   private final IdType idType;
   private final ReadOptions options;
   private long rowPosition;
@@ -25,10 +31,12 @@ final class RowCursor {
       OpenSplit split,
       long dataStart,
       Dialect dialect,
-      int columnCount,
+      FileHead head,
       IdType idType,
       ReadOptions options) {
-    this.columnCount = columnCount;
+    this.dialect = dialect;
+    columnCount = head.isEmpty() ? 0 : head.columns().size();
+    names = head.listNames();
     this.idType = idType;
     this.options = options;
     lines = new LineBuffer(split, dataStart, split.getStart(), split.getEnd());
@@ -55,6 +63,7 @@ final class RowCursor {
     int next = fields.splitLine(lines.getBytes(), start);
     lines.setPosition(next < 0 ? lines.findNextLine(start) : next);
     if (isComment) {
+      checkColumnOrder(new String(lines.getBytes(), start, lines.getPosition() - start, UTF_8));
       checkComment();
       return false;
     }
@@ -64,6 +73,9 @@ final class RowCursor {
               .formatted(
                   options.formatOption("quotes", "backslash"),
                   options.formatOption("quotes", "none")));
+    }
+    if (fields.getCount() > 0 && columnCount == 0) {
+      throw createError("the rows above are malformed, so the columns are unknown");
     }
     if (fields.getCount() > 0 && !hasColumnCount()) {
       throw new BadRowException(
@@ -79,6 +91,16 @@ final class RowCursor {
 
   private boolean hasColumnCount() {
     return fields.getCount() >= columnCount && fields.getTrimmedCount() <= columnCount;
+  }
+
+  /** Rejects the header of a concatenated file whose columns have another order. */
+  private void checkColumnOrder(String comment) {
+    List<String> words = TextLayout.splitComment(dialect, comment.strip(), names.size());
+    if (words.containsAll(names) && !words.equals(names)) {
+      throw createError(
+          "the comment changes the order of the columns to %s; move the rows below it to another file"
+              .formatted(words.stream().limit(20).toList()));
+    }
   }
 
   /** Rejects a comment that also has the form of a row. */
@@ -106,8 +128,14 @@ final class RowCursor {
   /** Returns the exception for a value of the current row that is not {@code expected}. */
   BadRowException createFieldError(int column, String expected) {
     return new BadRowException(
-        "column %d is %s, but must be %s"
-            .formatted(column + 1, fields.quoteField(column), expected));
+        "column %d is %s, but must be %s%s"
+            .formatted(
+                column + 1,
+                fields.quoteField(column),
+                expected,
+                fields.getText(column).matches("-?[\\d.]+,[\\d.,]+")
+                    ? "; a number may have no decimal comma or thousands separator"
+                    : ""));
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.stagger.formats.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.stagger.formats.BadRowException;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.FileHead;
@@ -13,9 +11,13 @@ import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
 import java.util.Arrays;
+import java.util.List;
 
 /** Reads delimited text. {@link IntegerPairParser} takes the lines of the most common form. */
 final class TextEdgeReader implements EdgeReader {
+  private static final HeaderNames SHORT_NAMES = new HeaderNames(List.of("src", "dst"));
+  private static final HeaderNames LONG_NAMES = new HeaderNames(List.of("source", "target"));
+
   private final OpenSplit split;
   private final RowShape shape;
   private final int[] columns;
@@ -24,8 +26,9 @@ final class TextEdgeReader implements EdgeReader {
   private final byte separator;
   private final boolean hasIntegerPairs;
 
-  /** The header's names of the id columns. */
-  private final byte[][] idColumnNames;
+  private final int[] idIndexes;
+  private final HeaderNames idNames;
+  private final boolean checksUsualNames;
 
   TextEdgeReader(OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
     this.split = split;
@@ -44,16 +47,22 @@ final class TextEdgeReader implements EdgeReader {
     if (hasOnlyNumbers && dialect.delimiter() == Delimiter.TAB) {
       dialect = new Dialect(Delimiter.SPACE, dialect.quoting(), false);
     }
-    rows =
-        new RowCursor(
-            split, layout.getDataStart(), dialect, head.columns().size(), idType, options);
+    rows = new RowCursor(split, layout.getDataStart(), dialect, head, idType, options);
     idColumns = new TextIdColumn[Math.min(columns.length, shape.getIdCount())];
-    idColumnNames = new byte[head.header() == FileHead.Header.DECLARED ? idColumns.length : 0][];
+    idIndexes = Arrays.copyOf(columns, idColumns.length);
+    // Any other row with names fails as a malformed number.
+    boolean hasOnlyText = idType == IdType.STRING && !shape.hasValue();
+    idNames = new HeaderNames(hasOnlyText ? HeaderNames.listNames(head, idIndexes) : List.of());
+    checksUsualNames = hasOnlyText && options.checksTextIds();
     Arrays.setAll(
         idColumns,
         index -> new TextIdColumn(rows, columns[index], layout.listDataRows(), idType, options));
-    Arrays.setAll(
-        idColumnNames, index -> head.columns().get(columns[index]).name().getBytes(UTF_8));
+    if (idType == IdType.STRING && options.checksTextIds()) {
+      for (int index = 0; index < idIndexes.length; index++) {
+        TextIdColumn.checkPlainIds(
+            head, layout.listDataRows(), idIndexes[index], idIndexes[idIndexes.length - 1 - index]);
+      }
+    }
     hasIntegerPairs =
         shape == RowShape.EDGE
             && hasOnlyNumbers
@@ -81,24 +90,13 @@ final class TextEdgeReader implements EdgeReader {
     return batch.count > 0;
   }
 
-  /**
-   * One name alone can be a real id, but a whole row of names means that files were concatenated.
-   */
-  private boolean repeatsHeader(Fields fields) {
-    int last = idColumnNames.length - 1;
-    return last >= 0
-        && shape != RowShape.VERTEX_VALUE
-        && fields.hasContent(columns[0], idColumnNames[0])
-        && fields.hasContent(columns[last], idColumnNames[last]);
-  }
-
   private void appendRow(Fields fields, EdgeBatch batch) {
-    if (columns.length == 0) {
-      throw rows.createError("the rows above are malformed, so the columns are unknown");
-    }
-    if (repeatsHeader(fields)) {
+    idNames.checkNotRepeated(fields, idIndexes);
+    if (checksUsualNames
+        && (SHORT_NAMES.matchesRow(fields, idIndexes)
+            || LONG_NAMES.matchesRow(fields, idIndexes))) {
       throw new BadRowException(
-          "the row repeats the header; remove it, or put '# ' before the header if the row is data");
+          "the row looks like a header; move it to the first line, or pass --ids string if it is an edge");
     }
     for (int idIndex = 0; idIndex < idColumns.length; idIndex++) {
       idColumns[idIndex].readId(idIndex, batch);

@@ -2,6 +2,7 @@ package io.stagger.formats.text;
 
 import io.stagger.formats.Column;
 import io.stagger.formats.Delimiter;
+import io.stagger.formats.FileHead;
 import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdSink;
 import io.stagger.formats.IdType;
@@ -9,6 +10,8 @@ import io.stagger.formats.ReadOptions;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -16,8 +19,15 @@ import java.util.stream.IntStream;
  * file's first rows, so that two spellings, such as {@code 7} and {@code 007}, never become one id.
  */
 final class TextIdColumn {
-  private static final Set<String> NULL_MARKERS =
-      Set.of("\\N", "NA", "NULL", "null", "NaN", "nan", "None");
+  /** What databases, R, pandas and spreadsheets write for a missing value. */
+  private static final Pattern NULL_MARKER =
+      Pattern.compile(
+          "\\\\N|NA|N/A|<NA>|NULL|null|NaN|nan|None|" + RowCursor.SPREADSHEET_ERROR.pattern());
+
+  /** A list, a string literal or a spreadsheet formula. */
+  private static final Pattern LITERAL = Pattern.compile("[\\[{].*[\\]}]|[ub]?'.*'|=\".*\"");
+
+  private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;| \\x02]+");
 
   private final RowCursor rows;
   private final Fields fields;
@@ -54,6 +64,33 @@ final class TextIdColumn {
             && (fields.getDelimiter() == Delimiter.TAB || fields.getDelimiter() == Delimiter.SPACE);
     quotesAllIds = sampleRows.stream().allMatch(TextIdColumn::quotesAllText);
     padding = IdPadding.detect(sampleRows, column);
+  }
+
+  /** Throws if the fields of {@code column} are lists or literals, and not the ids themselves. */
+  static void checkPlainIds(FileHead head, List<Fields> sampleRows, int column, int otherColumn) {
+    List<Fields> rows =
+        sampleRows.stream().filter(row -> row.getCount() > Math.max(column, otherColumn)).toList();
+    Set<String> otherIds =
+        rows.stream().map(row -> row.getText(otherColumn)).collect(Collectors.toSet());
+    boolean mayHoldLists = otherIds.stream().noneMatch(LIST_SEPARATOR.asPredicate());
+    int literalCount = 0;
+    int listCount = 0;
+    for (Fields row : rows) {
+      String text = row.getText(column);
+      literalCount += LITERAL.matcher(text).matches() ? 1 : 0;
+      boolean isList =
+          mayHoldLists
+              && !otherIds.contains(text)
+              && LIST_SEPARATOR.splitAsStream(text).anyMatch(otherIds::contains);
+      listCount += isList ? 1 : 0;
+      if (2 * literalCount > rows.size()
+          || 4 * listCount > Math.max(4, rows.size())
+          || text.indexOf(2) >= 0) {
+        throw head.createError(
+            "column %d holds lists or literals such as %s; write one plain id in each field, or pass --ids string if those are the ids"
+                .formatted(column + 1, row.quoteField(column)));
+      }
+    }
   }
 
   private static boolean quotesAllText(Fields row) {
@@ -120,11 +157,11 @@ final class TextIdColumn {
     if (length == 0) {
       throw rows.createFieldError(column, "a non-empty id");
     }
-    if (length <= 4
-        && "\\Nn".indexOf(fields.getBytes()[fields.getStart(column)]) >= 0
+    if (length <= "#VALUE!".length()
+        && "\\Nn<#".indexOf(fields.getBytes()[fields.getStart(column)]) >= 0
         && !isQuoted
-        && options.idType() == null
-        && NULL_MARKERS.contains(fields.getText(column))) {
+        && options.checksTextIds()
+        && NULL_MARKER.matcher(fields.getText(column)).matches()) {
       throw rows.createFieldError(column, "present (pass --ids string if that is an id)");
     }
     if (checksQuotes

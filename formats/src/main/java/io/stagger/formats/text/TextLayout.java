@@ -3,6 +3,8 @@ package io.stagger.formats.text;
 import io.stagger.formats.Column;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.FileHead;
+import io.stagger.formats.IdType;
+import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
@@ -70,7 +72,10 @@ final class TextLayout {
           ? Verdict.HEADER
           : Verdict.DATA;
     }
-    Verdict detected = createDetector().classifyRow(!sample.listLeadingComments().isEmpty());
+    Verdict detected =
+        sample.isFirstLineUnderlined()
+            ? Verdict.HEADER
+            : createDetector().classifyRow(!sample.listLeadingComments().isEmpty());
     if (detected != Verdict.HEADER && !options.columnNames().isEmpty()) {
       return Verdict.DATA;
     }
@@ -102,6 +107,7 @@ final class TextLayout {
               .formatted(rows.getFirst().quoteField(0)));
     }
     checkStatedHeader();
+    checkDelimiter();
     if (verdict == Verdict.AMBIGUOUS) {
       Fields first = rows.getFirst();
       boolean isNumbered = first.listTexts().contains("0");
@@ -136,6 +142,24 @@ final class TextLayout {
                   hasHeader ? "data" : "a header",
                   options.formatOption("header", Boolean.toString(hasHeader)),
                   options.formatOption("column-names", "NAMES")));
+    }
+  }
+
+  /** Any text has the form of string ids, including a list of checksums beside the parts. */
+  private void checkDelimiter() {
+    InputSchema schema = options.schema();
+    if (schema != null
+        && schema.idType() == IdType.STRING
+        && shape == RowShape.EDGE
+        && options.checksTextIds()
+        && verdict == Verdict.DATA
+        && !rows.isEmpty()
+        && rows.getFirst().getTrimmedCount() > 1
+        && schema.head().delimiter() != null
+        && schema.head().delimiter() != dialect.delimiter()) {
+      throw file.createError(
+          "the file has no header, and another delimiter than %s; exclude it with a glob, or pass --ids string if it holds edges"
+              .formatted(schema.head().fileName()));
     }
   }
 
@@ -195,13 +219,15 @@ final class TextLayout {
     return Math.clamp(preferredCount, counts[(counts.length - 1) / 2], counts[counts.length / 2]);
   }
 
-  /** R's write.table has no header field for its row names, which are quoted or count from 1. */
+  /** R's write.table has no header field for its row names, which are quoted or count the rows. */
   private List<String> listHeaderNames(List<Fields> dataRows, int columnCount) {
     List<String> names = new ArrayList<>(rows.getFirst().listTexts());
     if (columnCount == names.size() + 1
         && IntStream.range(0, dataRows.size())
             .allMatch(row ->
-                dataRows.get(row).isQuoted(0) || dataRows.get(row).parseDouble(0) == row + 1)) {
+                dataRows.get(row).isQuoted(0)
+                    || dataRows.get(row).parseDouble(0)
+                        == row + Math.min(1, dataRows.getFirst().parseDouble(0)))) {
       names.addFirst("");
     }
     return names;
@@ -209,17 +235,23 @@ final class TextLayout {
 
   /** NumPy's savetxt and the SNAP collection write the header as the last comment. */
   private List<String> listCommentNames(int columnCount) {
-    List<String> comments = sample.listLeadingComments();
+    List<String> comments =
+        sample.listLeadingComments().stream()
+            .filter(comment -> comment.chars().anyMatch(Character::isLetterOrDigit))
+            .toList();
     if (comments.isEmpty()
-        || !comments.getLast().startsWith("#")
         || comments.contains(NO_HEADER_COMMENT)
         || Boolean.FALSE.equals(options.hasHeader())) {
       return List.of();
     }
+    return splitComment(dialect, comments.getLast(), columnCount);
+  }
+
+  /** Returns {@code columnCount} names, which may follow a label such as "Columns:", or none. */
+  static List<String> splitComment(Dialect dialect, String comment, int columnCount) {
+    String text = comment.replaceFirst("^[#%]+([\\w ]+: )?", "");
     return Stream.of(dialect.delimiter(), Delimiter.COMMA, Delimiter.SPACE)
-        .map(delimiter ->
-            Fields.splitText(
-                new Dialect(delimiter, dialect.quoting(), false), comments.getLast().substring(1)))
+        .map(delimiter -> Fields.splitText(new Dialect(delimiter, dialect.quoting(), false), text))
         .filter(row ->
             columnCount > 0
                 && row.getTrimmedCount() == columnCount
@@ -235,7 +267,7 @@ final class TextLayout {
     boolean isRowIndex =
         names.size() > 1 && ((index == 0 && name.isEmpty()) || name.startsWith("Unnamed: 0"));
     Column.Role role = isRowIndex ? Column.Role.ROW_INDEX : Column.Role.DATA;
-    if (shape != null || !kind.isNumeric()) {
+    if (!kind.isNumeric()) {
       boolean isSpacer = kind == Column.Kind.EMPTY && name.isEmpty() && !names.isEmpty();
       return Column.of(name, kind, isSpacer ? Column.Role.OPTIONAL : role);
     }
@@ -246,11 +278,23 @@ final class TextLayout {
             index < dataRows.get(row).getCount()
                 ? dataRows.get(row).parseDouble(index)
                 : Double.NaN);
-    if (index == 0
-        && !isRowIndex
-        && dataRows.getFirst().getCount() > 2
-        && Column.countsRows(values)) {
+    int fieldCount = dataRows.getFirst().getCount();
+    boolean mayCountRows =
+        shape == null
+            ? fieldCount > 2 && (index == 0 || !names.isEmpty())
+            : fieldCount > shape.getColumnCount() && index == 0;
+    if (mayCountRows && !isRowIndex && Column.countsRows(values)) {
       role = Column.Role.KEY;
+    }
+    if (shape != null) {
+      return Column.of(name, kind, role);
+    }
+    // NumPy's savetxt writes a column of ids or labels in the notation of the coordinates.
+    if (verdict != Verdict.HEADER
+        && values.length >= SAMPLE_LINE_COUNT / 2
+        && Arrays.stream(values).allMatch(value -> value == Math.rint(value))
+        && Arrays.stream(values).distinct().count() > 1) {
+      kind = Column.Kind.INTEGER;
     }
     boolean isUncertain =
         kind == Column.Kind.INTEGER && values.length < MIN_INTEGER_COLUMN_ROW_COUNT;

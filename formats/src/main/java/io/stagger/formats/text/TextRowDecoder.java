@@ -1,6 +1,7 @@
 package io.stagger.formats.text;
 
 import io.stagger.formats.BadRowException;
+import io.stagger.formats.Column;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.IdSink;
 import io.stagger.formats.IdType;
@@ -22,6 +23,10 @@ final class TextRowDecoder implements RowDecoder {
   private final RowCursor rows;
   private final @Nullable TextIdColumn idColumn;
   private final RoundingCheck rounding;
+
+  /** Names that would pass as coordinates in the middle of concatenated files; or else empty. */
+  private final HeaderNames numericNames;
+
   private long badRowCount;
 
   TextRowDecoder(OpenSplit split, IdType idType, ReadOptions options) {
@@ -31,19 +36,18 @@ final class TextRowDecoder implements RowDecoder {
     FileHead head = layout.createHead();
     List<Integer> selection = PointColumns.matchColumns(head, options);
     PointColumns.checkSample(head, selection, options);
-    rows =
-        new RowCursor(
-            split,
-            layout.getDataStart(),
-            layout.getDialect(),
-            head.isEmpty() ? 0 : head.columns().size(),
-            idType,
-            options);
+    rows = new RowCursor(split, layout.getDataStart(), layout.getDialect(), head, idType, options);
     idColumn =
         options.idColumn() == null || head.isEmpty()
             ? null
             : new TextIdColumn(rows, selection.getFirst(), layout.listDataRows(), idType, options);
     columns = selection.stream().skip(idColumn == null ? 0 : 1).mapToInt(index -> index).toArray();
+    boolean hasReals =
+        head.columns().stream().anyMatch(column -> column.kind() == Column.Kind.REAL);
+    List<String> names = HeaderNames.listNames(head, columns);
+    numericNames =
+        new HeaderNames(
+            hasReals && names.stream().allMatch(INTEGER.asMatchPredicate()) ? names : List.of());
     if (columns.length > 0) {
       RowDecoder.checkDimensionCount(split, columns.length);
     }
@@ -79,6 +83,7 @@ final class TextRowDecoder implements RowDecoder {
   }
 
   private void decodeRow(Fields fields, float[] target, int offset) {
+    numericNames.checkNotRepeated(fields, columns);
     for (int dimension = 0; dimension < columns.length; dimension++) {
       double parsed = fields.parseDouble(columns[dimension]);
       float value = (float) parsed;

@@ -2,6 +2,7 @@ package io.stagger.formats.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stagger.formats.Column;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.Quoting;
 import io.stagger.formats.ReadOptions;
@@ -22,9 +23,15 @@ final class TextSample {
   private static final int MAX_BYTES = 128 * 1024;
   private static final int UTF8_BOM = 0xEFBBBF;
 
-  /** A comment of Matrix Market or KONECT. A percent-encoded id has no such start. */
-  private static final Pattern PERCENT_COMMENT =
-      Pattern.compile("%(\\s|$|%MatrixMarket |a?sym |bip )");
+  /**
+   * A comment of Matrix Market or KONECT, or Excel's {@code sep=;}. A percent-encoded id has no
+   * such start.
+   */
+  private static final Pattern PREAMBLE =
+      Pattern.compile("%(\\s|$|%MatrixMarket |a?sym |bip )|sep=.?$");
+
+  /** The line below the header in the output of SQL clients. */
+  private static final Pattern UNDERLINE = Pattern.compile("(?=.*---)[-+|,;\\s]+");
 
   /** A line with its terminator and padding. {@code end} is the file position of the next line. */
   private record Line(long end, byte[] bytes) {}
@@ -34,6 +41,7 @@ final class TextSample {
   private final List<Line> lines = new ArrayList<>();
   private final List<String> leadingComments = new ArrayList<>();
   private long textStart;
+  private boolean isUnderlined;
 
   TextSample(OpenSplit file, ReadOptions options, int maxLineCount) {
     this.file = file;
@@ -65,6 +73,11 @@ final class TextSample {
           leadingComments.add(text.strip());
         }
       } else if (!text.chars().allMatch(character -> " \t,;\r\n".indexOf(character) >= 0)) {
+        if (lines.size() == 1 && UNDERLINE.matcher(text).matches()) {
+          lines.set(0, new Line(buffer.getFilePosition(), lines.getFirst().bytes()));
+          isUnderlined = true;
+          continue;
+        }
         lines.add(
             new Line(
                 buffer.getFilePosition(),
@@ -79,8 +92,7 @@ final class TextSample {
     if (getBanner().startsWith("%%matrixmarket")) {
       return !line.isEmpty() && leadingComments.getLast().startsWith("%");
     }
-    return PERCENT_COMMENT.matcher(line).lookingAt()
-        && !Boolean.FALSE.equals(options.hasComments());
+    return PREAMBLE.matcher(line).lookingAt() && !Boolean.FALSE.equals(options.hasComments());
   }
 
   private String getBanner() {
@@ -116,6 +128,10 @@ final class TextSample {
   /** Returns the file position after the byte order mark and the preamble. */
   long getTextStart() {
     return textStart;
+  }
+
+  boolean isFirstLineUnderlined() {
+    return isUnderlined;
   }
 
   long getFirstLineEnd() {
@@ -184,7 +200,32 @@ final class TextSample {
         bestCount = splitCount;
       }
     }
+    if (best.delimiter() != preferred && minColumnCount > 1) {
+      checkNoRivalDelimiter(best);
+    }
     return best;
+  }
+
+  /** Throws if two punctuation characters each give all lines one number of fields. */
+  private void checkNoRivalDelimiter(Dialect best) {
+    List<Delimiter> punctuation = List.of(Delimiter.SEMICOLON, Delimiter.COMMA, Delimiter.PIPE);
+    if (lines.size() < 2
+        || !punctuation.contains(best.delimiter())
+        || Numbers.classifyColumn(splitRows(best), 0) == Column.Kind.OTHER) {
+      return;
+    }
+    List<String> choices = new ArrayList<>();
+    for (Delimiter delimiter : punctuation) {
+      List<Fields> rows = splitRows(new Dialect(delimiter, best.quoting(), false));
+      int fieldCount = rows.getFirst().getTrimmedCount();
+      if (fieldCount > 1 && rows.stream().allMatch(row -> row.getTrimmedCount() == fieldCount)) {
+        choices.add(options.formatOption("delimiter", delimiter.name().toLowerCase(Locale.ROOT)));
+      }
+    }
+    if (choices.size() > 1) {
+      throw file.createError(
+          "more than one delimiter splits every row; pass " + String.join(" or ", choices));
+    }
   }
 
   /** Returns whether a bracket opens in the first field and closes after the last, as in JSON. */

@@ -58,6 +58,14 @@ class FileAccessTest {
   }
 
   @Test
+  void refusesAFileBesideItsCompressedCopy() throws IOException {
+    Files.writeString(root.resolve("in/a.csv.gz"), "");
+
+    assertThatThrownBy(() -> listNames("in")).hasMessageContaining("may hold the same rows");
+    assertThat(listNames("in/*.csv")).containsExactly("in/a.csv");
+  }
+
+  @Test
   void refusesADirectoryWithUncommittedParts() throws IOException {
     Path attempt = Files.createDirectories(root.resolve("in/_temporary/0/_temporary/attempt"));
     assertThat(listNames("in")).hasSize(3);

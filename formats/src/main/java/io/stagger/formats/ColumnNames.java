@@ -1,0 +1,49 @@
+package io.stagger.formats;
+
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** What a column's name says about its purpose. No other class has a list of names. */
+public enum ColumnNames {
+  SOURCE(".*\\b@?(source|src|from|start)(s|@*)\\b.*"),
+  TARGET(".*\\b@?(target|tgt|dst|dest|destination|to|end)(s|@*)\\b.*"),
+  /** The id of a vertex. */
+  ID("(.* )?id|@(id)?"),
+  VALUE("(.* )?(weight|value|(page)?rank|score|count)s?"),
+  /** The id or the label of a point. */
+  KEY("(.* )?(@?id|idx|index|label|class|target|cluster)s?"),
+  /** A name that is far more common in a header than as an id. */
+  USUAL("(?=.)(source|src|from|target|dst|dest|destination|to)? ?@? ?(id|name)?"),
+  /** A name such as {@code V1} or {@code _c0}, which only states a position. */
+  NUMBERED("\\D*\\d{1,9}");
+
+  private static final String NOUN = "(id|ip|node|vertex|page|url|host|domain|user)";
+  private static final Pattern WORD_BOUNDARY = Pattern.compile("[ _.:()-]|(?<=\\p{Ll})(?=\\p{Lu})");
+
+  private final Pattern pattern;
+
+  /** {@code regex} matches lower-case words with spaces between them. Its {@code @} is a noun. */
+  ColumnNames(String regex) {
+    pattern = Pattern.compile(regex.replace("@", NOUN));
+  }
+
+  public boolean matchesName(String name) {
+    return name.length() <= 100
+        && pattern
+            .matcher(WORD_BOUNDARY.matcher(name).replaceAll(" ").toLowerCase(Locale.ROOT))
+            .matches();
+  }
+
+  /**
+   * Returns whether two names differ only in their numbers, and the first has the higher one. Bare
+   * numbers other than those of pandas, such as counts, state no order.
+   */
+  public static boolean isDescending(String first, String second) {
+    return NUMBERED.matchesName(first)
+        && (first.equals("1") || !Character.isDigit(first.charAt(0)))
+        && NUMBERED.matchesName(second)
+        && first.replaceAll("\\d", "").equals(second.replaceAll("\\d", ""))
+        && Integer.parseInt(first.replaceAll("\\D", ""))
+            > Integer.parseInt(second.replaceAll("\\D", ""));
+  }
+}

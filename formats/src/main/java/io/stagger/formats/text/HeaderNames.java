@@ -1,0 +1,45 @@
+package io.stagger.formats.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stagger.formats.BadRowException;
+import io.stagger.formats.FileHead;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Recognizes a header among the rows, where concatenating or sorting files leaves one. */
+final class HeaderNames {
+  private final byte[][] names;
+
+  HeaderNames(List<String> names) {
+    this.names = names.stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
+  }
+
+  /** Returns the names of {@code columns}, or an empty list unless a header declares them. */
+  static List<String> listNames(FileHead head, int[] columns) {
+    return head.header() == FileHead.Header.DECLARED
+        ? IntStream.of(columns).mapToObj(column -> head.columns().get(column).name()).toList()
+        : List.of();
+  }
+
+  /** Returns whether {@code columns} hold all names, in any order and ASCII letter case. */
+  boolean matchesRow(Fields row, int[] columns) {
+    for (byte[] name : names) {
+      int index = 0;
+      while (index < columns.length && !row.equalsIgnoreCase(columns[index], name)) {
+        index++;
+      }
+      if (index == columns.length) {
+        return false;
+      }
+    }
+    return names.length > 0;
+  }
+
+  void checkNotRepeated(Fields row, int[] columns) {
+    if (matchesRow(row, columns)) {
+      throw new BadRowException(
+          "the row repeats the header; remove it, or put '# ' before the header if the row is data");
+    }
+  }
+}
