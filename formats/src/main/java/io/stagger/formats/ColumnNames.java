@@ -7,9 +7,12 @@ import java.util.regex.Pattern;
 public enum ColumnNames {
   SOURCE(".*\\b@?(source|src|from|start)(s|@*)\\b.*"),
   TARGET(".*\\b@?(target|tgt|dst|dest|destination|to|end)(s|@*)\\b.*"),
+  /** Too weak to reorder columns, but enough to question their order. */
+  LIKELY_SOURCE("(.* )?(sender|citing|caller|follower|payer|referr?er|row)( .*|id)?"),
+  LIKELY_TARGET("(.* )?(receiver|recipient|cited|callee|followe[de]|payee|col)( .*|id)?"),
   /** The id of a vertex. */
   ID("(.* )?id|@(id)?"),
-  VALUE("(.* )?(weight|value|(page)?rank|score|count)s?"),
+  VALUE("(.* )?(weight|value|(page)?rank|score|count)s? ?"),
   /** The id or the label of a point. */
   KEY("(.* )?(@?id|idx|index|label|class|target|cluster)s?"),
   /** A name that is far more common in a header than as an id. */
@@ -20,6 +23,10 @@ public enum ColumnNames {
   private static final String NOUN = "(id|ip|node|vertex|page|url|host|domain|user)";
   private static final Pattern WORD_BOUNDARY = Pattern.compile("[ _.:()-]|(?<=\\p{Ll})(?=\\p{Lu})");
 
+  /** Two lines with a common prefix or suffix, or with a number after the same text. */
+  private static final Pattern PAIR =
+      Pattern.compile("(...).*\n\\1.*|.*(..)\n.*\\2|(\\D*)\\d+\n\\3\\d+");
+
   private final Pattern pattern;
 
   /** {@code regex} matches lower-case words with spaces between them. Its {@code @} is a noun. */
@@ -28,10 +35,20 @@ public enum ColumnNames {
   }
 
   public boolean matchesName(String name) {
-    return name.length() <= 100
-        && pattern
-            .matcher(WORD_BOUNDARY.matcher(name).replaceAll(" ").toLowerCase(Locale.ROOT))
-            .matches();
+    return name.length() <= 100 && pattern.matcher(separateWords(name)).matches();
+  }
+
+  private static String separateWords(String name) {
+    return WORD_BOUNDARY.matcher(name).replaceAll(" ").toLowerCase(Locale.ROOT);
+  }
+
+  /**
+   * Returns whether two names are alike, as {@code u,v}, {@code V1,V2} and {@code a_id,b_id} are.
+   */
+  public static boolean isPair(String first, String second) {
+    return PAIR.matcher(separateWords(first) + "\n" + separateWords(second)).matches()
+        || (first.length() == 1 && second.length() == 1 && second.charAt(0) == first.charAt(0) + 1)
+        || (LIKELY_SOURCE.matchesName(first) && LIKELY_TARGET.matchesName(second));
   }
 
   /**

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param delimiter null unless the file is text
  * @param rowHashes the hashes of the first two rows of text, including a header
+ * @param declaredSize the vertex count and the row count of a Matrix Market file; or else empty
  */
 public record FileHead(
     String fileName,
@@ -19,12 +20,13 @@ public record FileHead(
     Header header,
     List<Column> columns,
     @Nullable Delimiter delimiter,
-    List<Long> rowHashes) {
+    List<Long> rowHashes,
+    List<Long> declaredSize) {
   /** The head of an input without files. */
   public static final FileHead EMPTY = new FileHead("", Evidence.NO_ROWS, Header.NONE, List.of());
 
   public FileHead(String fileName, Evidence evidence, Header header, List<Column> columns) {
-    this(fileName, evidence, header, columns, null, List.of());
+    this(fileName, evidence, header, columns, null, List.of(), List.of());
   }
 
   /** What the description rests on, from the most to the least reliable. */
@@ -122,6 +124,23 @@ public record FileHead(
     return name.isEmpty()
         ? Integer.toString(index + 1)
         : "'%.60s'".formatted(name.replaceAll("\\p{Cc}", "?"));
+  }
+
+  /** Throws if the imported graph is smaller than the file declares. */
+  public void checkDeclaredSize(long vertexCount, boolean hasVertexList, long rowCount) {
+    if (declaredSize.isEmpty()) {
+      return;
+    }
+    if (rowCount < declaredSize.getLast()) {
+      throw createError(
+          "the file declares %d entries, but has %d; it may be truncated"
+              .formatted(declaredSize.getLast(), rowCount));
+    }
+    if (vertexCount < declaredSize.getFirst() && !hasVertexList) {
+      throw createError(
+          "the file declares %d vertices, but only %d have an edge; pass --vertices with the output of 'seq %1$d' to include the others, or with an empty file to omit them"
+              .formatted(declaredSize.getFirst(), vertexCount));
+    }
   }
 
   /** Returns an input error whose message starts with the file's name. */

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.InputFile;
 import java.util.HashMap;
@@ -52,6 +53,14 @@ class InputSchemaTest {
         "EDGE => dstip,srcip~6,5 & targets,sources~7,6 => 5|6 6|7",
         "EDGE => node2,node1~6,5 => 5|6 => columns=node1,node2",
         "EDGE => node1,node2~5,6 & node2,node1~7,6 => 5|6 6|7",
+        "EDGE => cited,citing~6,5 => 5|6 => columns=citing,cited",
+        "WEIGHTED_EDGE => n,sender,receiver~2,5,6 => 5|6|2.0 => columns=2,3,1",
+        "WEIGHTED_EDGE => u,v,w~5,6,2 & w,u,v~3,6,7 => 5|6|2.0 6|7|3.0",
+        "WEIGHTED_EDGE => user_id,friend_id,n~5,6,2 => 5|6|2.0",
+        "WEIGHTED_EDGE => sum(weight),u,v~2,5,6 => 5|6|2.0",
+        "WEIGHTED_EDGE => w,u,v~2,5,6 => 5|6|2.0 => columns=u,v,w",
+        "VERTEX_VALUE => index,id~0,8~1,9 => 8|1.0 9|1.0 => columns=id",
+        "VERTEX_VALUE => 0\t1~12\t1~14\t1 => 0|1.0 12|1.0 14|1.0 => header=false",
         "EDGE => end1,end2~5,6 => 5|6",
         "WEIGHTED_EDGE => edgeWeights,u,v~2,5,6 => 5|6|2.0",
         "EDGE => # Columns: target source~# ---~6 5 => 5|6",
@@ -163,6 +172,9 @@ class InputSchemaTest {
         "# payer payee~1 2~2 3 & receiver,sender~4,3 => the columns are [receiver, sender]",
         "from,to~x,y~From,To~y,x => line 3: the row repeats the header",
         "# src dst~5 6~# dst src~7 6 => line 3: the comment changes the order",
+        "Report~5,6~6,7 => the first line, 'Report', has 1 column",
+        "src,dst~x,5.0~y,6.0 => column 2 holds lists or literals",
+        "src;dst~1\u202f200;1\u202f300 => must be an integer",
         "citing,cited~1,2 & cited,citer~4,3 => their order differs",
         "year,citing,cited~1999,1,2 => --columns SOURCE,TARGET",
         "% bip unweighted~1 1 => no square matrix",
@@ -235,6 +247,17 @@ class InputSchemaTest {
         ReadOptions.parseSideInput("warm-start", ReadOptions.RESULT_TABLE_OPTIONS, Map.of());
     assertThat(readEdges(createFiles("x\t1~NULL\t2"), RowShape.VERTEX_VALUE, options, 100))
         .containsExactly("x|1.0", "NULL|2.0");
+  }
+
+  @Test
+  void rejectsAGraphThatIsSmallerThanItsMatrix() {
+    InputFile file = createFile("%%MatrixMarket matrix coordinate pattern general\n7 7 2\n5 6\n");
+    FileHead head = EdgeReader.readHead(file, RowShape.EDGE, ReadOptions.DEFAULT);
+
+    head.checkDeclaredSize(7, false, 2);
+    head.checkDeclaredSize(3, true, 2);
+    assertThatThrownBy(() -> head.checkDeclaredSize(3, false, 2)).hasMessageContaining("'seq 7'");
+    assertThatThrownBy(() -> head.checkDeclaredSize(7, true, 1)).hasMessageContaining("truncated");
   }
 
   @Test

@@ -8,12 +8,8 @@ import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
 import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the columns of a {@link RowShape} to those of a file. */
@@ -36,15 +32,17 @@ public final class EdgeColumns {
     }
     if (options.columns().isEmpty()
         && shape.getIdCount() == 2
-        && !namesIds(head, shape, head.listIndexes(Column.Role.KEY, Column.Role.DATA))) {
+        && !ColumnOrder.namesIds(
+            head, shape, head.listIndexes(Column.Role.KEY, Column.Role.DATA))) {
       PartitionKeys.checkNoIdInPath(head, shape, options);
     }
     List<Integer> selection =
         options.columns().isEmpty()
-            ? orderByName(head, shape, listDefaultColumns(head, shape, idType, options), options)
+            ? ColumnOrder.orderByName(
+                head, shape, listDefaultColumns(head, shape, idType, options), options)
             : ColumnSelection.resolveIndexes("--columns", options.columns(), head);
-    if (options.columns().isEmpty() && shape.hasValue()) {
-      checkValueIsLast(head, shape, selection, idType, options);
+    if (options.columns().isEmpty() && shape.hasValue() && ColumnOrder.definesOrder(options)) {
+      ColumnOrder.checkValueIsLast(head, shape, selection, idType, options);
     }
     boolean isIdList = shape == RowShape.VERTEX_VALUE && selection.size() == 1;
     if (selection.size() != shape.getColumnCount() && !isIdList) {
@@ -78,12 +76,12 @@ public final class EdgeColumns {
     InputSchema schema = options.schema();
     if (schema != null
         && options.columns().isEmpty()
-        && namesIds(file, shape, indexes)
-        && namesIds(schema.head(), shape, schema.selection())) {
+        && ColumnOrder.namesIds(file, shape, indexes)
+        && ColumnOrder.namesIds(schema.head(), shape, schema.selection())) {
       return resolveSchema(file, shape, idType, options).selection();
     }
-    if (!namesIds(file, shape, indexes)
-        || !moveNamedIdsFirst(file, shape, indexes).equals(indexes)) {
+    if (!ColumnOrder.namesIds(file, shape, indexes)
+        || !ColumnOrder.moveNamedIdsFirst(file, shape, indexes).equals(indexes)) {
       InputSchema.checkSchemaHasNames(file, options);
     }
     return InputSchema.matchColumns(
@@ -125,7 +123,7 @@ public final class EdgeColumns {
                   formatAdvice(head, shape, indexes, options)));
     }
     if (shape == RowShape.EDGE
-        && findColumn(head, indexes, ColumnNames.VALUE) >= 0
+        && ColumnOrder.findColumn(head, indexes, ColumnNames.VALUE) >= 0
         && head.header() == FileHead.Header.DECLARED) {
       throw head.createError(
           "one of the columns %s is named like a value, not like an id; pass %s if they are the source and the target"
@@ -146,11 +144,13 @@ public final class EdgeColumns {
     }
     int start = !head.hasNames() && head.columns().getFirst().role() == Column.Role.KEY ? 1 : 0;
     List<Integer> example =
-        moveNamedIdsFirst(head, shape, indexes).subList(start, start + shape.getColumnCount());
-    boolean isKnown = !head.hasNames() || (!shape.hasValue() && namesIds(head, shape, indexes));
+        ColumnOrder.moveNamedIdsFirst(head, shape, indexes)
+            .subList(start, start + shape.getColumnCount());
+    boolean isKnown =
+        !head.hasNames() || (!shape.hasValue() && ColumnOrder.namesIds(head, shape, indexes));
     return "; select them, as in "
         + options.formatOption(
-            "columns", isKnown ? head.formatSelection(example) : formatRoles(shape))
+            "columns", isKnown ? head.formatSelection(example) : ColumnOrder.formatRoles(shape))
         + (shape == RowShape.EDGE ? ", or pass --weighted if the third column is a weight" : "");
   }
 
@@ -175,112 +175,6 @@ public final class EdgeColumns {
                   formatAdvice(head, shape, List.of(dataIndex), options)
                       .replace("; pass", ", or else")));
     }
-  }
-
-  /** Reading a header such as {@code dst,src} by position would silently reverse every edge. */
-  private static List<Integer> orderByName(
-      FileHead head, RowShape shape, List<Integer> indexes, ReadOptions options) {
-    if (!head.hasNames()) {
-      return indexes;
-    }
-    List<Integer> valueLast = new ArrayList<>(indexes);
-    int value = shape.hasValue() ? findColumn(head, indexes, ColumnNames.VALUE) : -1;
-    valueLast.sort(Comparator.comparing(index -> index == value));
-    List<Integer> ordered = moveNamedIdsFirst(head, shape, valueLast);
-    int source = findColumn(head, ordered, ColumnNames.SOURCE);
-    int target = findColumn(head, ordered, ColumnNames.TARGET);
-    if (shape.getIdCount() == 2
-        && (options.schema() == null || !options.schema().head().hasNames())
-        && (source == target
-            ? ColumnNames.isDescending(getName(head, ordered.get(0)), getName(head, ordered.get(1)))
-            : (source == ordered.get(1) || target == ordered.get(0)))) {
-      throw head.createError(
-          "the column names %s contradict the order source, target; pass %s"
-              .formatted(head.listNames(), options.formatOption("columns", formatRoles(shape))));
-    }
-    return ordered;
-  }
-
-  /** Throws if the last column of {@code selection} may hold ids, and an earlier one the values. */
-  private static void checkValueIsLast(
-      FileHead head,
-      RowShape shape,
-      List<Integer> selection,
-      @Nullable IdType idType,
-      ReadOptions options) {
-    Column first = head.columns().get(selection.getFirst());
-    if (namesIds(head, shape, selection)
-        || findColumn(head, selection, ColumnNames.VALUE) >= 0
-        || first.role() != Column.Role.DATA) {
-      return;
-    }
-    List<Integer> reals =
-        selection.stream().filter(index -> getKind(head, index) == Column.Kind.REAL).toList();
-    if (reals.size() == 1
-        && !reals.contains(selection.getLast())
-        && (head.hasNames() || idType != IdType.STRING)) {
-      throw head.createError(
-          "the floating-point column %s precedes a column that may hold ids; pass %s if it holds values, or else %s"
-              .formatted(
-                  head.describeColumn(reals.getFirst()),
-                  options.formatOption(
-                      "columns",
-                      head.formatSelection(
-                          selection.stream()
-                              .sorted(Comparator.comparing(reals::contains))
-                              .toList())),
-                  options.formatOption("columns", head.formatSelection(selection))));
-    }
-    if (shape == RowShape.VERTEX_VALUE
-        && head.header() == FileHead.Header.DECLARED
-        && reals.size() != 1
-        && first.kind().isNumeric()) {
-      throw head.createError(
-          "either of the columns %s may hold the ids; pass %s if the first does, or else %s"
-              .formatted(
-                  selection.stream().map(head::describeColumn).toList(),
-                  options.formatOption("columns", head.formatSelection(selection)),
-                  options.formatOption("columns", head.formatSelection(selection.reversed()))));
-    }
-  }
-
-  private static String formatRoles(RowShape shape) {
-    return String.join(",", shape.listRoles()).toUpperCase(Locale.ROOT);
-  }
-
-  private static boolean namesIds(FileHead head, RowShape shape, List<Integer> indexes) {
-    return !listNamedIds(head, shape, indexes).isEmpty();
-  }
-
-  private static List<Integer> moveNamedIdsFirst(
-      FileHead head, RowShape shape, List<Integer> indexes) {
-    return Stream.concat(listNamedIds(head, shape, indexes).stream(), indexes.stream())
-        .distinct()
-        .toList();
-  }
-
-  /**
-   * Returns the index of each id of {@code shape}, or an empty list unless the names identify all.
-   */
-  private static List<Integer> listNamedIds(FileHead head, RowShape shape, List<Integer> indexes) {
-    if (shape.getIdCount() == 1) {
-      int id = findColumn(head, indexes, ColumnNames.ID);
-      return id >= 0 ? List.of(id) : List.of();
-    }
-    int source = findColumn(head, indexes, ColumnNames.SOURCE);
-    int target = findColumn(head, indexes, ColumnNames.TARGET);
-    return source >= 0 && target >= 0 && source != target ? List.of(source, target) : List.of();
-  }
-
-  /** Returns the only one of {@code indexes} that has such a name, or -1. */
-  private static int findColumn(FileHead head, List<Integer> indexes, ColumnNames names) {
-    List<Integer> matches =
-        indexes.stream().filter(index -> names.matchesName(getName(head, index))).toList();
-    return matches.size() == 1 ? matches.getFirst() : -1;
-  }
-
-  private static String getName(FileHead head, int index) {
-    return head.columns().get(index).name();
   }
 
   private static Column.Kind getKind(FileHead head, int index) {

@@ -222,6 +222,17 @@ final class Fields {
     return List.of(texts);
   }
 
+  /** Returns whether the field has only ASCII characters. */
+  boolean isAscii(int field) {
+    long union = 0;
+    int position = starts[field];
+    for (; position + Long.BYTES <= ends[field]; position += Long.BYTES) {
+      union |= (long) WORDS.get(bytes, position);
+    }
+    union |= (long) WORDS.get(bytes, position) & ~(-1L << (Byte.SIZE * (ends[field] - position)));
+    return (union & (ONES << 7)) == 0;
+  }
+
   long computeHash() {
     CRC32C checksum = new CRC32C();
     checksum.update(String.join("\n", listTexts()).getBytes(UTF_8));

@@ -63,6 +63,10 @@ final class FirstRowEvidence {
         .anyMatch(row -> !Collections.disjoint(row.listTexts(), texts));
   }
 
+  boolean hasRecurringField() {
+    return recursInNextRows() || findMaxCount(first) > 1;
+  }
+
   boolean hasOnlyRecurringWords() {
     List<String> words = listWords(first);
     return !words.isEmpty() && words.stream().allMatch(word -> countText(word) > 1);
@@ -95,10 +99,14 @@ final class FirstRowEvidence {
 
   /** Returns whether the numbers of the first row may name the columns of the points below it. */
   boolean hasLabelsOfCoordinates() {
+    return hasOnlyIntegers() || isOnlyRow(FirstRowEvidence::hasProgression, SIGNIFICANT_ROW_COUNT);
+  }
+
+  /** Returns whether all numbers of the first row are integers, and none of the next rows' are. */
+  boolean hasOnlyIntegers() {
     int minRowCount = parseNumbers(first).length > 2 ? MIN_ROW_COUNT : SIGNIFICANT_ROW_COUNT;
-    return (isOnlyRow(FirstRowEvidence::hasIntegers, minRowCount)
-            && !hasField(first, Column.Kind.REAL))
-        || isOnlyRow(FirstRowEvidence::hasProgression, SIGNIFICANT_ROW_COUNT);
+    return isOnlyRow(FirstRowEvidence::hasIntegers, minRowCount)
+        && !hasField(first, Column.Kind.REAL);
   }
 
   /** Returns whether the row may state the number of vertices and the number of rows. */
@@ -120,7 +128,8 @@ final class FirstRowEvidence {
   }
 
   boolean hasYears() {
-    return DoubleStream.of(parseNumbers(first)).allMatch(FirstRowEvidence::isYear)
+    return first.getTrimmedCount() > 1
+        && DoubleStream.of(parseNumbers(first)).allMatch(FirstRowEvidence::isYear)
         && isOnlyRow(
             row -> DoubleStream.of(parseNumbers(row)).anyMatch(FirstRowEvidence::isYear), 1);
   }
@@ -242,13 +251,16 @@ final class FirstRowEvidence {
         .anyMatch(field -> Numbers.classifyField(row, field) == kind);
   }
 
-  /** Returns whether three or more numbers have equal steps, as months or wavelengths do. */
+  /** Returns whether the numbers ascend, as months or wavelengths do: many, or in equal steps. */
   private static boolean hasProgression(Fields row) {
     double[] numbers = parseNumbers(row);
-    double step = numbers.length > 2 ? numbers[1] - numbers[0] : 0;
-    return step != 0
-        && IntStream.range(2, numbers.length)
-            .allMatch(index -> Math.abs((numbers[index] - numbers[index - 1]) / step - 1) < 1e-6);
+    var steps =
+        IntStream.range(1, numbers.length)
+            .mapToDouble(index -> numbers[index] - numbers[index - 1])
+            .summaryStatistics();
+    return steps.getCount() > 1
+        && steps.getMin() > 0
+        && (steps.getCount() > 3 || steps.getMax() / steps.getMin() < 1 + 1e-6);
   }
 
   static double[] parseNumbers(Fields row) {

@@ -94,6 +94,10 @@ record HeaderDetector(
     if (shape != null && evidence.hasFormOfIds()) {
       return isSchemaFile() && evidence.isIsolated() ? Verdict.AMBIGUOUS : Verdict.DATA;
     }
+    // The schema's file has shown how the input was written, so less evidence suffices.
+    if (shape != null && isLaterFile() && evidence.hasRecurringField()) {
+      return Verdict.DATA;
+    }
     if (shape != null && evidence.hasRecurringWords()) {
       return evidence.hasRarestIds() ? Verdict.AMBIGUOUS : Verdict.DATA;
     }
@@ -173,9 +177,11 @@ record HeaderDetector(
     // pandas writes no comment, and the default format has no header.
     boolean hasDefaultFormat =
         idCount > 0 && columns.length <= 2 && (hasSpaces || first.getDelimiter() == Delimiter.TAB);
-    return followsComment || (hasDefaultFormat && evidence.continuesNumbering())
-        ? Verdict.DATA
-        : Verdict.AMBIGUOUS;
+    boolean isContinued =
+        shape == RowShape.VERTEX_VALUE
+            ? others.getFirst().getCount() > 0 && others.getFirst().getText(0).matches("[12]")
+            : evidence.continuesNumbering();
+    return followsComment || (hasDefaultFormat && isContinued) ? Verdict.DATA : Verdict.AMBIGUOUS;
   }
 
   private boolean isSchemaFile() {

@@ -23,7 +23,7 @@ final class Numbers {
    * text.
    */
   private static final Pattern PUNCTUATED_NUMBERS =
-      Pattern.compile("(?=[^\\d]*\\d)[\\d.-]*+(:|[ ,;()\\[\\]{}][\\d ,;()\\[\\]{}.-]*)");
+      Pattern.compile("(?=[^\\d]*\\d)[\\d.-]*+(:|[\\h',;()\\[\\]{}][\\d\\h',;()\\[\\]{}.-]*)");
 
   private Numbers() {}
 

@@ -34,7 +34,7 @@ final class TextEdgeReader implements EdgeReader {
     this.split = split;
     this.shape = shape;
     TextLayout layout = new TextLayout(split, shape, options);
-    layout.checkFirstRow();
+    layout.checkFirstRows();
     FileHead head = layout.createHead();
     columns =
         EdgeColumns.matchColumns(head, shape, idType, options).stream()

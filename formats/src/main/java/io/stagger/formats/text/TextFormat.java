@@ -31,7 +31,7 @@ public final class TextFormat implements EdgeFormat, PointFormat {
   private static FileHead readHead(TextLayout layout) {
     FileHead head = layout.createHead();
     if (head.evidence() == FileHead.Evidence.ROWS) {
-      layout.checkFirstRow();
+      layout.checkFirstRows();
     }
     return head;
   }

@@ -8,6 +8,10 @@ import io.stagger.formats.IdSink;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -24,8 +28,9 @@ final class TextIdColumn {
       Pattern.compile(
           "\\\\N|NA|N/A|<NA>|NULL|null|NaN|nan|None|" + RowCursor.SPREADSHEET_ERROR.pattern());
 
-  /** A list, a string literal or a spreadsheet formula. */
-  private static final Pattern LITERAL = Pattern.compile("[\\[{].*[\\]}]|[ub]?'.*'|=\".*\"");
+  /** A list, a string literal, a formula, a part of a tuple, or an integer that became a float. */
+  private static final Pattern LITERAL =
+      Pattern.compile("[\\[{].*[\\]}]|[ub]?'.*'|=\".*\"|\\([^)]*|-?\\d+\\.0");
 
   private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;| \\x02]+");
 
@@ -44,6 +49,7 @@ final class TextIdColumn {
 
   private final boolean quotesAllIds;
   private final IdPadding padding;
+  private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
 
   TextIdColumn(
       RowCursor rows, int column, List<Fields> sampleRows, IdType idType, ReadOptions options) {
@@ -164,6 +170,9 @@ final class TextIdColumn {
         && NULL_MARKER.matcher(fields.getText(column)).matches()) {
       throw rows.createFieldError(column, "present (pass --ids string if that is an id)");
     }
+    if (options.checksTextIds() && !fields.isAscii(column)) {
+      checkEncoding();
+    }
     if (checksQuotes
         && isQuoted != quotesAllIds
         && (isQuoted
@@ -176,6 +185,16 @@ final class TextIdColumn {
                   isQuoted ? "in quotes" : "not in quotes",
                   options.formatOption("quotes", "none"),
                   options.formatOption("quotes", "double")));
+    }
+  }
+
+  private void checkEncoding() {
+    try {
+      decoder.decode(
+          ByteBuffer.wrap(fields.getBytes(), fields.getStart(column), fields.getLength(column)));
+    } catch (CharacterCodingException _) {
+      throw rows.createFieldError(
+          column, "UTF-8 (convert the file, or pass --ids string to keep its bytes)");
     }
   }
 

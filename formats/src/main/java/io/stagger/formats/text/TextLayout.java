@@ -3,8 +3,6 @@ package io.stagger.formats.text;
 import io.stagger.formats.Column;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.FileHead;
-import io.stagger.formats.IdType;
-import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
@@ -12,7 +10,6 @@ import io.stagger.formats.text.HeaderDetector.Verdict;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,20 +44,29 @@ final class TextLayout {
     verdict = classifyFirstRow();
   }
 
-  private boolean mayHaveHeader() {
+  boolean mayHaveHeader() {
     return !rows.isEmpty()
         && rows.getFirst().getCount() > 0
         && !sample.listLeadingComments().contains(NO_HEADER_COMMENT);
   }
 
-  private HeaderDetector createDetector() {
-    List<Fields> others = rows.subList(1, rows.size());
-    Supplier<List<Fields>> sampleReader =
+  HeaderDetector createDetector() {
+    return new HeaderDetector(
+        file.getName(),
+        rows.getFirst(),
+        rows.subList(1, rows.size()),
+        createEvidence(0),
+        shape,
+        options);
+  }
+
+  FirstRowEvidence createEvidence(int rowIndex) {
+    return new FirstRowEvidence(
+        rows.get(rowIndex),
+        rows.subList(rowIndex + 1, rows.size()),
         () ->
             new TextSample(file, options, Integer.MAX_VALUE)
-                .splitRows(dialect).stream().skip(1).toList();
-    var evidence = new FirstRowEvidence(rows.getFirst(), others, sampleReader);
-    return new HeaderDetector(file.getName(), rows.getFirst(), others, evidence, shape, options);
+                .splitRows(dialect).stream().skip(rowIndex + 1L).toList());
   }
 
   private Verdict classifyFirstRow() {
@@ -94,73 +100,9 @@ final class TextLayout {
             .anyMatch(field -> Numbers.classifyField(row, field).isNumeric());
   }
 
-  /** Throws if the first row is a title, or may be a header or data. */
-  void checkFirstRow() {
-    if (verdict != Verdict.HEADER
-        && options.maxBadRowCount() == 0
-        && rows.size() > 2
-        && rows.getFirst().getTrimmedCount() == 1
-        && Numbers.classifyField(rows.getFirst(), 0) == Column.Kind.TEXT
-        && findUsualColumnCount(rows) > 1) {
-      throw file.createError(
-          "the first line, %s, has 1 column, unlike the rows below; remove it, or put '# ' before it"
-              .formatted(rows.getFirst().quoteField(0)));
-    }
-    checkStatedHeader();
-    checkDelimiter();
-    if (verdict == Verdict.AMBIGUOUS) {
-      Fields first = rows.getFirst();
-      boolean isNumbered = first.listTexts().contains("0");
-      boolean needsStringIds =
-          shape != null
-              && options.sideInput() == null
-              && options.idType() == null
-              && !first.parseInteger(0)
-              && Numbers.classifyColumn(rows, 0).isNumeric();
-      throw file.createError(
-          ("the first row, which starts with %s, may be %s or data; pass %s if every file has a header, %s%s if none has,"
-                  + " or %s with the header's names if only some have")
-              .formatted(
-                  first.quoteField(0),
-                  isNumbered ? "the numbered header of pandas" : "a header",
-                  options.formatOption("header", "true"),
-                  options.formatOption("header", "false"),
-                  needsStringIds ? " --ids string" : "",
-                  options.formatOption("column-names", "NAMES")));
-    }
-  }
-
-  private void checkStatedHeader() {
-    boolean hasHeader = verdict == Verdict.HEADER;
-    if (Boolean.valueOf(hasHeader).equals(options.hasHeader())
-        && mayHaveHeader()
-        && createDetector().contradictsOption(hasHeader)) {
-      throw file.createError(
-          "the first row, which starts with %s, looks like %s, despite %s; pass %s instead, so that only a row with those names is a header"
-              .formatted(
-                  rows.getFirst().quoteField(0),
-                  hasHeader ? "data" : "a header",
-                  options.formatOption("header", Boolean.toString(hasHeader)),
-                  options.formatOption("column-names", "NAMES")));
-    }
-  }
-
-  /** Any text has the form of string ids, including a list of checksums beside the parts. */
-  private void checkDelimiter() {
-    InputSchema schema = options.schema();
-    if (schema != null
-        && schema.idType() == IdType.STRING
-        && shape == RowShape.EDGE
-        && options.checksTextIds()
-        && verdict == Verdict.DATA
-        && !rows.isEmpty()
-        && rows.getFirst().getTrimmedCount() > 1
-        && schema.head().delimiter() != null
-        && schema.head().delimiter() != dialect.delimiter()) {
-      throw file.createError(
-          "the file has no header, and another delimiter than %s; exclude it with a glob, or pass --ids string if it holds edges"
-              .formatted(schema.head().fileName()));
-    }
+  /** Throws if the first rows can be read in more than one way. */
+  void checkFirstRows() {
+    new LayoutChecks(this, file, shape, options, rows, verdict).checkAll();
   }
 
   Dialect getDialect() {
@@ -206,13 +148,14 @@ final class TextLayout {
         hasStatedNames ? FileHead.Header.DECLARED : header,
         columns,
         dialect.delimiter(),
-        rows.stream().limit(2).map(Fields::computeHash).toList());
+        rows.stream().limit(2).map(Fields::computeHash).toList(),
+        sample.listDeclaredSize());
   }
 
   /**
    * Returns the median, so that a bad first row is reported as such. A tie goes to the first row.
    */
-  private int findUsualColumnCount(List<Fields> dataRows) {
+  int findUsualColumnCount(List<Fields> dataRows) {
     int[] counts = dataRows.stream().mapToInt(Fields::getTrimmedCount).sorted().toArray();
     int preferredCount =
         shape == null ? dataRows.getFirst().getTrimmedCount() : shape.getColumnCount();

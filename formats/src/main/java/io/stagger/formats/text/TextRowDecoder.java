@@ -32,7 +32,7 @@ final class TextRowDecoder implements RowDecoder {
   TextRowDecoder(OpenSplit split, IdType idType, ReadOptions options) {
     rounding = new RoundingCheck(options);
     TextLayout layout = new TextLayout(split, null, options);
-    layout.checkFirstRow();
+    layout.checkFirstRows();
     FileHead head = layout.createHead();
     List<Integer> selection = PointColumns.matchColumns(head, options);
     PointColumns.checkSample(head, selection, options);

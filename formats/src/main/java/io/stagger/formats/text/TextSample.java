@@ -112,7 +112,7 @@ final class TextSample {
       throw file.createError("a Matrix Market file must have the coordinate format and hold edges");
     }
     if (isMatrix
-        ? !leadingComments.getLast().matches("(\\d+)\\s+\\1\\s+\\d+")
+        ? !leadingComments.getLast().matches("(\\d{1,18})\\s+\\1\\s+\\d{1,18}")
         : banner.matches("% ?bip .*")) {
       throw file.createError(
           "the preamble declares no square matrix, so equal source and target ids are different vertices; give them distinct ids");
@@ -123,6 +123,16 @@ final class TextSample {
       throw file.createError(
           "the first line declares a symmetric graph, which stores each edge once; pass --undirected");
     }
+  }
+
+  /** Returns the order and the entry count of a Matrix Market file, or else an empty list. */
+  List<Long> listDeclaredSize() {
+    return getBanner().startsWith("%%matrixmarket")
+        ? Arrays.stream(leadingComments.getLast().split("\\s+", -1))
+            .skip(1)
+            .map(Long::valueOf)
+            .toList()
+        : List.of();
   }
 
   /** Returns the file position after the byte order mark and the preamble. */

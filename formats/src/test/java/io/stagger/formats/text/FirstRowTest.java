@@ -89,6 +89,16 @@ class FirstRowTest {
     assertThat(readPoints(createFile(text), Map.of("header", "true"), 1000)).hasSize(ROW_COUNT);
   }
 
+  @Test
+  void rejectsASecondHeaderRow() {
+    assertThatThrownBy(
+            () -> readFiles(Map.of(), "src\tdst\nString\tString\n" + createRows(this::createWord)))
+        .hasMessageContaining("the second row");
+    assertThatThrownBy(
+            () -> readPoints(createFile("a,a,a\n0,1,2\n" + ".5,.5,.5\n".repeat(3)), Map.of(), 1000))
+        .hasMessageContaining("the second row");
+  }
+
   private String createWord() {
     return "x" + (char) random.nextInt('a', 'm');
   }

@@ -3,6 +3,7 @@ package io.stagger.formats.text;
 import static io.stagger.formats.TestFiles.compressGzip;
 import static io.stagger.formats.TestFiles.createFile;
 import static io.stagger.formats.TestFiles.readEdges;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -308,6 +309,15 @@ class TextEdgeReaderTest {
     assertThat(
             readEdges(createFile("alice bob\nbob 5\n"), RowShape.EDGE, Map.of("ids", "string"), 3))
         .hasSize(2);
+  }
+
+  @Test
+  void rejectsAnIdInAnotherEncoding() {
+    InputFile file = createFile("input", "src,dst\nx,caf\u00e9\n".getBytes(ISO_8859_1));
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), WHOLE_FILE))
+        .hasMessageContainingAll("line 2", "must be UTF-8");
+    assertThat(readEdges(file, RowShape.EDGE, Map.of("ids", "string"), WHOLE_FILE)).hasSize(1);
   }
 
   @Test

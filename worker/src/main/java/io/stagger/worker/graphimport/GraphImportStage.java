@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -112,8 +113,16 @@ public final class GraphImportStage extends ShuffleStage {
           return IndexedGraph.build(thread, rows, options.undirected())
               .thenCompose(graph -> partitionGraph(graph, options, hints))
               .thenCombine(signs, ThreadPartitions::applySigns)
-              .thenCompose(result ->
-                  commitPartitions(thread, result, listing.getEstimate(), rows.badRowCount()));
+              .thenCompose(result -> {
+                GraphMetadata metadata = result.layout().metadata();
+                Objects.requireNonNull(listing.getReadOptions(0).schema())
+                    .head()
+                    .checkDeclaredSize(
+                        metadata.getVertexCount(),
+                        spec.hasVertexList(),
+                        metadata.edgeCount() + rows.badRowCount());
+                return commitPartitions(thread, result, listing.getEstimate(), rows.badRowCount());
+              });
         });
   }
 

@@ -110,7 +110,8 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
             .setFileName(head.fileName())
             .setEvidence(head.evidence().name())
             .setHeader(head.header().name())
-            .addAllRowHashes(head.rowHashes());
+            .addAllRowHashes(head.rowHashes())
+            .addAllDeclaredSize(head.declaredSize());
     if (head.delimiter() != null) {
       encoded.setDelimiter(head.delimiter().name());
     }
@@ -145,6 +146,7 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
                     column.getRoundingError()))
             .toList(),
         head.getDelimiter().isEmpty() ? null : Delimiter.valueOf(head.getDelimiter()),
-        head.getRowHashesList());
+        head.getRowHashesList(),
+        head.getDeclaredSizeList());
   }
 }

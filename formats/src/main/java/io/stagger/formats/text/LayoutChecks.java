@@ -1,0 +1,121 @@
+package io.stagger.formats.text;
+
+import io.stagger.formats.Column;
+import io.stagger.formats.IdType;
+import io.stagger.formats.InputSchema;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.text.HeaderDetector.Verdict;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rejects a file whose first rows can be read in more than one way. */
+record LayoutChecks(
+    TextLayout layout,
+    OpenSplit file,
+    @Nullable RowShape shape,
+    ReadOptions options,
+    List<Fields> rows,
+    Verdict verdict) {
+  void checkAll() {
+    checkNoTitle();
+    checkStatedHeader();
+    checkDelimiter();
+    checkNoSecondHeader();
+    checkNotAmbiguous();
+  }
+
+  private void checkNoTitle() {
+    if (options.maxBadRowCount() == 0
+        && rows.size() > 2
+        && rows.getFirst().getTrimmedCount() == 1
+        && Numbers.classifyField(rows.getFirst(), 0) == Column.Kind.TEXT
+        && layout.findUsualColumnCount(rows) > 1
+        && (verdict != Verdict.HEADER || layout.createHead().columns().size() == 1)) {
+      throw file.createError(
+          "the first line, %s, has 1 column, unlike the rows below; remove it, or put '# ' before it"
+              .formatted(rows.getFirst().quoteField(0)));
+    }
+  }
+
+  private void checkNotAmbiguous() {
+    if (verdict == Verdict.AMBIGUOUS) {
+      Fields first = rows.getFirst();
+      boolean isNumbered = first.listTexts().contains("0");
+      boolean needsStringIds =
+          shape != null
+              && options.sideInput() == null
+              && options.idType() == null
+              && !first.parseInteger(0)
+              && Numbers.classifyColumn(rows, 0).isNumeric();
+      throw file.createError(
+          ("the first row, which starts with %s, may be %s or data; pass %s if every file has a header, %s%s if none has,"
+                  + " or %s with the header's names if only some have")
+              .formatted(
+                  first.quoteField(0),
+                  isNumbered ? "the numbered header of pandas" : "a header",
+                  options.formatOption("header", "true"),
+                  options.formatOption("header", "false"),
+                  needsStringIds ? " --ids string" : "",
+                  options.formatOption("column-names", "NAMES")));
+    }
+  }
+
+  private void checkStatedHeader() {
+    boolean hasHeader = verdict == Verdict.HEADER;
+    if (Boolean.valueOf(hasHeader).equals(options.hasHeader())
+        && layout.mayHaveHeader()
+        && layout.createDetector().contradictsOption(hasHeader)) {
+      throw file.createError(
+          "the first row, which starts with %s, looks like %s, despite %s; pass %s instead, so that only a row with those names is a header"
+              .formatted(
+                  rows.getFirst().quoteField(0),
+                  hasHeader ? "data" : "a header",
+                  options.formatOption("header", Boolean.toString(hasHeader)),
+                  options.formatOption("column-names", "NAMES")));
+    }
+  }
+
+  /** Any text has the form of string ids, including a list of checksums beside the parts. */
+  private void checkDelimiter() {
+    InputSchema schema = options.schema();
+    if (schema != null
+        && schema.idType() == IdType.STRING
+        && shape == RowShape.EDGE
+        && options.checksTextIds()
+        && verdict == Verdict.DATA
+        && !rows.isEmpty()
+        && rows.getFirst().getTrimmedCount() > 1
+        && schema.head().delimiter() != null
+        && schema.head().delimiter() != layout.getDialect().delimiter()) {
+      throw file.createError(
+          "the file has no header, and another delimiter than %s; exclude it with a glob, or pass --ids string if it holds edges"
+              .formatted(schema.head().fileName()));
+    }
+  }
+
+  /** Throws if the second row has the types of the columns, or a second level of their names. */
+  private void checkNoSecondHeader() {
+    if (verdict != Verdict.HEADER || rows.size() < 3 || rows.get(1).getTrimmedCount() < 2) {
+      return;
+    }
+    Fields second = rows.get(1);
+    long distinctCount = second.listTexts().stream().distinct().count();
+    boolean hasNames =
+        shape == null
+            ? distinctCount == second.getTrimmedCount()
+                && layout.createEvidence(1).hasOnlyIntegers()
+            : distinctCount == 1
+                && Numbers.classifyField(second, 0) == Column.Kind.TEXT
+                && options.checksTextIds()
+                && layout.createEvidence(1).isIsolated();
+    if (hasNames
+        && options.schema() != null
+        && options.schema().head().fileName().equals(file.getName())) {
+      throw file.createError(
+          "the second row, which starts with %s, looks like a header too; remove it, or put '# ' before the header if it is data"
+              .formatted(second.quoteField(0)));
+    }
+  }
+}
