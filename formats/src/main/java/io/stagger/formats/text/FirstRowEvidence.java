@@ -2,6 +2,8 @@ package io.stagger.formats.text;
 
 import io.stagger.formats.Column;
 import io.stagger.formats.ColumnNames;
+import io.stagger.formats.Delimiter;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -86,7 +88,9 @@ final class FirstRowEvidence {
 
   /** Returns whether a row of integers may name the columns of the edges below it. */
   boolean hasLabelsOfIds() {
-    if (first.listTexts().equals(List.of("1", "0")) && !isOrdered()) {
+    if (first.listTexts().equals(List.of("1", "0"))
+        && first.getDelimiter() != Delimiter.SPACE
+        && !isOrdered()) {
       return true;
     }
     int maxLength = findMaxLength(first);
@@ -264,10 +268,15 @@ final class FirstRowEvidence {
   }
 
   static double[] parseNumbers(Fields row) {
-    return IntStream.range(0, row.getCount())
-        .mapToDouble(row::parseDouble)
-        .filter(number -> !Double.isNaN(number))
-        .toArray();
+    double[] numbers = new double[row.getCount()];
+    int count = 0;
+    for (int field = 0; field < numbers.length; field++) {
+      // A file of integer ids never loads the floating-point parser.
+      numbers[count] =
+          row.parseInteger(field) ? (double) row.getParsedInteger() : row.parseDouble(field);
+      count += Double.isNaN(numbers[count]) ? 0 : 1;
+    }
+    return Arrays.copyOf(numbers, count);
   }
 
   private static List<String> listWords(Fields row) {

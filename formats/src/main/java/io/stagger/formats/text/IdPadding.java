@@ -7,7 +7,7 @@ import java.util.List;
  * without merging two spellings, such as {@code "fig "} and {@code "fig"}.
  */
 record IdPadding(int leadingCount, int trailingCount) {
-  private static final IdPadding NONE = new IdPadding(0, 0);
+  static final IdPadding NONE = new IdPadding(0, 0);
   private static final IdPadding AFTER_DELIMITER = new IdPadding(1, 0);
 
   /** Returns the padding that {@code rows} share. One id shows only a space after a delimiter. */

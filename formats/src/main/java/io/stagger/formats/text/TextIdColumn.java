@@ -48,6 +48,7 @@ final class TextIdColumn {
   private final boolean checksQuotes;
 
   private final boolean quotesAllIds;
+  private final boolean checksTextIds;
   private final IdPadding padding;
   private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
 
@@ -69,7 +70,8 @@ final class TextIdColumn {
         options.quoting() == null
             && (fields.getDelimiter() == Delimiter.TAB || fields.getDelimiter() == Delimiter.SPACE);
     quotesAllIds = sampleRows.stream().allMatch(TextIdColumn::quotesAllText);
-    padding = IdPadding.detect(sampleRows, column);
+    padding = idType == IdType.STRING ? IdPadding.detect(sampleRows, column) : IdPadding.NONE;
+    checksTextIds = options.checksTextIds();
   }
 
   /** Throws if the fields of {@code column} are lists or literals, and not the ids themselves. */
@@ -166,11 +168,11 @@ final class TextIdColumn {
     if (length <= "#VALUE!".length()
         && "\\Nn<#".indexOf(fields.getBytes()[fields.getStart(column)]) >= 0
         && !isQuoted
-        && options.checksTextIds()
+        && checksTextIds
         && NULL_MARKER.matcher(fields.getText(column)).matches()) {
       throw rows.createFieldError(column, "present (pass --ids string if that is an id)");
     }
-    if (options.checksTextIds() && !fields.isAscii(column)) {
+    if (checksTextIds && !fields.isAscii(column)) {
       checkEncoding();
     }
     if (checksQuotes

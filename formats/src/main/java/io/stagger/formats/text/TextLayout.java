@@ -210,7 +210,8 @@ final class TextLayout {
     boolean isRowIndex =
         names.size() > 1 && ((index == 0 && name.isEmpty()) || name.startsWith("Unnamed: 0"));
     Column.Role role = isRowIndex ? Column.Role.ROW_INDEX : Column.Role.DATA;
-    if (!kind.isNumeric()) {
+    if (!kind.isNumeric()
+        || (shape != null && dataRows.getFirst().getCount() <= shape.getColumnCount())) {
       boolean isSpacer = kind == Column.Kind.EMPTY && name.isEmpty() && !names.isEmpty();
       return Column.of(name, kind, isSpacer ? Column.Role.OPTIONAL : role);
     }
@@ -221,11 +222,8 @@ final class TextLayout {
             index < dataRows.get(row).getCount()
                 ? dataRows.get(row).parseDouble(index)
                 : Double.NaN);
-    int fieldCount = dataRows.getFirst().getCount();
     boolean mayCountRows =
-        shape == null
-            ? fieldCount > 2 && (index == 0 || !names.isEmpty())
-            : fieldCount > shape.getColumnCount() && index == 0;
+        dataRows.getFirst().getCount() > 2 && (index == 0 || (shape == null && !names.isEmpty()));
     if (mayCountRows && !isRowIndex && Column.countsRows(values)) {
       role = Column.Role.KEY;
     }
