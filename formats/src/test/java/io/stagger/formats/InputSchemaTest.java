@@ -61,6 +61,7 @@ class InputSchemaTest {
         "WEIGHTED_EDGE => w,u,v~2,5,6 => 5|6|2.0 => columns=u,v,w",
         "VERTEX_VALUE => index,id~0,8~1,9 => 8|1.0 9|1.0 => columns=id",
         "VERTEX_VALUE => 0\t1~12\t1~14\t1 => 0|1.0 12|1.0 14|1.0 => header=false",
+        "EDGE => src,dst~x,\"a,\\\\b\" => x|a,\\b => quotes=backslash",
         "EDGE => end1,end2~5,6 => 5|6",
         "WEIGHTED_EDGE => edgeWeights,u,v~2,5,6 => 5|6|2.0",
         "EDGE => # Columns: target source~# ---~6 5 => 5|6",

@@ -35,6 +35,9 @@ final class Fields {
   private boolean[] quotedFlags = new boolean[4];
   private int count;
   private long parsedInteger;
+  private long byteUnion;
+  private boolean hasQuotedBackslashes;
+  private boolean hasDroppedBlanks;
 
   Fields(Dialect dialect) {
     delimiter = dialect.delimiter();
@@ -69,6 +72,9 @@ final class Fields {
   int splitLine(byte[] line, int position) {
     bytes = line;
     count = 0;
+    byteUnion = 0;
+    hasQuotedBackslashes = false;
+    hasDroppedBlanks = false;
     position = findContent(position);
     if (hasBrackets && (line[position] == '(' || line[position] == '[')) {
       position = removeBrackets(position);
@@ -119,10 +125,12 @@ final class Fields {
     byte[] line = bytes;
     int alternative = separator == ' ' ? '\t' : separator;
     int position = start;
+    long union = 0;
     // Eight bytes at a time, to the first separator or control character, as tabs and terminators
     // are.
     for (long separators = separator * ONES; ; position++) {
       long word = (long) WORDS.get(line, position);
+      union |= word;
       long matches =
           (((word ^ separators) - ONES) | (word - ('\r' + 1) * ONES)) & ~word & (ONES << 7);
       if (matches == 0) {
@@ -137,9 +145,11 @@ final class Fields {
         break;
       }
     }
+    byteUnion |= union;
     int end = position;
     while (end > start && isBlank(line[end - 1])) {
       end--;
+      hasDroppedBlanks = true;
     }
     starts[count] = start;
     ends[count] = end;
@@ -160,6 +170,8 @@ final class Fields {
         ends[count] = end;
         return position;
       }
+      byteUnion |= bytes[position];
+      hasQuotedBackslashes |= bytes[position] == '\\' && bytes[position + 1] == '\\';
       bytes[end++] = bytes[position];
     }
     return -1;
@@ -174,6 +186,7 @@ final class Fields {
   private int skipBlanks(int position) {
     while (isBlank(bytes[position])) {
       position++;
+      hasDroppedBlanks = true;
     }
     return position;
   }
@@ -222,15 +235,18 @@ final class Fields {
     return List.of(texts);
   }
 
-  /** Returns whether the field has only ASCII characters. */
-  boolean isAscii(int field) {
-    long union = 0;
-    int position = starts[field];
-    for (; position + Long.BYTES <= ends[field]; position += Long.BYTES) {
-      union |= (long) WORDS.get(bytes, position);
-    }
-    union |= (long) WORDS.get(bytes, position) & ~(-1L << (Byte.SIZE * (ends[field] - position)));
-    return (union & (ONES << 7)) == 0;
+  /** Returns true only if the line has only ASCII characters. The next line can make it false. */
+  boolean isAscii() {
+    return (byteUnion & (ONES << 7)) == 0;
+  }
+
+  /** Returns whether a quoted field has two backslashes in a row, which Spark writes for one. */
+  boolean hasQuotedBackslashes() {
+    return hasQuotedBackslashes;
+  }
+
+  boolean hasDroppedBlanks() {
+    return hasDroppedBlanks;
   }
 
   long computeHash() {

@@ -4,15 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.formats.BadRowException;
 import io.stagger.formats.FileHead;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Recognizes a header among the rows, where concatenating or sorting files leaves one. */
 final class HeaderNames {
   private final byte[][] names;
+  private final int maxLength;
 
   HeaderNames(List<String> names) {
     this.names = names.stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
+    maxLength = Arrays.stream(this.names).mapToInt(name -> name.length).max().orElse(-1);
   }
 
   /** Returns the names of {@code columns}, or an empty list unless a header declares them. */
@@ -24,6 +27,10 @@ final class HeaderNames {
 
   /** Returns whether {@code columns} hold all names, in any order and ASCII letter case. */
   boolean matchesRow(Fields row, int[] columns) {
+    return row.getLength(columns[0]) <= maxLength && hasAllNames(row, columns);
+  }
+
+  private boolean hasAllNames(Fields row, int[] columns) {
     for (byte[] name : names) {
       int index = 0;
       while (index < columns.length && !row.equalsIgnoreCase(columns[index], name)) {
@@ -33,7 +40,7 @@ final class HeaderNames {
         return false;
       }
     }
-    return names.length > 0;
+    return true;
   }
 
   void checkNotRepeated(Fields row, int[] columns) {

@@ -50,6 +50,7 @@ final class TextIdColumn {
   private final boolean quotesAllIds;
   private final boolean checksTextIds;
   private final IdPadding padding;
+  private final boolean expectsBlanks;
   private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
 
   TextIdColumn(
@@ -71,6 +72,7 @@ final class TextIdColumn {
             && (fields.getDelimiter() == Delimiter.TAB || fields.getDelimiter() == Delimiter.SPACE);
     quotesAllIds = sampleRows.stream().allMatch(TextIdColumn::quotesAllText);
     padding = idType == IdType.STRING ? IdPadding.detect(sampleRows, column) : IdPadding.NONE;
+    expectsBlanks = padding.leadingCount() + padding.trailingCount() > 0;
     checksTextIds = options.checksTextIds();
   }
 
@@ -129,7 +131,7 @@ final class TextIdColumn {
   private void appendTextId(IdSink sink) {
     int start = fields.getStart(column);
     int end = start + fields.getLength(column);
-    if (fields.mayOwnBlanks(column)) {
+    if ((expectsBlanks || fields.hasDroppedBlanks()) && fields.mayOwnBlanks(column)) {
       if (Boolean.FALSE.equals(options.trimsIds())) {
         start -= fields.countLeadingBlanks(column);
         end += fields.countTrailingBlanks(column);
@@ -172,8 +174,19 @@ final class TextIdColumn {
         && NULL_MARKER.matcher(fields.getText(column)).matches()) {
       throw rows.createFieldError(column, "present (pass --ids string if that is an id)");
     }
-    if (checksTextIds && !fields.isAscii(column)) {
+    if (checksTextIds && !fields.isAscii()) {
       checkEncoding();
+    }
+    if (isQuoted
+        && fields.hasQuotedBackslashes()
+        && options.quoting() == null
+        && fields.getText(column).contains("\\\\")) {
+      throw rows.createError(
+          "the id %s has two backslashes; pass %s if they stand for one, as in Spark, or else %s"
+              .formatted(
+                  fields.quoteField(column),
+                  options.formatOption("quotes", "backslash"),
+                  options.formatOption("quotes", "double")));
     }
     if (checksQuotes
         && isQuoted != quotesAllIds
