@@ -51,5 +51,5 @@ The header of a data frame whose first rows have the vertex 0 or 1 is still read
 ## Spaces and vertex lists
 
 Of 30 further files, a space-separated header `0 1` and the header `0` of a pandas series were read as data. Both now follow the rule for tabs.
-That refuses a valid file whose first ids are isolated, until it gets `--header false`. A header of other integers, such as `2019<TAB>2020`, is still
-an edge: with hashed ids and shuffled lines, no sample can tell it from one.
+That refuses a valid file whose first ids are isolated, until it gets `--header false`. A header of other integers, such as `2019<TAB>2020`, was still
+an edge, on the guess that no sample can tell it from one. [first-row-evidence.md](first-row-evidence.md) shows that one can.

@@ -1,0 +1,81 @@
+# Evidence for a header, and text that only looks like an id
+
+## Problem
+
+At 1f13bf8, independent tests still had silent misreads: `fig ` merged with `fig`; the headers `2019<TAB>2020`, `word,synonym` above a graph that has
+those words, and `0<TAB>1` above ids that include 0 became edges; after a header in a comment, later files could have any names.
+[input-schema.md](input-schema.md) and [numbered-header.md](numbered-header.md) have the earlier rules.
+
+## Options for the first row
+
+| Option | Outcome |
+|---|---|
+| After the import, refuse a first row whose ids have degree 1 | Not built. It misses every header whose names are also ids, which was two of the three cases. It fails only after a whole import. |
+| Refuse every first row of plain words | Not built. It closes that kind, but refuses `a b / b c / c a`. |
+| Refuse a first row whose ids do not recur in the sample | With hashed ids and shuffled lines, that is nearly every shard. |
+| **Refuse a first row that is the only one with some property** | Chosen, in 2cdc4e7. |
+
+If rows are exchangeable, the first alone has a given property with a probability of at most 1/n, whatever the distribution of ids. So one test covers
+the rarest ids, the shortest ids, years, integers above fractions and ascending values. In a shuffled shard most rows are isolated, so the first does not stand out.
+
+Two consequences shaped the rule. With 800 shards, 1/n is no longer small, so numbers are tested only in the schema's file; other files are compared with its first row.
+And below 16 rows nothing is significant, so a tiny file is data.
+
+`0 1` has a reason to be first only in a list that is sorted or numbered by first appearance. Above shuffled rows it is now ambiguous even if 0 recurs.
+
+The cost is the share of valid random graphs without a header that need `--header false`, over 1,000 graphs each, at 7b2f1b3:
+
+| Vertices, edges, files | Shuffled integers | Sorted integers | Words |
+|---|---|---|---|
+| 5, 6, 1 | 0%, as before | 0.1%, as before | 3.6%, as before |
+| 10, 20, 1 | 0% to 2.3% | 0% to 0.3% | 0.1% to 4.2% |
+| 20, 60, 1 | 0% to 0.6% | 0% to 0.1% | 0% to 1.6% |
+| 3,000, 5,000, 1 | 0%, as before | 0%, as before | 0.1% to 6.4% |
+| 100, 1,000, 16 | 0% to 0.3% | 0% to 0.3% | 74% to 78% |
+
+The last figure was 98% while every file had to pass the test. It stays high because a short shard of plain words often has a first row that does not recur.
+All five shapes of the generator are read without options, in 1 and in 800 parts.
+
+## Blanks
+
+Keeping blanks, as RFC 4180 and pandas do, splits every id of `a, b`. Dropping them merges ids. They are now dropped only if every id of a column has the same ones;
+otherwise `--trim` decides.
+
+| Rows of two URLs, one thread, least time of 3 to 6 runs on a busy machine | ns a row | 1f13bf8 in the same runs |
+|---|---|---|
+| Separate passes over each id for blanks and for non-ASCII bytes | 168 | 114 |
+| Flags that the field splitter sets (31bb989) | 100 | 79 |
+| Also a length test before the search for a stray header (31bb989) | 93 | 79 |
+
+The loop for integer pairs is unchanged. Opening the first 17 splits in a new JVM without an AOT cache takes about 15 ms more.
+
+## Two batches of new files
+
+Both are model-written imitations of pandas, Spark, Excel, R, Hive and SQL clients. Their author had read the code and aimed at its gaps, so the rates say nothing about typical files.
+
+| Batch | Files | Misread when written | Misread at 31bb989 | Right | Refused |
+|---|---|---|---|---|---|
+| First, at 2cdc4e7 | 66 | 49 | 4 | 16 | 46 |
+| Second, after the fixes for the first | 56 | 22 | 6 | 11 | 39 |
+
+The guess that headers were the main problem was wrong. Most misreads had one of two causes:
+
+- **Any text is a valid string id.** An integer parser rejects a list, `#N/A`, a stray header or a file of checksums for free. Each now needs `--ids string`.
+- **Any integer is a valid id, weight or coordinate.** A row counter, a label, a line of counts or the column beside a partition key took the place of another.
+
+These still differ from what their writer meant. Each is a valid file of another meaning, and no evidence for a refusal was found that would spare ordinary files:
+
+| File | Read as |
+|---|---|
+| pandas' `0` above the vertices 1, 2, 3 | The vertex 0 |
+| Three arbitrary numbers as the names of coordinates of the same type (2 files); a `Total` row with an id | A point |
+| `b # note` in CSV, one id `1.23457E+17`, or one teleport id `12.0` among string ids | That text |
+| A `.npy` file with a row counter | A coordinate |
+| `--header` that is right for the edges and wrong for an ambiguous vertex list (2 files) | As the option states |
+
+One older file remains too: with `--header false`, the header `citing,cited` in one of 300 shards of two rows is an edge. A shard of 16 rows or more gives the evidence.
+
+## Size
+
+Six lists of names in three classes became one vocabulary, `ColumnNames`. No value can replace it, since only a name tells a source from a target.
+The hope for less code failed again: the readers grew by about 1,000 lines, from 6,255. Each kind above needs its own test and its own message.
