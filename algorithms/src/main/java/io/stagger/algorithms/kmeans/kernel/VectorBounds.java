@@ -27,63 +27,59 @@ final class VectorBounds {
       EncodedCentroids centroids,
       PanelBounds bounds,
       float[] drifts) {
-    findFailures(bounds, panel.maxNorm, drifts, centroids.squaredNorms, batch.failureMasks);
-    return HAS_COMPRESS
-        ? compressFailures(batch, panel, centroids)
-        : listFailures(batch, panel, centroids);
+    int count = findFailures(batch, panel, centroids, bounds, drifts);
+    return HAS_COMPRESS ? count : listFailures(batch, panel, centroids);
   }
 
-  private static void findFailures(
-      PanelBounds bounds, float maxNorm, float[] drifts, float[] squaredNorms, int[] failureMasks) {
+  /**
+   * Sets the failure masks. With {@link VectorShapes#HAS_COMPRESS}, also selects and counts the
+   * failures.
+   */
+  private static int findFailures(
+      ScoreBatch batch,
+      Panel panel,
+      EncodedCentroids centroids,
+      PanelBounds bounds,
+      float[] drifts) {
     short[] levels = bounds.levels;
-    FloatVector norms = FloatVector.broadcast(FLOATS, maxNorm);
+    FloatVector norms = FloatVector.broadcast(FLOATS, panel.maxNorm);
+    FloatVector doubleResidual = FloatVector.broadcast(FLOATS, 2 * panel.maxResidual);
+    FloatVector doubleNorm = FloatVector.broadcast(FLOATS, 2 * panel.maxNorm);
     FloatVector growth = FloatVector.broadcast(FLOATS, bounds.growth);
     FloatVector inverseStep = FloatVector.broadcast(FLOATS, bounds.inverseStep);
+    int count = 0;
     for (int vector = 0; vector < levels.length / LANES; vector++) {
       int first = vector * LANES;
-      IntVector limits =
+      FloatVector squaredNorms = FloatVector.fromArray(FLOATS, centroids.squaredNorms, first);
+      VectorMask<Integer> failures =
           FloatVector.fromArray(FLOATS, drifts, first)
               .mul(norms)
-              .sub(FloatVector.fromArray(FLOATS, squaredNorms, first))
+              .sub(squaredNorms)
               .add(growth)
               .mul(inverseStep)
               .add(ROUNDING_OFFSET)
               .reinterpretAsInts()
               .max(PanelBounds.MIN_LEVEL_BITS)
               .min(PanelBounds.MAX_LEVEL_BITS)
-              .sub(ROUNDING_OFFSET_BITS);
-      failureMasks[vector] =
-          (int)
-              limits
-                  .compare(
-                      VectorOperators.GE,
-                      ShortVector.fromArray(SHORTS, levels, first)
-                          .convertShape(VectorOperators.S2I, INTS, 0))
-                  .toLong();
-    }
-  }
-
-  private static int compressFailures(ScoreBatch batch, Panel panel, EncodedCentroids centroids) {
-    FloatVector doubleResidual = FloatVector.broadcast(FLOATS, 2 * panel.maxResidual);
-    FloatVector doubleNorm = FloatVector.broadcast(FLOATS, 2 * panel.maxNorm);
-    int count = 0;
-    for (int vector = 0; vector < centroids.factors.length / LANES; vector++) {
-      int first = vector * LANES;
-      int mask = batch.failureMasks[vector];
-      VectorMask<Float> failures = VectorMask.fromLong(FLOATS, mask);
-      FloatVector errors =
-          FloatVector.fromArray(FLOATS, centroids.norms, first)
-              .mul(doubleResidual)
-              .add(FloatVector.fromArray(FLOATS, centroids.residuals, first).mul(doubleNorm));
-      FloatVector.fromArray(FLOATS, centroids.squaredNorms, first)
-          .sub(errors)
-          .compress(failures)
-          .intoArray(batch.bases, count);
-      FloatVector.fromArray(FLOATS, centroids.factors, first)
-          .compress(failures)
-          .intoArray(batch.factors, count);
-      LANE_INDEXES.add(first).compress(failures.cast(INTS)).intoArray(batch.selected, count);
-      count += Integer.bitCount(mask);
+              .sub(ROUNDING_OFFSET_BITS)
+              .compare(
+                  VectorOperators.GE,
+                  ShortVector.fromArray(SHORTS, levels, first)
+                      .convertShape(VectorOperators.S2I, INTS, 0));
+      int mask = (int) failures.toLong();
+      batch.failureMasks[vector] = mask;
+      if (HAS_COMPRESS) {
+        FloatVector errors =
+            FloatVector.fromArray(FLOATS, centroids.norms, first)
+                .mul(doubleResidual)
+                .add(FloatVector.fromArray(FLOATS, centroids.residuals, first).mul(doubleNorm));
+        squaredNorms.sub(errors).compress(failures.cast(FLOATS)).intoArray(batch.bases, count);
+        FloatVector.fromArray(FLOATS, centroids.factors, first)
+            .compress(failures.cast(FLOATS))
+            .intoArray(batch.factors, count);
+        LANE_INDEXES.add(first).compress(failures).intoArray(batch.selected, count);
+        count += Integer.bitCount(mask);
+      }
     }
     return count;
   }
