@@ -2,6 +2,7 @@ package io.stagger.api.exact;
 
 import java.util.Arrays;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class RowTable {
   private static final long[] ZEROS = new long[128];
 
+  /** A new key enlarges the cache if it is below this many times the row count. */
+  private static final int CACHED_KEYS_PER_ROW = 4;
+
   private final ConcurrentHashMap<Long, long[]> rows = new ConcurrentHashMap<>();
+
+  /** Some rows by their small keys. A lookup in {@link #rows} misses the CPU cache three times. */
+  private volatile AtomicReferenceArray<long @Nullable []> cachedRows =
+      new AtomicReferenceArray<>(0);
 
   /** Adds {@code values} times {@code sign} (1 or -1) to the row {@code key}, or creates it. */
   public void addRow(long key, long[] values, int sign) {
@@ -29,9 +37,19 @@ public final class RowTable {
 
   /** Returns the row {@code key}, or a new one of {@code length} zeros. Lock it to add to it. */
   public long[] getOrCreateRow(long key, int length) {
-    // computeIfAbsent alone would lock the bin of each key that is not the first in it.
-    long[] row = rows.get(key);
-    return row != null ? row : rows.computeIfAbsent(key, _ -> new long[length]);
+    AtomicReferenceArray<long @Nullable []> cache = cachedRows;
+    boolean isCached = key >= 0 && key < cache.length();
+    long[] row = isCached ? cache.get((int) key) : rows.get(key);
+    if (row != null) {
+      return row;
+    }
+    row = rows.computeIfAbsent(key, _ -> new long[length]);
+    if (isCached) {
+      cache.setRelease((int) key, row);
+    } else if (key >= 0 && key < CACHED_KEYS_PER_ROW * rows.mappingCount()) {
+      cachedRows = new AtomicReferenceArray<>(Math.toIntExact(2 * key + 1));
+    }
+    return row;
   }
 
   /** Adds every row of {@code other} times {@code sign} (1 or -1). */
@@ -47,6 +65,13 @@ public final class RowTable {
   /** Sets the row {@code key} to {@code row}, which the table owns from then on. */
   public void putRow(long key, long[] row) {
     rows.put(key, row);
+    evictRow(key);
+  }
+
+  /** Removes the row {@code key}, if it exists. No other thread may use that key meanwhile. */
+  public void removeRow(long key) {
+    rows.remove(key);
+    evictRow(key);
   }
 
   /** Returns the keys in ascending order. */
@@ -56,7 +81,18 @@ public final class RowTable {
 
   /** Frees the rows that are all zeros. */
   public void removeZeroRows() {
-    rows.values().removeIf(row -> Arrays.stream(row).allMatch(value -> value == 0));
+    rows.forEach((key, row) -> {
+      if (Arrays.stream(row).allMatch(value -> value == 0)) {
+        removeRow(key);
+      }
+    });
+  }
+
+  private void evictRow(long key) {
+    AtomicReferenceArray<long @Nullable []> cache = cachedRows;
+    if (key >= 0 && key < cache.length()) {
+      cache.set((int) key, null);
+    }
   }
 
   private static void addValues(long[] row, long[] values, int sign) {
