@@ -10,6 +10,7 @@ import io.stagger.worker.fixedpoint.exchange.Routes;
 import io.stagger.worker.fixedpoint.kernel.ActivePartition;
 import io.stagger.worker.fixedpoint.proto.Directive;
 import io.stagger.worker.fixedpoint.proto.Report;
+import io.stagger.worker.fixedpoint.proto.Solution;
 import io.stagger.worker.fixedpoint.proto.Versions;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One step of a <em>bundle</em>: the partitions of one origin on one worker, which are swept as one
@@ -28,15 +30,12 @@ final class BundleStep {
   interface Listener {
     void onReport(Report.Builder report);
 
-    /** {@code sweepNanos} is the mean time of a round for one partition. */
+    /** {@code sweepNanos} is the mean time of a sweep for one partition. */
     void onTotals(Report.Builder report, double sweepNanos);
 
     /** Stores the frozen values of {@code partitions}, then runs {@code onDurable}. */
     void onSnapshot(List<OwnedPartition> partitions, List<ResultPart> parts, Runnable onDurable);
   }
-
-  /** Later rounds get only the group's changes, for which one sweep suffices. */
-  private static final int SWEEPS_AFTER_EXCHANGE = 2;
 
   private static final ThreadLocal<double[]> INBOUND = ThreadLocal.withInitial(() -> new double[0]);
 
@@ -48,6 +47,10 @@ final class BundleStep {
   private final Publisher publisher;
   private final List<OwnedPartition> partitions;
   private final Listener listener;
+
+  /** Of round 0. Later rounds get only the group's changes, for which one sweep suffices. */
+  private final int sweepCount;
+
   private final List<Inbox> groupInboxes;
   private final List<Inbox> relayedInboxes;
 
@@ -58,7 +61,11 @@ final class BundleStep {
   private double[] aggregates = new double[0];
   private int round;
   private boolean isWaiting;
+  private boolean hasSwept;
   private long sweepNanos;
+
+  /** Null until the solver of a step with a gathered solve has sent it. */
+  private @Nullable Solution solution;
 
   BundleStep(
       FixedPointJob job,
@@ -68,7 +75,9 @@ final class BundleStep {
       StreamLinks links,
       Publisher publisher,
       List<OwnedPartition> partitions,
+      int sweepCount,
       Listener listener) {
+    this.sweepCount = sweepCount;
     this.job = job;
     this.step = step;
     this.routes = routes;
@@ -83,6 +92,7 @@ final class BundleStep {
         partitions.stream().map(OwnedPartition::getIndex).map(links::getRelayedInbox).toList();
     neighborCounts = new long[partitions.size()];
     firstChanges = new double[partitions.size()];
+    solution = step.directive().getHasSolve() ? null : Solution.getDefaultInstance();
   }
 
   void start() {
@@ -140,16 +150,17 @@ final class BundleStep {
     }
     List<Runnable> readers =
         IntStream.range(0, partitions.size()).mapToObj(this::takeInputs).toList();
-    boolean needsResidual =
-        round == 0
-            && (step.hasSnapshot()
-                || step.directive().hasGatheredClass()
-                || job.getFixedRoundCount() > 0);
     tasks.submitLoop(
         "decode",
         partitions.size(),
         index -> readers.get(index).run(),
-        needsResidual ? _ -> computeResidual() : _ -> runSweep(0));
+        _ -> {
+          if (round == 0 && (step.hasSnapshot() || job.getFixedRoundCount() > 0)) {
+            computeResidual();
+          } else {
+            startRound();
+          }
+        });
   }
 
   private boolean hasInputs(int index) {
@@ -182,10 +193,47 @@ final class BundleStep {
     };
   }
 
+  private void startRound() {
+    if (round == 0 && step.directive().getHasSolve()) {
+      gatherVertices();
+    } else {
+      runSweep(0);
+    }
+  }
+
+  /** Sends the residuals of the gathered vertices to the solver, which runs beside the sweeps. */
+  private void gatherVertices() {
+    List<Report.Builder> reports = createReports(Report.Kind.GATHER);
+    double[] sweepAggregates = getSweepAggregates();
+    tasks.submitLoop(
+        "residual",
+        partitions.size(),
+        index -> {
+          OwnedPartition partition = partitions.get(index);
+          partition.getState().getProgram().setAggregates(sweepAggregates);
+          reports
+              .get(index)
+              .putSubgraphs(
+                  partition.getIndex(),
+                  partition.gatherVertices(step.directive(), combineInbound(partition, false)));
+        },
+        _ -> {
+          listener.onReport(sumReports(reports));
+          runSweep(0);
+        });
+  }
+
+  void onSolution(Solution received) {
+    solution = received;
+    if (hasSwept) {
+      reportTotals();
+    }
+  }
+
   /** Applies one synchronous update to the exchanged values, which stay as they are meanwhile. */
   private void computeResidual() {
     List<Report.Builder> certificates = createReports(Report.Kind.CERTIFICATE);
-    List<Report.Builder> subgraphs = createReports(Report.Kind.GATHER);
+
     ResultPart[] parts = new ResultPart[partitions.size()];
     tasks.submitLoop(
         step.hasSnapshot() ? "certify" : "residual",
@@ -193,11 +241,8 @@ final class BundleStep {
         index -> {
           OwnedPartition partition = partitions.get(index);
           ActivePartition state = partition.getState();
-          double[] nextValues = combineInbound(partition);
-          state
-              .getProgram()
-              .setAggregates(
-                  step.directive().hasGatheredClass() ? getSweepAggregates() : aggregates);
+          double[] nextValues = combineInbound(partition, true);
+          state.getProgram().setAggregates(aggregates);
           firstChanges[index] = state.computeNextValues(nextValues);
           if (step.hasSnapshot()) {
             parts[index] = state.toResultPart();
@@ -208,18 +253,8 @@ final class BundleStep {
           } else if (job.getFixedRoundCount() > 0) {
             partition.storeNextValues(nextValues);
           }
-          if (step.directive().hasGatheredClass()) {
-            subgraphs
-                .get(index)
-                .putSubgraphs(
-                    partition.getIndex(),
-                    partition.gatherSubgraph(step.directive().getGatheredClass(), nextValues));
-          }
         },
         _ -> {
-          if (step.directive().hasGatheredClass()) {
-            listener.onReport(sumReports(subgraphs));
-          }
           if (step.hasSnapshot()) {
             listener.onReport(sumReports(certificates));
             storeSnapshot(List.of(parts));
@@ -239,9 +274,9 @@ final class BundleStep {
   private void storeSnapshot(List<ResultPart> parts) {
     boolean isFinal = step.directive().getSnapshot() == Directive.Snapshot.FINAL;
     listener.onSnapshot(
-        partitions, parts, isFinal && job.getFixedRoundCount() == 0 ? () -> runSweep(0) : () -> {});
+        partitions, parts, isFinal && job.getFixedRoundCount() == 0 ? this::startRound : () -> {});
     if (!isFinal) {
-      runSweep(0);
+      startRound();
     }
   }
 
@@ -254,14 +289,14 @@ final class BundleStep {
         index -> {
           OwnedPartition partition = partitions.get(index);
           partition.getState().getProgram().setAggregates(sweepAggregates);
-          double change = partition.getState().sweepVertices(combineInbound(partition));
+          double change = partition.getState().sweepVertices(combineInbound(partition, false));
           if (isFirst) {
             firstChanges[index] = change;
           }
         },
         nanos -> {
           sweepNanos += nanos;
-          if (round == 0 && sweep + 1 < SWEEPS_AFTER_EXCHANGE) {
+          if (round == 0 && sweep + 1 < sweepCount) {
             runSweep(sweep + 1);
           } else if (++round < step.directive().getRoundCount()) {
             publishRound(Versions.newBuilder());
@@ -276,24 +311,33 @@ final class BundleStep {
     return constants.isEmpty() ? aggregates : new DoubleArrayList(constants).toDoubleArray();
   }
 
-  private double[] combineInbound(OwnedPartition partition) {
+  private double[] combineInbound(OwnedPartition partition, boolean isExact) {
     double[] inbound = DoubleArrays.grow(INBOUND.get(), partition.getState().getValues().length, 0);
     INBOUND.set(inbound);
-    partition.combineInbound(partitions, inbound);
+    partition.combineInbound(partitions, isExact, inbound);
     return inbound;
   }
 
   private void reportTotals() {
+    hasSwept = true;
+    Solution received = solution;
+    if (received == null) {
+      return;
+    }
     List<Report.Builder> reports = createReports(Report.Kind.TOTALS);
     tasks.submitLoop(
         "accelerate",
         partitions.size(),
         index ->
-            partitions.get(index).recordStep(reports.get(index).setResidual(firstChanges[index])),
+            partitions
+                .get(index)
+                .recordStep(received, reports.get(index).setResidual(firstChanges[index])),
         _ ->
             listener.onTotals(
-                sumReports(reports),
-                (double) sweepNanos / step.directive().getRoundCount() / partitions.size()));
+                sumReports(reports).setSolverRounds(received.getRoundCount()),
+                (double) sweepNanos
+                    / (sweepCount + step.directive().getRoundCount() - 1)
+                    / partitions.size()));
   }
 
   private List<Report.Builder> createReports(Report.Kind kind) {

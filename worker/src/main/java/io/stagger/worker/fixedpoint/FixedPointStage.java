@@ -13,6 +13,7 @@ import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.fixedpoint.control.ControlTree;
 import io.stagger.worker.fixedpoint.control.Convergence;
+import io.stagger.worker.fixedpoint.control.GroupSolver;
 import io.stagger.worker.fixedpoint.control.Recovery;
 import io.stagger.worker.fixedpoint.control.Roles;
 import io.stagger.worker.fixedpoint.control.Step;
@@ -21,6 +22,8 @@ import io.stagger.worker.fixedpoint.exchange.Routes;
 import io.stagger.worker.fixedpoint.kernel.Kernel;
 import io.stagger.worker.fixedpoint.proto.PartitionValues;
 import io.stagger.worker.fixedpoint.proto.Report;
+import io.stagger.worker.fixedpoint.proto.Solution;
+import io.stagger.worker.fixedpoint.proto.SolverRound;
 import io.stagger.worker.fixedpoint.proto.Versions;
 import io.stagger.worker.runtime.OwnershipTable;
 import io.stagger.worker.runtime.RuntimeStage;
@@ -46,6 +49,7 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
   private final OwnershipTable ownership;
   private final MemoryBudget budget;
   private final ControlTree tree;
+  private final GroupSolver solver;
   private final StreamLinks links;
   private final ValueTransfers transfers;
   private final PartitionWorkload workload;
@@ -99,6 +103,7 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
             Convergence.planFirstStep(
                 assignment.getCheckpoint().getSummary(), usesBarrier ? 1 : groupRounds),
             this);
+    solver = new GroupSolver(worker, routes, tree, executor);
     links =
         new StreamLinks(
             kernel,
@@ -195,11 +200,10 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
             ? new StepRoot(
                 job,
                 tree,
-                executor,
                 checkpointer,
                 context,
                 this::isCheckpointDue,
-                budget::computeFreeBytes)
+                () -> budget.computeFreeBytes() * topology.getGroupCount())
             : null;
     if (step.hasSnapshot()) {
       snapshotNanos = context.getEventLoop().nanoTime();
@@ -208,6 +212,7 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
       snapshotRoot = null;
     }
     context.reportProgress(Convergence.describeProgress(job, step.directive().getProgress()));
+    solver.discardEarlierSteps();
     workload.startStep();
     context.reportSlowdown(workload.getSlowdown());
     runner.startStep(step);
@@ -223,6 +228,20 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
 
   @Override
   public void onTotal(Report total) {
-    requireNonNull(total.getKind() == Report.Kind.BLOCKS ? snapshotRoot : root).onTotal(total);
+    switch (total.getKind()) {
+      case GATHER -> solver.startSolve(total.getSubgraphsMap());
+      case BLOCKS -> requireNonNull(snapshotRoot).onTotal(total);
+      default -> requireNonNull(root).onTotal(total);
+    }
+  }
+
+  @Override
+  public void onSolverRound(SolverRound message) {
+    solver.onMessage(message);
+  }
+
+  @Override
+  public void onSolution(Solution solution) {
+    runner.onSolution(solution);
   }
 }

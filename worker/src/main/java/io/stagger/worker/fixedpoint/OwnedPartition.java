@@ -10,6 +10,7 @@ import io.stagger.worker.fixedpoint.exchange.Inbox;
 import io.stagger.worker.fixedpoint.kernel.ActivePartition;
 import io.stagger.worker.fixedpoint.proto.Directive;
 import io.stagger.worker.fixedpoint.proto.Report;
+import io.stagger.worker.fixedpoint.proto.Solution;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.util.Arrays;
@@ -64,17 +65,18 @@ final class OwnedPartition {
   }
 
   /** Sets the start of {@code inbound} to the contributions of all other partitions. */
-  void combineInbound(List<OwnedPartition> bundle, double[] inbound) {
+  void combineInbound(List<OwnedPartition> bundle, boolean isExact, double[] inbound) {
     System.arraycopy(externalInbound, 0, inbound, 0, externalInbound.length);
     int first = state.getFirstVertex();
     for (OwnedPartition sibling : bundle) {
       ActivePartition source = sibling.state;
-      source.scatterRange(
-          source.countTargetsBelow(first),
-          source.countTargetsBelow(first + externalInbound.length),
-          source.getTargets(),
-          first,
-          inbound);
+      int from = source.countTargetsBelow(first);
+      int to = source.countTargetsBelow(first + externalInbound.length);
+      if (isExact) {
+        source.scatterRange(from, to, source.getTargets(), first, inbound);
+      } else {
+        source.scatterApproximately(from, to, source.getTargets(), first, inbound);
+      }
     }
   }
 
@@ -86,13 +88,19 @@ final class OwnedPartition {
     state.setValues(stepValues);
   }
 
-  ByteString gatherSubgraph(int minClass, double[] nextValues) {
-    return requireNonNull(activity).gatherSubgraph(job, minClass, nextValues);
+  /** Returns what the solver needs for the step of {@code directive}. */
+  ByteString gatherVertices(Directive directive, double[] inbound) {
+    return directive.hasGatheredClass()
+        ? requireNonNull(activity).gatherSubgraph(job, directive.getGatheredClass(), inbound)
+        : requireNonNull(activity).gatherResiduals(inbound);
   }
 
   /** Ends a step, and adds what the root needs to accelerate the next one to {@code report}. */
-  void recordStep(Report.Builder report) {
+  void recordStep(Solution solution, Report.Builder report) {
     if (activity != null) {
+      if (solution.containsCorrections(getIndex())) {
+        activity.applyCorrections(job, solution.getCorrectionsOrThrow(getIndex()));
+      }
       report.addAllClassTotals(FloatArrayList.wrap(activity.recordStep(stepValues)));
     }
     if (history != null) {
@@ -102,18 +110,9 @@ final class OwnedPartition {
 
   /** Replaces the result of the last step by the values with which {@code directive} starts. */
   void applyAcceleration(Directive directive) {
-    double[] values = state.getValues();
-    boolean hasCorrections = directive.containsCorrections(getIndex());
-    if (directive.getWeightsCount() > 0 || hasCorrections) {
-      System.arraycopy(values, 0, stepValues, 0, values.length);
-      if (directive.getWeightsCount() > 0) {
-        requireNonNull(history).mixResults(directive.getWeightsList(), stepValues);
-      }
-      if (hasCorrections) {
-        requireNonNull(activity)
-            .applyCorrections(directive.getCorrectionsOrThrow(getIndex()), stepValues);
-      }
-      copyValidValues(stepValues, values);
+    if (directive.getWeightsCount() > 0) {
+      requireNonNull(history).mixResults(directive.getWeightsList(), stepValues);
+      copyValidValues(stepValues, state.getValues());
       state.mapValues();
     }
     if (history != null && (directive.getClearsHistory() || !directive.hasBaseStep())) {

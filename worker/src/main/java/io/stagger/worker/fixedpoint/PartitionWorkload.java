@@ -25,6 +25,9 @@ final class PartitionWorkload implements Workload {
   /** Healthy machines differ by up to this factor, so only the time beyond it is a delay. */
   private static final double LAG_SLOWDOWN = 2;
 
+  /** From this slowdown, a worker omits the sweep that it could do without new inputs. */
+  private static final double SINGLE_SWEEP_SLOWDOWN = 1.3;
+
   /** The stealer's round is so many rounds long that the age of a load report does not matter. */
   private static final int HORIZON_ROUNDS = 1000;
 
@@ -39,7 +42,7 @@ final class PartitionWorkload implements Workload {
   private final int worker;
   private final int[] heldPartitions;
 
-  /** The time of a round for one partition, in units of the median worker's. */
+  /** The time of a sweep for one partition, in units of the median worker's. */
   private double slowdown = 1;
 
   private double lastSweepNanos;
@@ -91,6 +94,11 @@ final class PartitionWorkload implements Workload {
 
   double getSlowdown() {
     return slowdown;
+  }
+
+  /** Returns the number of sweeps after an exchange. Only a worker that would wait runs two. */
+  int getSweepCount() {
+    return slowdown < SINGLE_SWEEP_SLOWDOWN ? 2 : 1;
   }
 
   boolean isClaimed(int partition) {
@@ -145,7 +153,7 @@ final class PartitionWorkload implements Workload {
   private double computeStepNanos(double sweepNanos, int partitionCount) {
     return sweepNanos
         * partitionCount
-        * step.get().directive().getRoundCount()
+        * (getSweepCount() + step.get().directive().getRoundCount() - 1)
         / topology.getWorker(worker).getThreadCount();
   }
 

@@ -10,6 +10,7 @@ import io.stagger.worker.fixedpoint.exchange.Publisher;
 import io.stagger.worker.fixedpoint.exchange.Routes;
 import io.stagger.worker.fixedpoint.proto.Directive;
 import io.stagger.worker.fixedpoint.proto.Report;
+import io.stagger.worker.fixedpoint.proto.Solution;
 import io.stagger.worker.runtime.Checkpointer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -143,11 +144,26 @@ final class StepRunner implements BundleStep.Listener {
                 .map(index -> ownedPartitions.computeIfAbsent(index, this::takeOverPartition))
                 .toList();
         bundles.add(
-            new BundleStep(job, current, routes, tasks, links, publisher, partitions, this));
+            new BundleStep(
+                job,
+                current,
+                routes,
+                tasks,
+                links,
+                publisher,
+                partitions,
+                workload.getSweepCount(),
+                this));
         bundles.getLast().start();
       }
     }
     bundles.forEach(BundleStep::continueIfReady);
+  }
+
+  void onSolution(Solution solution) {
+    if (solution.getStep() == lastStepId) {
+      bundles.forEach(bundle -> bundle.onSolution(solution));
+    }
   }
 
   private boolean isAvailable(Step current, int partition) {

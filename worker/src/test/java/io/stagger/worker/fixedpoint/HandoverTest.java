@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions move for speed between two steps, with their values. */
 class HandoverTest {
@@ -56,13 +57,13 @@ class HandoverTest {
     return newOwner.get();
   }
 
-  /** Both modes run one round for each exchange, so they differ only in reassignment. */
-  @Test
-  void slowWorkerAddsFewExchangesAndLessTimeThanWithBarrier() {
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2"})
+  void slowWorkerAddsFewExchangesAndLessTimeThanWithBarrier(String groupRounds) {
     Map<SyncMode, Long> exchanges = new EnumMap<>(SyncMode.class);
     Map<SyncMode, Long> nanos = new EnumMap<>(SyncMode.class);
     for (SyncMode mode : List.of(SyncMode.SYNC_MODE_BARRIER, SyncMode.SYNC_MODE_PARTIAL)) {
-      FixedPointFixture fixture = createFixture(1, generateGraph(1), "1");
+      FixedPointFixture fixture = createFixture(1, generateGraph(1), groupRounds);
       fixture.spec.setSyncMode(mode).putTuning("checkpoint-interval-millis", "1000000");
       fixture.startAttempt();
       fixture.harness.getSimulator().runFor(Duration.ofSeconds(1));

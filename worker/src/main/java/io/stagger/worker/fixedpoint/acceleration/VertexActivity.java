@@ -5,7 +5,6 @@ import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.graph.GraphPartition;
 import io.stagger.worker.fixedpoint.kernel.ActivePartition;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -16,7 +15,7 @@ import java.util.OptionalInt;
  */
 public final class VertexActivity {
   /** A change circulates in a cycle, so one quiet step does not show that a vertex converged. */
-  private static final float DECAY = 0.25f;
+  private static final float DECAY = 0.1f;
 
   /** The size of a vertex without its out-edges, each of which adds 1. */
   private static final int VERTEX_SIZE = 4;
@@ -81,20 +80,20 @@ public final class VertexActivity {
   /**
    * Encodes the vertices from {@code minClass} on for {@link GatheredSystem}, with their out-edges.
    *
-   * @param nextValues one synchronous update of the values
+   * @param inbound the contributions of all other partitions
    */
-  public ByteString gatherSubgraph(FixedPointJob job, int minClass, double[] nextValues) {
+  public ByteString gatherSubgraph(FixedPointJob job, int minClass, double[] inbound) {
     int[] ordinals = selectVertices(minClass);
     double[] values = partition.getValues();
     gatheredValues = new double[gatheredVertices.length];
     int[] globalIndexes = new int[gatheredVertices.length];
-    float[] residuals = new float[gatheredVertices.length];
+
     float[] factors = new float[gatheredVertices.length];
     for (int index = 0; index < gatheredVertices.length; index++) {
       int vertex = gatheredVertices[index];
-      gatheredValues[index] = values[vertex];
+
       globalIndexes[index] = partition.getFirstVertex() + vertex;
-      residuals[index] = (float) (nextValues[vertex] - values[vertex]);
+
       factors[index] = (float) partition.getProgram().map(vertex, 1);
     }
     GraphPartition graph = partition.getEdges();
@@ -114,7 +113,25 @@ public final class VertexActivity {
         weights[index] = (float) allWeights[edges[index]];
       }
     }
-    return new Subgraph(globalIndexes, residuals, factors, sources, targets, weights).encode();
+    return new Subgraph(
+            globalIndexes, computeResiduals(inbound), factors, sources, targets, weights)
+        .encode();
+  }
+
+  /** Encodes the residuals of the vertices of the last {@link #gatherSubgraph}. */
+  public ByteString gatherResiduals(double[] inbound) {
+    return GatheredSystem.encodeFloats(computeResiduals(inbound), 0, gatheredVertices.length);
+  }
+
+  private float[] computeResiduals(double[] inbound) {
+    float[] residuals = new float[gatheredVertices.length];
+    for (int index = 0; index < residuals.length; index++) {
+      int vertex = gatheredVertices[index];
+      gatheredValues[index] = partition.getValues()[vertex];
+      residuals[index] =
+          (float) (partition.computeNextValue(vertex, inbound[vertex]) - gatheredValues[index]);
+    }
+    return residuals;
   }
 
   /** Returns each vertex's index among the gathered ones, or -1. */
@@ -159,11 +176,14 @@ public final class VertexActivity {
     return row;
   }
 
-  /** Sets the gathered vertices of {@code output} to their solution. */
-  public void applyCorrections(ByteString corrections, double[] output) {
-    ByteBuffer input = corrections.asReadOnlyByteBuffer();
+  /** Sets the gathered vertices to their solution, where that is valid for {@code job}. */
+  public void applyCorrections(FixedPointJob job, ByteString corrections) {
+    float[] changes = GatheredSystem.decodeFloats(corrections);
     for (int index = 0; index < gatheredVertices.length; index++) {
-      output[gatheredVertices[index]] = gatheredValues[index] + input.getFloat();
+      double value = gatheredValues[index] + changes[index];
+      if (job.isValidValue(value) && Double.isFinite(value)) {
+        partition.setValue(gatheredVertices[index], value);
+      }
     }
   }
 }

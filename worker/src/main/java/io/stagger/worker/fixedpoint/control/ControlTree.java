@@ -7,6 +7,8 @@ import io.stagger.worker.fixedpoint.proto.Control;
 import io.stagger.worker.fixedpoint.proto.Directive;
 import io.stagger.worker.fixedpoint.proto.Plan;
 import io.stagger.worker.fixedpoint.proto.Report;
+import io.stagger.worker.fixedpoint.proto.Solution;
+import io.stagger.worker.fixedpoint.proto.SolverRound;
 import io.stagger.worker.runtime.Channel;
 import io.stagger.worker.runtime.Topology;
 import java.nio.ByteBuffer;
@@ -29,8 +31,15 @@ public final class ControlTree {
   public interface Listener {
     void onStep(Step step);
 
-    /** Gets a report of the current step that covers every partition, on the root only. */
+    /**
+     * Gets a sum of all partitions on the root, and the gathered vertices of a group on its
+     * reducer.
+     */
     void onTotal(Report total);
+
+    void onSolverRound(SolverRound message);
+
+    void onSolution(Solution solution);
   }
 
   private record SumKey(long step, Report.Kind kind, boolean isGroupTotal) {}
@@ -73,7 +82,7 @@ public final class ControlTree {
     return new Roles(topology, routes, plan);
   }
 
-  private void sendMessage(int receiver, Control message) {
+  void sendMessage(int receiver, Control message) {
     channel.send(receiver, Empty.getDefaultInstance(), ByteBuffer.wrap(message.toByteArray()));
   }
 
@@ -86,6 +95,10 @@ public final class ControlTree {
     }
     if (message.hasReport()) {
       addReport(message.getReport());
+    } else if (message.hasSolverRound()) {
+      listener.onSolverRound(message.getSolverRound());
+    } else if (message.hasSolution()) {
+      listener.onSolution(message.getSolution());
     } else if (Step.getPlacementEpoch(message.getDirective().getStep())
         == topology.getPlacement().getEpoch()) {
       followDirective(message.getDirective());
@@ -136,7 +149,7 @@ public final class ControlTree {
             ? listGridNeighbors()
             : step.roles().listChildren(topology.getLocalWorker());
     for (int receiver : receivers) {
-      sendMessage(receiver, Control.newBuilder().setDirective(selectCorrections(receiver)).build());
+      sendMessage(receiver, Control.newBuilder().setDirective(directive).build());
     }
     listener.onStep(step);
     List<Report> reports = List.copyOf(earlyReports);
@@ -159,21 +172,6 @@ public final class ControlTree {
         .distinct()
         .filter(peer -> peer != worker && topology.isLive(peer))
         .toArray();
-  }
-
-  /** Returns the directive with only the corrections that the subtree of {@code child} applies. */
-  private Directive.Builder selectCorrections(int child) {
-    Directive directive = step.directive();
-    Directive.Builder selection = directive.toBuilder().clearCorrections();
-    directive
-        .getCorrectionsMap()
-        .forEach((partition, corrections) -> {
-          int worker = directive.getHandoversOrDefault(partition, step.roles().getOwner(partition));
-          if (worker == child || step.roles().getParent(worker) == child) {
-            selection.putCorrections(partition, corrections);
-          }
-        });
-    return selection;
   }
 
   /** Adds a report on some of this worker's partitions, unless it is outdated. */
@@ -204,9 +202,13 @@ public final class ControlTree {
         listener.onTotal(sum.build());
       }
     } else if (sum.getPartitionCount() == reported.roles().countReducedPartitions()) {
-      sendMessage(
-          reported.roles().getRoot(),
-          Control.newBuilder().setReport(sum.setIsGroupTotal(true)).build());
+      if (report.getKind() == Report.Kind.GATHER) {
+        listener.onTotal(sum.build());
+      } else {
+        sendMessage(
+            reported.roles().getRoot(),
+            Control.newBuilder().setReport(sum.setIsGroupTotal(true)).build());
+      }
     }
   }
 

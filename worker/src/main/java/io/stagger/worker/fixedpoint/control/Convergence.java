@@ -20,15 +20,19 @@ public final class Convergence {
   private static final String ERROR_BOUND = "errorBound";
   private static final String EXCHANGES = "crossGroupExchanges";
   private static final String GATHERED_SOLVES = "gatheredSolves";
+  private static final String SOLVER_ROUNDS = "solverRounds";
 
   /** A gathered solve takes at most this share of the graph's size. */
-  private static final double MAX_GATHERED_SIZE = 0.01;
+  private static final double MAX_GATHERED_SIZE = 0.02;
 
   /** It runs when those vertices have at least this share of the activity. */
-  private static final double MIN_GATHERED_ACTIVITY = 0.5;
+  private static final double MIN_GATHERED_ACTIVITY = 0.1;
 
-  /** The least number of exchanges from one gathered solve to the next. */
-  private static final int GATHER_INTERVAL = 4;
+  /** The number of exchanges after which the gathered vertices are selected anew. */
+  private static final int GATHER_INTERVAL = 5;
+
+  /** Earlier, the vertices that change most are not those that converge slowly. */
+  private static final int FIRST_GATHER_EXCHANGE = 4;
 
   /** A snapshot that misses the tolerance costs more than a surplus step. */
   private static final double PREDICTION_MARGIN = 1.4;
@@ -39,13 +43,14 @@ public final class Convergence {
 
   /** Returns the directive of an attempt's first step. {@code checkpoint} may be empty. */
   public static Directive planFirstStep(JobSummary checkpoint, int roundCount) {
-    long solveCount = (long) checkpoint.getMetricsOrDefault(GATHERED_SOLVES, 0);
+
     Progress.Builder progress =
         Progress.newBuilder()
             .setRounds(checkpoint.getRounds())
             .setGlobalRounds(checkpoint.getGlobalRounds())
-            .setGatheredSolves(solveCount)
-            .setExchanges((long) checkpoint.getMetricsOrDefault(EXCHANGES, 0) - solveCount + 1);
+            .setGatheredSolves((long) checkpoint.getMetricsOrDefault(GATHERED_SOLVES, 0))
+            .setSolverRounds((long) checkpoint.getMetricsOrDefault(SOLVER_ROUNDS, 0))
+            .setExchanges((long) checkpoint.getMetricsOrDefault(EXCHANGES, 0) + 1);
     if (checkpoint.containsMetrics(ERROR_BOUND)) {
       progress.setErrorBound(checkpoint.getMetricsOrThrow(ERROR_BOUND));
     }
@@ -83,6 +88,11 @@ public final class Convergence {
         .setEstimate(estimate)
         .setFirstEstimate(Math.max(previous.getFirstEstimate(), estimate))
         .setRate(previous.hasEstimate() ? Math.sqrt(rate * previous.getRate()) : 1);
+    if (current.getHasSolve()) {
+      progress
+          .setGatheredSolves(previous.getGatheredSolves() + 1)
+          .setSolverRounds(previous.getSolverRounds() + totals.getSolverRounds());
+    }
     errorBound.ifPresent(progress::setErrorBound);
     if (job.acceptsConstantAggregates() && previous.getConstantAggregatesCount() == 0) {
       progress.addAllConstantAggregates(totals.getAggregatesList());
@@ -110,19 +120,19 @@ public final class Convergence {
       return next.setClearsHistory(true);
     }
     next.addAllWeights(AndersonHistory.computeWeights(totals.getGramList()));
-    // A snapshot's residual has other aggregates than the sweeps that a solve must agree with.
-    if (next.getSnapshot() == Directive.Snapshot.NONE
-        && !isNearEnd(job, progress)
-        && exchange >= previous.getNextGatherExchange()) {
-      VertexActivity.chooseMinClass(
-              totals.getClassTotalsList(), MAX_GATHERED_SIZE, freeBytes, MIN_GATHERED_ACTIVITY)
-          .ifPresent(minClass -> {
-            next.setGatheredClass(minClass);
-            progress
-                .setGatheredSolves(progress.getGatheredSolves() + 1)
-                .setNextGatherExchange(exchange + GATHER_INTERVAL);
-          });
+    if (current.getHasSolve()
+        && (exchange < previous.getNextGatherExchange() || isNearEnd(job, progress))) {
+      return next.setHasSolve(true);
     }
+    if (isFinal || exchange < FIRST_GATHER_EXCHANGE) {
+      return next;
+    }
+    VertexActivity.chooseMinClass(
+            totals.getClassTotalsList(), MAX_GATHERED_SIZE, freeBytes, MIN_GATHERED_ACTIVITY)
+        .ifPresent(minClass -> {
+          next.setHasSolve(true).setGatheredClass(minClass).setClearsHistory(true);
+          progress.setNextGatherExchange(exchange + GATHER_INTERVAL);
+        });
     return next;
   }
 
@@ -149,8 +159,8 @@ public final class Convergence {
         JobSummary.newBuilder()
             .setRounds(progress.getRounds())
             .setGlobalRounds(progress.getGlobalRounds())
-            .putMetrics(
-                EXCHANGES, (double) (progress.getExchanges() + progress.getGatheredSolves()))
+            .putMetrics(EXCHANGES, (double) progress.getExchanges())
+            .putMetrics(SOLVER_ROUNDS, (double) progress.getSolverRounds())
             .putMetrics(GATHERED_SOLVES, (double) progress.getGatheredSolves());
     return progress.hasErrorBound()
         ? summary.putMetrics(ERROR_BOUND, progress.getErrorBound())

@@ -11,9 +11,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** Puts the lagging workers and the thieves' claims of a step's totals into the next directive. */
 final class LoadChanges {
+  /** The reducers have compiled their code, so they stay unless others are this much faster. */
+  private static final double MIN_SOLVER_SPEEDUP = 1.3;
+
   private LoadChanges() {}
 
   static void applyTotals(Roles roles, Report totals, Directive.Builder next) {
@@ -41,11 +46,8 @@ final class LoadChanges {
         .filter(Load::getIsLagging)
         .forEach(load -> laggingWorkers.add(load.getWorker()));
     plan.clearLaggingWorkers().addAllLaggingWorkers(laggingWorkers);
-    // All workers wait for a solve. The root then stays, because it has compiled the solver.
-    if (next.hasGatheredClass() && next.getProgress().getGatheredSolves() == 1) {
-      plan.setPreferredRoot(
-          Collections.min(loads.values(), Comparator.comparingDouble(Load::getSweepNanos))
-              .getWorker());
+    if (next.hasGatheredClass()) {
+      chooseSolvers(roles, loads, plan);
     }
     totals
         .getClaimsMap()
@@ -53,5 +55,22 @@ final class LoadChanges {
           plan.putMoves(partition, move);
           next.putHandovers(partition, roles.getOwner(partition));
         });
+  }
+
+  /** Each round of a solve waits for the slowest reducer, so the fastest column takes that role. */
+  private static void chooseSolvers(Roles roles, Map<Integer, Load> loads, Plan.Builder plan) {
+    ToDoubleFunction<int[]> computeNanos =
+        workers ->
+            IntStream.of(workers)
+                .mapToDouble(
+                    worker -> loads.getOrDefault(worker, Load.getDefaultInstance()).getSweepNanos())
+                .max()
+                .orElseThrow();
+    int[] fastest = Collections.min(roles.listColumns(), Comparator.comparingDouble(computeNanos));
+    int[] reducers = loads.keySet().stream().mapToInt(roles::getReducer).toArray();
+    if (MIN_SOLVER_SPEEDUP * computeNanos.applyAsDouble(fastest)
+        < computeNanos.applyAsDouble(reducers)) {
+      plan.setPreferredRoot(fastest[0]);
+    }
   }
 }

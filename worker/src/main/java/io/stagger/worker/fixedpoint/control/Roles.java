@@ -8,6 +8,7 @@ import io.stagger.worker.stage.Placement;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -24,6 +25,7 @@ public final class Roles {
   private final int[][] usableWorkers;
 
   private final int root;
+  private final int[] reducers;
   private final int reducedPartitionCount;
   private final Map<Integer, int[]> partitionsByWorker = new HashMap<>();
 
@@ -53,6 +55,13 @@ public final class Roles {
             .filter(this::isUsable)
             .findFirst()
             .orElse(owners[0]);
+    reducers = new int[partitionCounts.length];
+    for (int group = 0; group < usableWorkers.length; group++) {
+      int reducer = topology.findColumnWorker(group, topology.getColumn(root), this::isUsable);
+      for (int worker : topology.listGroupWorkers(group)) {
+        reducers[worker] = reducer < 0 ? root : reducer;
+      }
+    }
     reducedPartitionCount =
         IntStream.range(0, partitionCounts.length)
             .filter(worker -> getReducer(worker) == topology.getLocalWorker())
@@ -83,7 +92,17 @@ public final class Roles {
 
   /** Returns the worker that sums the reports of the group of {@code worker}. */
   int getReducer(int worker) {
-    return chooseWorker(topology.getGroup(worker), 0);
+    return reducers[worker];
+  }
+
+  /** Returns the workers of each column. The first of each is in the first group. */
+  List<int[]> listColumns() {
+    return IntStream.range(0, topology.listGroupWorkers(0).length)
+        .mapToObj(column ->
+            IntStream.range(0, topology.getGroupCount())
+                .map(group -> topology.getColumnWorker(group, column))
+                .toArray())
+        .toList();
   }
 
   private int chooseWorker(int group, int ordinal) {

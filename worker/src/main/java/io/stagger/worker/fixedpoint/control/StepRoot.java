@@ -1,16 +1,13 @@
 package io.stagger.worker.fixedpoint.control;
 
-import com.google.protobuf.ByteString;
 import io.stagger.api.StaggerException;
 import io.stagger.api.fixedpoint.Certificate;
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
-import io.stagger.worker.fixedpoint.acceleration.GatheredSystem;
 import io.stagger.worker.fixedpoint.proto.Directive;
 import io.stagger.worker.fixedpoint.proto.Report;
 import io.stagger.worker.runtime.Checkpointer;
-import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.stage.StageControl;
 import java.util.EnumMap;
 import java.util.Map;
@@ -28,20 +25,19 @@ public final class StepRoot {
   private final FixedPointJob job;
   private final Step step;
   private final ControlTree tree;
-  private final TaskExecutor executor;
+
   private final Checkpointer checkpointer;
   private final StageControl control;
   private final BooleanSupplier isCheckpointDue;
   private final LongSupplier freeBytes;
   private final Map<Report.Kind, Report> totals = new EnumMap<>(Report.Kind.class);
-  private @Nullable Map<Integer, ByteString> corrections;
+
   private @Nullable Certificate certificate;
   private boolean hasCommitOutcome;
 
   public StepRoot(
       FixedPointJob job,
       ControlTree tree,
-      TaskExecutor executor,
       Checkpointer checkpointer,
       StageControl control,
       BooleanSupplier isCheckpointDue,
@@ -49,12 +45,11 @@ public final class StepRoot {
     this.freeBytes = freeBytes;
     this.job = job;
     this.tree = tree;
-    this.executor = executor;
+
     this.checkpointer = checkpointer;
     this.control = control;
     this.isCheckpointDue = isCheckpointDue;
     step = tree.getStep();
-    corrections = step.directive().hasGatheredClass() ? null : Map.of();
   }
 
   public boolean hasCommitOutcome() {
@@ -71,17 +66,8 @@ public final class StepRoot {
         commitIfComplete();
         issueIfComplete();
       }
-      case GATHER ->
-          executor.submitTask(
-              TaskExecutor.Priority.NORMAL,
-              "solve",
-              () -> GatheredSystem.solveSubgraphs(total.getSubgraphsMap()),
-              solution -> {
-                corrections = solution;
-                issueIfComplete();
-              });
-      case UNRECOGNIZED ->
-          throw new IllegalStateException("unknown report kind " + total.getKindValue());
+      case GATHER, UNRECOGNIZED ->
+          throw new IllegalStateException("unexpected report kind " + total.getKindValue());
     }
   }
 
@@ -141,7 +127,6 @@ public final class StepRoot {
   private void issueIfComplete() {
     Report total = totals.get(Report.Kind.TOTALS);
     if (total == null
-        || corrections == null
         || (step.hasSnapshot() && certificate == null)
         || hasConverged()
         || !isCurrent()) {
@@ -157,19 +142,22 @@ public final class StepRoot {
             errorBound,
             isCheckpointDue.getAsBoolean(),
             freeBytes.getAsLong());
-    next.setPlan(step.directive().getPlan()).putAllCorrections(corrections);
+    next.setPlan(step.directive().getPlan());
     if (!Convergence.isNearEnd(job, next.getProgress())) {
       LoadChanges.applyTotals(step.roles(), total, next);
     }
-    if (!corrections.isEmpty() || next.getHandoversCount() > 0) {
+    if (!next.hasGatheredClass() && !next.getPlan().equals(step.directive().getPlan())) {
+      // The solvers or their partitions may have changed.
+      next.setHasSolve(false);
+    }
+    if (next.getHandoversCount() > 0) {
       next.setClearsHistory(true);
     }
     LOG.debug(
-        "exchange {}: estimate {}, bound {}, {} correction bytes, {} moves, lagging workers {}",
+        "exchange {}: estimate {}, bound {}, {} moves, lagging workers {}",
         step.directive().getProgress().getExchanges(),
         next.getProgress().getEstimate(),
         errorBound,
-        corrections.values().stream().mapToLong(ByteString::size).sum(),
         next.getHandoversCount(),
         next.getPlan().getLaggingWorkersList());
     tree.issueDirective(next);

@@ -83,15 +83,14 @@ final class OutboundStream {
     Arrays.fill(scratch.values, 0, held.length, identity);
     for (int index = 0; index < sourceRanges.size(); index += 3) {
       int source = sourceRanges.getInt(index);
-      sources
-          .vectors()
-          .get(source)
-          .scatterRange(
-              sourceRanges.getInt(index + 1),
-              sourceRanges.getInt(index + 2),
-              sources.slots().get(source),
-              0,
-              scratch.values);
+      Contributions vector = sources.vectors().get(source);
+      int from = sourceRanges.getInt(index + 1);
+      int to = sourceRanges.getInt(index + 2);
+      if (passCount == 0) {
+        vector.scatterRange(from, to, sources.slots().get(source), 0, scratch.values);
+      } else {
+        vector.scatterApproximately(from, to, sources.slots().get(source), 0, scratch.values);
+      }
     }
     ByteBuffer output = ByteBuffer.wrap(scratch.bytes).order(ByteOrder.LITTLE_ENDIAN);
     if (isFirst) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -65,6 +66,24 @@ public final class Routes {
   /** Bounds the combinations of one term with those of its group, and then of the other groups. */
   public int getReductionDepth() {
     return Arrays.stream(groupSizes).max().orElseThrow() * 2 + groupSizes.length;
+  }
+
+  /** Returns a function from a vertex to the element of {@code labels} for its partition. */
+  public IntUnaryOperator createVertexLookup(int[] labels) {
+    IntArrayList rangeStarts = new IntArrayList();
+    IntArrayList rangeLabels = new IntArrayList();
+    for (int partition = 0; partition < labels.length; partition++) {
+      if (firstVertices[partition] < firstVertices[partition + 1]
+          && (rangeLabels.isEmpty() || rangeLabels.topInt() != labels[partition])) {
+        rangeStarts.add(firstVertices[partition]);
+        rangeLabels.add(labels[partition]);
+      }
+    }
+    int[] starts = rangeStarts.toIntArray();
+    return vertex -> {
+      int index = Arrays.binarySearch(starts, vertex);
+      return rangeLabels.getInt(index >= 0 ? index : -index - 2);
+    };
   }
 
   /** Returns the streams that leave {@code node}, one to itself included if it is a partition. */

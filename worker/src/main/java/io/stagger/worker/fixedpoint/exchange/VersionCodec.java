@@ -1,15 +1,19 @@
 package io.stagger.worker.fixedpoint.exchange;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * Encodes a version of a vector against the one that its receiver holds, in blocks of 32 values.
  * Both sides update the held vector alike, so the next version repairs the error of a lossy one.
  *
- * <p>A lossless block is a mask of the changed values, then those values. A lossy block is the
- * upper 16 bits of a float64 step, then one byte for each value: its change in steps. An unchanged
- * block has the step 0 and no bytes. Each further lossy pass divides the error by about 250.
+ * <p>A lossless block is a mask of the changed values, a byte count, and in so many bytes each, the
+ * differences of their bits as integers. A lossy block is the upper 16 bits of a float64 step, then
+ * one byte for each value: its change in steps. An unchanged block has the step 0 and no bytes.
+ * Each further lossy pass divides the error by about 250.
  */
 final class VersionCodec {
   private static final int BLOCK_LENGTH = Integer.SIZE;
@@ -20,6 +24,9 @@ final class VersionCodec {
 
   /** A sum with this constant has the nearest integer in its lowest bits. */
   private static final double ROUNDING_OFFSET = 0x1.8p52;
+
+  private static final VarHandle UNALIGNED_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private VersionCodec() {}
 
@@ -58,7 +65,7 @@ final class VersionCodec {
   }
 
   static int computeMaxBytes(int valueCount, int passCount) {
-    int losslessBytes = Integer.BYTES + Double.BYTES * BLOCK_LENGTH;
+    int losslessBytes = Integer.BYTES + 1 + Double.BYTES * BLOCK_LENGTH;
     return Math.multiplyExact(
         Math.ceilDiv(valueCount, BLOCK_LENGTH),
         losslessBytes + passCount * (Short.BYTES + BLOCK_LENGTH));
@@ -66,24 +73,48 @@ final class VersionCodec {
 
   private static void encodeLosslessBlock(
       double[] values, double[] held, int from, int to, ByteBuffer output) {
-    int maskPosition = output.position();
     int mask = 0;
-    output.putInt(0);
+    long usedBits = 0;
     for (int index = from; index < to; index++) {
-      long bits = Double.doubleToRawLongBits(values[index]);
-      if (bits != Double.doubleToRawLongBits(held[index])) {
-        mask |= 1 << (index - from);
-        output.putLong(bits);
-        held[index] = values[index];
-      }
+      long difference = subtractBits(values[index], held[index]);
+      mask |= (difference == 0 ? 0 : 1) << (index - from);
+      usedBits |= difference ^ (difference << 1);
     }
-    output.putInt(maskPosition, mask);
+    output.putInt(mask);
+    if (mask == 0) {
+      return;
+    }
+    int byteCount = Long.BYTES - Long.numberOfLeadingZeros(usedBits) / Byte.SIZE;
+    byte[] bytes = output.put((byte) byteCount).array();
+    int offset = output.arrayOffset() + output.position();
+    for (; mask != 0; mask &= mask - 1, offset += byteCount) {
+      int index = from + Integer.numberOfTrailingZeros(mask);
+      UNALIGNED_LONG.set(bytes, offset, subtractBits(values[index], held[index]));
+      held[index] = values[index];
+    }
+    // The last difference has all of its bytes, so that the decoder can read whole longs.
+    output.position(offset - output.arrayOffset() + Long.BYTES - byteCount);
+  }
+
+  private static long subtractBits(double left, double right) {
+    return Double.doubleToRawLongBits(left) - Double.doubleToRawLongBits(right);
   }
 
   private static void decodeLosslessBlock(ByteBuffer input, int from, double[] held) {
-    for (int mask = input.getInt(); mask != 0; mask &= mask - 1) {
-      held[from + Integer.numberOfTrailingZeros(mask)] = input.getDouble();
+    int mask = input.getInt();
+    if (mask == 0) {
+      return;
     }
+    int byteCount = input.get();
+    int shift = Long.SIZE - Byte.SIZE * byteCount;
+    byte[] bytes = input.array();
+    int offset = input.arrayOffset() + input.position();
+    for (; mask != 0; mask &= mask - 1, offset += byteCount) {
+      int index = from + Integer.numberOfTrailingZeros(mask);
+      long difference = ((long) UNALIGNED_LONG.get(bytes, offset) << shift) >> shift;
+      held[index] = Double.longBitsToDouble(Double.doubleToRawLongBits(held[index]) + difference);
+    }
+    input.position(offset - input.arrayOffset() + Long.BYTES - byteCount);
   }
 
   private static void encodeLossyBlock(

@@ -18,6 +18,8 @@ public final class ActivePartition implements Contributions {
   /** Short calls let the JIT compiler replace the sweep without on-stack replacement. */
   private static final int ROWS_PER_CALL = 256;
 
+  private static final int REMOTE_ROWS_PER_CALL = 128;
+
   private final Kernel kernel;
   private final Supplier<GraphPartition> edges;
   private final int index;
@@ -25,6 +27,7 @@ public final class ActivePartition implements Contributions {
   private final int edgeCount;
   private final VertexIds ids;
   private final int[] remoteTargets;
+  private final boolean allowsPrefixSums;
   private final VertexProgram program;
   private final double[] values;
   private final double[] mapped;
@@ -41,6 +44,7 @@ public final class ActivePartition implements Contributions {
     edgeCount = partition.getEdgeCount();
     ids = partition.ids();
     remoteTargets = partition.remoteTargets();
+    allowsPrefixSums = job.isLinear() && !(job.usesWeights() && partition.weights() != null);
     program = job.createProgram(partition, ValueChecks.applyDefaults(job, ids, vertexValues));
     values = new double[partition.getVertexCount()];
     mapped = new double[values.length];
@@ -74,6 +78,11 @@ public final class ActivePartition implements Contributions {
     mapValues();
   }
 
+  public void setValue(int vertex, double value) {
+    values[vertex] = value;
+    mapped[vertex] = program.map(vertex, value);
+  }
+
   public void mapValues() {
     kernel.mapValues(program, values, mapped);
   }
@@ -86,6 +95,19 @@ public final class ActivePartition implements Contributions {
   @Override
   public void scatterRange(int from, int to, int[] slots, int slotBase, double[] output) {
     kernel.scatterRemoteRows(edges.get(), mapped, from, to, slots, slotBase, output);
+  }
+
+  @Override
+  public void scatterApproximately(int from, int to, int[] slots, int slotBase, double[] output) {
+    GraphPartition partition = edges.get();
+    PrefixSums sums = PrefixSums.getThreadInstance();
+    for (int start = from; start < to; start += REMOTE_ROWS_PER_CALL) {
+      int end = Math.min(to, start + REMOTE_ROWS_PER_CALL);
+      if (!allowsPrefixSums
+          || !sums.addRemoteRows(partition, mapped, start, end, slots, slotBase, output)) {
+        kernel.scatterRemoteRows(partition, mapped, start, end, slots, slotBase, output);
+      }
+    }
   }
 
   /** Runs one Gauss-Seidel sweep with the other partitions' {@code inbound}. Returns its change. */
@@ -106,6 +128,12 @@ public final class ActivePartition implements Contributions {
   public double computeNextValues(double[] inbound) {
     kernel.combineLocalRows(edges.get(), mapped, inbound);
     return kernel.updateValues(program, values, inbound);
+  }
+
+  /** Returns the update of {@code vertex}, given the other partitions' {@code inbound}. */
+  public double computeNextValue(int vertex, double inbound) {
+    return program.update(
+        vertex, values[vertex], kernel.combineLocalRow(edges.get(), mapped, vertex, inbound));
   }
 
   /** Returns the most calls of {@code combine} that one contribution passes through in its row. */

@@ -52,14 +52,18 @@ final class InlinedKernel extends Kernel {
   }
 
   @Override
-  void combineLocalRows(GraphPartition edges, double[] mapped, double[] output) {
+  double combineLocalRow(GraphPartition edges, double[] mapped, int vertex, double inbound) {
     int[] offsets = edges.rowOffsets();
     double[] weights = job.usesWeights() ? edges.weights() : null;
-    for (int row = 0; row < mapped.length; row++) {
-      output[row] =
-          job.combine(
-              output[row],
-              combineEdges(edges.sources(), weights, offsets[row], offsets[row + 1], mapped));
+    return job.combine(
+        inbound,
+        combineEdges(edges.sources(), weights, offsets[vertex], offsets[vertex + 1], mapped));
+  }
+
+  @Override
+  void combineLocalRows(GraphPartition edges, double[] mapped, double[] output) {
+    for (int vertex = 0; vertex < mapped.length; vertex++) {
+      output[vertex] = combineLocalRow(edges, mapped, vertex, output[vertex]);
     }
   }
 

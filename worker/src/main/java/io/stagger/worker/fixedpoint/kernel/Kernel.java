@@ -73,6 +73,10 @@ public abstract class Kernel {
       int slotBase,
       double[] output);
 
+  /** Returns the combination of {@code inbound} with the local in-edges of {@code vertex}. */
+  abstract double combineLocalRow(
+      GraphPartition edges, double[] mapped, int vertex, double inbound);
+
   /** Combines the local in-edges of each vertex into {@code output}. */
   abstract void combineLocalRows(GraphPartition edges, double[] mapped, double[] output);
 
