@@ -48,7 +48,10 @@ final class BundleStep {
   private final List<OwnedPartition> partitions;
   private final Listener listener;
 
-  /** Of round 0. Later rounds get only the group's changes, for which one sweep suffices. */
+  /**
+   * Of the whole step. The first round gets any surplus. With fewer than rounds, only the last
+   * round sweeps.
+   */
   private final int sweepCount;
 
   private final List<Inbox> groupInboxes;
@@ -62,6 +65,7 @@ final class BundleStep {
   private int round;
   private boolean isWaiting;
   private boolean hasSwept;
+  private int completedSweepCount;
   private long sweepNanos;
 
   /** Null until the solver of a step with a gathered solve has sent it. */
@@ -108,8 +112,15 @@ final class BundleStep {
         },
         (ownAggregates, _) -> {
           aggregates = ownAggregates;
-          publishRound(Versions.newBuilder().addAllAggregates(DoubleArrayList.wrap(aggregates)));
+          publishRound(
+              Versions.newBuilder()
+                  .setSkipsRounds(skipsRounds())
+                  .addAllAggregates(DoubleArrayList.wrap(aggregates)));
         });
+  }
+
+  private boolean skipsRounds() {
+    return sweepCount < step.directive().getRoundCount();
   }
 
   private void publishRound(Versions.Builder header) {
@@ -124,14 +135,12 @@ final class BundleStep {
           return isSibling ? -1 : owner;
         };
     links.publishVersion(
-        step,
-        publisher,
-        owners,
-        header.setRound(round).build(),
-        () -> {
-          isWaiting = true;
-          continueIfReady();
-        });
+        step, publisher, owners, header.setRound(round).build(), this::awaitInputs);
+  }
+
+  private void awaitInputs() {
+    isWaiting = true;
+    continueIfReady();
   }
 
   void continueIfReady() {
@@ -178,7 +187,8 @@ final class BundleStep {
     if (isExchange) {
       neighborCounts[index] =
           inbox.listVersions(0).stream()
-              .filter(version -> version.section().getValueCount() > 0)
+              .filter(version ->
+                  version.section().getValueCount() > 0 && !version.header().getSkipsRounds())
               .count();
     }
     Runnable relayedDecoding = relayedInboxes.get(index).takeVersions(round);
@@ -197,7 +207,7 @@ final class BundleStep {
     if (round == 0 && step.directive().getHasSolve()) {
       gatherVertices();
     } else {
-      runSweep(0);
+      runSweep();
     }
   }
 
@@ -219,7 +229,7 @@ final class BundleStep {
         },
         _ -> {
           listener.onReport(sumReports(reports));
-          runSweep(0);
+          runSweep();
         });
   }
 
@@ -265,7 +275,7 @@ final class BundleStep {
                 index -> partitions.get(index).applyNextValues(),
                 _ -> reportTotals());
           } else {
-            runSweep(0);
+            runSweep();
           }
         });
   }
@@ -280,9 +290,15 @@ final class BundleStep {
     }
   }
 
-  private void runSweep(int sweep) {
+  private void runSweep() {
+    int laterRoundCount = step.directive().getRoundCount() - round - 1;
+    if (skipsRounds() && laterRoundCount > 0) {
+      round++;
+      awaitInputs();
+      return;
+    }
     double[] sweepAggregates = getSweepAggregates();
-    boolean isFirst = round == 0 && sweep == 0;
+    boolean isFirst = completedSweepCount == 0;
     tasks.submitLoop(
         "sweep",
         partitions.size(),
@@ -296,9 +312,10 @@ final class BundleStep {
         },
         nanos -> {
           sweepNanos += nanos;
-          if (round == 0 && sweep + 1 < sweepCount) {
-            runSweep(sweep + 1);
-          } else if (++round < step.directive().getRoundCount()) {
+          if (++completedSweepCount + laterRoundCount < sweepCount) {
+            runSweep();
+          } else if (laterRoundCount > 0) {
+            round++;
             publishRound(Versions.newBuilder());
           } else {
             reportTotals();
@@ -335,9 +352,7 @@ final class BundleStep {
         _ ->
             listener.onTotals(
                 sumReports(reports).setSolverRounds(received.getRoundCount()),
-                (double) sweepNanos
-                    / (sweepCount + step.directive().getRoundCount() - 1)
-                    / partitions.size()));
+                (double) sweepNanos / sweepCount / partitions.size()));
   }
 
   private List<Report.Builder> createReports(Report.Kind kind) {

@@ -25,8 +25,11 @@ final class PartitionWorkload implements Workload {
   /** Healthy machines differ by up to this factor, so only the time beyond it is a delay. */
   private static final double LAG_SLOWDOWN = 2;
 
-  /** From this slowdown, a worker omits the sweep that it could do without new inputs. */
-  private static final double SINGLE_SWEEP_SLOWDOWN = 1.3;
+  /** From this slowdown, a worker would delay the others by a second sweep on the same inputs. */
+  private static final double MAX_REPEATING_SLOWDOWN = 1.3;
+
+  /** That sweep saves up to a quarter of the steps, so it pays only below this share of a step. */
+  private static final double MAX_REPEATED_SHARE = 0.2;
 
   /** The stealer's round is so many rounds long that the age of a load report does not matter. */
   private static final int HORIZON_ROUNDS = 1000;
@@ -45,6 +48,8 @@ final class PartitionWorkload implements Workload {
   /** The time of a sweep for one partition, in units of the median worker's. */
   private double slowdown = 1;
 
+  private int sweepCount;
+  private long stepStartNanos;
   private double lastSweepNanos;
   private int lastPartitionCount;
 
@@ -64,6 +69,7 @@ final class PartitionWorkload implements Workload {
       boolean allowsMoves) {
     this.loop = loop;
     startNanos = loop.nanoTime();
+    stepStartNanos = startNanos;
     this.topology = topology;
     this.ownership = ownership;
     this.store = store;
@@ -89,6 +95,8 @@ final class PartitionWorkload implements Workload {
               ? delayNanos + computeDelayNanos(lastSweepNanos, lastPartitionCount)
               : 0;
     }
+    sweepCount = chooseSweepCount(directive.getRoundCount(), loop.nanoTime() - stepStartNanos);
+    stepStartNanos = loop.nanoTime();
     lastPartitionCount = 0;
   }
 
@@ -96,9 +104,21 @@ final class PartitionWorkload implements Workload {
     return slowdown;
   }
 
-  /** Returns the number of sweeps after an exchange. Only a worker that would wait runs two. */
+  /** Returns the number of sweeps in the current step. */
   int getSweepCount() {
-    return slowdown < SINGLE_SWEEP_SLOWDOWN ? 2 : 1;
+    return sweepCount;
+  }
+
+  private int chooseSweepCount(int roundCount, long lastStepNanos) {
+    if (slowdown > LAG_SLOWDOWN) {
+      return 1;
+    }
+    boolean repeatsSweep =
+        slowdown < MAX_REPEATING_SLOWDOWN
+            && (roundCount == 1
+                || computeWallNanos(lastSweepNanos, lastPartitionCount)
+                    <= MAX_REPEATED_SHARE * (double) lastStepNanos);
+    return repeatsSweep ? roundCount + 1 : roundCount;
   }
 
   boolean isClaimed(int partition) {
@@ -151,10 +171,11 @@ final class PartitionWorkload implements Workload {
   }
 
   private double computeStepNanos(double sweepNanos, int partitionCount) {
-    return sweepNanos
-        * partitionCount
-        * (getSweepCount() + step.get().directive().getRoundCount() - 1)
-        / topology.getWorker(worker).getThreadCount();
+    return sweepCount * computeWallNanos(sweepNanos, partitionCount);
+  }
+
+  private double computeWallNanos(double sweepNanos, int partitionCount) {
+    return sweepNanos * partitionCount / topology.getWorker(worker).getThreadCount();
   }
 
   private boolean isRunningHere(int partition) {

@@ -110,7 +110,7 @@ final class StreamLinks {
                   .payload
                   .slice(position, section.getByteCount())
                   .order(ByteOrder.LITTLE_ENDIAN),
-              message.versions.getAggregatesList()));
+              message.versions));
       position += section.getByteCount();
       if (routes.isRelay(node) && inbox.getCoveredCount() == routes.getGroupSize(node)) {
         runRelay(step, node);

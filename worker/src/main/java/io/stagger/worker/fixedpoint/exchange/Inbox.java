@@ -6,6 +6,7 @@ import io.stagger.api.graph.ColumnReader;
 import io.stagger.worker.fixedpoint.kernel.Contributions;
 import io.stagger.worker.fixedpoint.kernel.Kernel;
 import io.stagger.worker.fixedpoint.proto.Section;
+import io.stagger.worker.fixedpoint.proto.Versions;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inbox {
   /** One version of a stream. */
-  public record Version(int sender, Section section, ByteBuffer payload, List<Double> aggregates) {}
+  public record Version(int sender, Section section, ByteBuffer payload, Versions header) {}
 
   private final class InboundStream implements Contributions {
     final int[] targets;
@@ -71,7 +72,7 @@ public final class Inbox {
   /** Returns the aggregates of the covered partitions, in parts. */
   public Stream<double[]> streamAggregates() {
     return listVersions(0).stream()
-        .map(version -> new DoubleArrayList(version.aggregates()).toDoubleArray());
+        .map(version -> new DoubleArrayList(version.header().getAggregatesList()).toDoubleArray());
   }
 
   /** Removes the versions of {@code round}, and returns the action that decodes them. */

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.api.graph.ColumnWriter;
 import io.stagger.worker.fixedpoint.proto.Section;
+import io.stagger.worker.fixedpoint.proto.Versions;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
@@ -22,7 +22,8 @@ class InboxTest {
             .build();
     VersionCodec.encodeVersion(values, new double[] {1, 0}, 0, payload);
     Inbox inbox = new Inbox(null);
-    inbox.addVersion(0, new Inbox.Version(3, section, payload.flip(), List.of()));
+    inbox.addVersion(
+        0, new Inbox.Version(3, section, payload.flip(), Versions.getDefaultInstance()));
     assertThatThrownBy(inbox.takeVersions(0)::run)
         .hasMessageContaining("from worker 3 to node 0 has a wrong checksum");
   }
