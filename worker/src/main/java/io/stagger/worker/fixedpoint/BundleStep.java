@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ final class BundleStep {
     void onSnapshot(List<OwnedPartition> partitions, List<ResultPart> parts, Runnable onDurable);
   }
 
+  private record Shard(List<OwnedPartition> partitions, Inbox groupInbox, Inbox relayedInbox) {}
+
   private static final ThreadLocal<double[]> INBOUND = ThreadLocal.withInitial(() -> new double[0]);
 
   private final FixedPointJob job;
@@ -54,10 +57,9 @@ final class BundleStep {
    */
   private final int sweepCount;
 
-  private final List<Inbox> groupInboxes;
-  private final List<Inbox> relayedInboxes;
+  private final List<Shard> shards;
 
-  /** For each partition, the streams from its group that have targets. */
+  /** For each shard, the streams from its group that have a version in every round. */
   private final long[] neighborCounts;
 
   private final double[] firstChanges;
@@ -90,11 +92,19 @@ final class BundleStep {
     this.publisher = publisher;
     this.partitions = partitions;
     this.listener = listener;
-    groupInboxes =
-        partitions.stream().map(OwnedPartition::getIndex).map(links::getGroupInbox).toList();
-    relayedInboxes =
-        partitions.stream().map(OwnedPartition::getIndex).map(links::getRelayedInbox).toList();
-    neighborCounts = new long[partitions.size()];
+    shards =
+        partitions.stream()
+            .collect(
+                Collectors.groupingBy(partition -> step.roles().getShards()[partition.getIndex()]))
+            .entrySet()
+            .stream()
+            .map(entry ->
+                new Shard(
+                    entry.getValue(),
+                    links.getGroupInbox(entry.getKey()),
+                    links.getRelayedInbox(entry.getKey())))
+            .toList();
+    neighborCounts = new long[shards.size()];
     firstChanges = new double[partitions.size()];
     solution = step.directive().getHasSolve() ? null : Solution.getDefaultInstance();
   }
@@ -104,6 +114,7 @@ final class BundleStep {
     tasks.submitTask(
         "publish",
         () -> {
+          publisher.setShards(step.roles().getShards());
           publisher.setSources(states, states.size());
           return states.stream()
               .map(state -> state.getProgram().aggregate(state.getValues()))
@@ -144,7 +155,7 @@ final class BundleStep {
   }
 
   void continueIfReady() {
-    for (int index = 0; index < partitions.size(); index++) {
+    for (int index = 0; index < shards.size(); index++) {
       if (!isWaiting || !hasInputs(index)) {
         return;
       }
@@ -153,15 +164,14 @@ final class BundleStep {
     if (round == 0) {
       Stream<double[]> others =
           Stream.concat(
-              groupInboxes.getFirst().streamAggregates(),
-              relayedInboxes.getFirst().streamAggregates());
+              shards.getFirst().groupInbox.streamAggregates(),
+              shards.getFirst().relayedInbox.streamAggregates());
       aggregates = others.reduce(aggregates, job::reduceLocal);
     }
-    List<Runnable> readers =
-        IntStream.range(0, partitions.size()).mapToObj(this::takeInputs).toList();
+    List<Runnable> readers = IntStream.range(0, shards.size()).mapToObj(this::takeInputs).toList();
     tasks.submitLoop(
         "decode",
-        partitions.size(),
+        shards.size(),
         index -> readers.get(index).run(),
         _ -> {
           if (round == 0 && (step.hasSnapshot() || job.getFixedRoundCount() > 0)) {
@@ -173,16 +183,18 @@ final class BundleStep {
   }
 
   private boolean hasInputs(int index) {
-    Inbox inbox = groupInboxes.get(index);
+    Inbox inbox = shards.get(index).groupInbox;
     return round == 0
-        ? partitions.size() + inbox.getCoveredCount() + relayedInboxes.get(index).getCoveredCount()
+        ? partitions.size()
+                + inbox.getCoveredCount()
+                + shards.get(index).relayedInbox.getCoveredCount()
             == routes.getPartitionCount()
         : inbox.listVersions(round).size() == neighborCounts[index];
   }
 
   private Runnable takeInputs(int index) {
-    OwnedPartition partition = partitions.get(index);
-    Inbox inbox = groupInboxes.get(index);
+    Shard shard = shards.get(index);
+    Inbox inbox = shard.groupInbox;
     boolean isExchange = round == 0;
     if (isExchange) {
       neighborCounts[index] =
@@ -191,15 +203,15 @@ final class BundleStep {
                   version.section().getValueCount() > 0 && !version.header().getSkipsRounds())
               .count();
     }
-    Runnable relayedDecoding = relayedInboxes.get(index).takeVersions(round);
+    Runnable relayedDecoding = shard.relayedInbox.takeVersions(round);
     Runnable groupDecoding = inbox.takeVersions(round);
     return () -> {
       if (isExchange) {
         relayedDecoding.run();
-        partition.readRelayedInputs(relayedInboxes.get(index));
+        shard.partitions.forEach(partition -> partition.readRelayedInputs(shard.relayedInbox));
       }
       groupDecoding.run();
-      partition.readGroupInputs(inbox);
+      shard.partitions.forEach(partition -> partition.readGroupInputs(inbox));
     };
   }
 

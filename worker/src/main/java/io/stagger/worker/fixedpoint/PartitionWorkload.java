@@ -110,7 +110,7 @@ final class PartitionWorkload implements Workload {
   }
 
   private int chooseSweepCount(int roundCount, long lastStepNanos) {
-    if (slowdown > LAG_SLOWDOWN) {
+    if (step.get().roles().isSlow(worker)) {
       return 1;
     }
     boolean repeatsSweep =

@@ -120,7 +120,10 @@ final class StepRunner implements BundleStep.Listener {
           .add(partition);
       store.loadPartition(partition, this::continueStep);
     }
-    links.retainNodes(node -> continuesStreams && next.roles().getOwner(node) == worker);
+    links.retainNodes(node ->
+        continuesStreams
+            && next.roles().getOwner(node) == worker
+            && (routes.isRelay(node) || next.roles().getShards()[node] == node));
     publishersByOrigin.keySet().retainAll(continuesStreams ? unstartedBundles.keySet() : Set.of());
     continueStep();
   }

@@ -65,9 +65,9 @@ final class StreamLinks {
     return groupInboxes.computeIfAbsent(node, _ -> new Inbox(kernel));
   }
 
-  /** Returns the streams to {@code partition} from the relays of the other groups. */
-  Inbox getRelayedInbox(int partition) {
-    return relayedInboxes.computeIfAbsent(partition, _ -> new Inbox(kernel));
+  /** Returns the streams to {@code shard} from the relays of the other groups. */
+  Inbox getRelayedInbox(int shard) {
+    return relayedInboxes.computeIfAbsent(shard, _ -> new Inbox(kernel));
   }
 
   void retainNodes(IntPredicate isRetained) {
@@ -134,6 +134,7 @@ final class StreamLinks {
         "relay",
         () -> {
           decoding.run();
+          publisher.setShards(step.roles().getShards());
           publisher.setSources(inbox.listStreams(), routes.getGroupSize(node));
           return publisher.planVersion(step.roles()::getOwner, true, precision, 1).stream()
               .map(Supplier::get)

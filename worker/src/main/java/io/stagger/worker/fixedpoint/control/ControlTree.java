@@ -124,7 +124,7 @@ public final class ControlTree {
             .build());
   }
 
-  private Roles findRoles(Directive directive) {
+  Roles findRoles(Directive directive) {
     boolean isUnchanged = !isOutdated() && directive.getPlan().equals(step.directive().getPlan());
     return isUnchanged ? step.roles() : createRoles(directive.getPlan());
   }

@@ -16,6 +16,11 @@ import java.util.stream.IntStream;
 
 /** Puts the lagging workers and the thieves' claims of a step's totals into the next directive. */
 final class LoadChanges {
+  /** A worker counts as slow from this multiple of the median sweep time. */
+  private static final double MIN_SLOWDOWN = .1 * Integer.getInteger("ms", 18);
+
+  private static final double RECOVERED_SLOWDOWN = 1.3;
+
   /** The reducers have compiled their code, so they stay unless others are this much faster. */
   private static final double MIN_SOLVER_SPEEDUP = 1.3;
 
@@ -46,6 +51,13 @@ final class LoadChanges {
         .filter(Load::getIsLagging)
         .forEach(load -> laggingWorkers.add(load.getWorker()));
     plan.clearLaggingWorkers().addAllLaggingWorkers(laggingWorkers);
+    plan.clearSlowWorkers();
+    loads.values().stream()
+        .filter(load ->
+            load.getSweepNanos()
+                > medianNanos
+                    * (roles.isSlow(load.getWorker()) ? RECOVERED_SLOWDOWN : MIN_SLOWDOWN))
+        .forEach(load -> plan.addSlowWorkers(load.getWorker()));
     if (next.hasGatheredClass()) {
       chooseSolvers(roles, loads, plan);
     }

@@ -18,11 +18,10 @@ public final class Roles {
   private final Routes routes;
   private final Placement placement;
   private final BitSet laggingWorkers = new BitSet();
+  private final BitSet slowWorkers = new BitSet();
   private final int[] owners;
+  private final int[] shards;
   private final int[] partitionCounts;
-
-  /** For each group, its workers that can take a role. */
-  private final int[][] usableWorkers;
 
   private final int root;
   private final int[] reducers;
@@ -34,6 +33,7 @@ public final class Roles {
     this.routes = routes;
     placement = topology.getPlacement();
     plan.getLaggingWorkersList().forEach(laggingWorkers::set);
+    plan.getSlowWorkersList().forEach(slowWorkers::set);
     owners = new int[placement.getPartitionCount()];
     Arrays.setAll(owners, placement::getOwner);
     for (Map.Entry<Integer, Move> move : plan.getMovesMap().entrySet()) {
@@ -41,14 +41,11 @@ public final class Roles {
         owners[move.getKey()] = move.getValue().getOwner();
       }
     }
+    shards = routes.computeShards(owners);
     partitionCounts = new int[topology.getWorkerCount()];
     for (int owner : owners) {
       partitionCounts[owner]++;
     }
-    usableWorkers = new int[topology.getGroupCount()][];
-    Arrays.setAll(
-        usableWorkers,
-        group -> IntStream.of(topology.listGroupWorkers(group)).filter(this::isUsable).toArray());
     root =
         IntStream.concat(
                 IntStream.of(plan.getPreferredRoot()), IntStream.range(0, partitionCounts.length))
@@ -56,7 +53,7 @@ public final class Roles {
             .findFirst()
             .orElse(owners[0]);
     reducers = new int[partitionCounts.length];
-    for (int group = 0; group < usableWorkers.length; group++) {
+    for (int group = 0; group < topology.getGroupCount(); group++) {
       int reducer = topology.findColumnWorker(group, topology.getColumn(root), this::isUsable);
       for (int worker : topology.listGroupWorkers(group)) {
         reducers[worker] = reducer < 0 ? root : reducer;
@@ -77,6 +74,20 @@ public final class Roles {
     return laggingWorkers.get(worker);
   }
 
+  public boolean isSlow(int worker) {
+    return slowWorkers.get(worker);
+  }
+
+  /** Returns the result of {@link Routes#computeShards}, which callers must not modify. */
+  public int[] getShards() {
+    return shards;
+  }
+
+  /** Returns whether every partition has the same owner and reducer in {@code other}. */
+  boolean hasSameSolvers(Roles other) {
+    return Arrays.equals(owners, other.owners) && Arrays.equals(reducers, other.reducers);
+  }
+
   public int getRoot() {
     return root;
   }
@@ -87,7 +98,17 @@ public final class Roles {
       return owners[node];
     }
     int origin = routes.getOrigin(node);
-    return isUsable(origin) ? origin : chooseWorker(topology.getGroup(origin), node);
+    if (isUsable(origin) && !isSlow(origin)) {
+      return origin;
+    }
+    // The relays of one worker go to different substitutes, which other changes rarely affect.
+    int substitute =
+        topology.findColumnWorker(
+            topology.getGroup(origin), node, worker -> isUsable(worker) && !isSlow(worker));
+    if (substitute >= 0) {
+      return substitute;
+    }
+    return isUsable(origin) ? origin : getReducer(origin);
   }
 
   /** Returns the worker that sums the reports of the group of {@code worker}. */
@@ -103,11 +124,6 @@ public final class Roles {
                 .map(group -> topology.getColumnWorker(group, column))
                 .toArray())
         .toList();
-  }
-
-  private int chooseWorker(int group, int ordinal) {
-    int[] candidates = usableWorkers[group];
-    return candidates.length == 0 ? root : candidates[ordinal % candidates.length];
   }
 
   /** Returns the worker from which {@code worker} gets directives. The root is its own parent. */

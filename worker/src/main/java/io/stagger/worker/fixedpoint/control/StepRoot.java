@@ -146,8 +146,8 @@ public final class StepRoot {
     if (!Convergence.isNearEnd(job, next.getProgress())) {
       LoadChanges.applyTotals(step.roles(), total, next);
     }
-    if (!next.hasGatheredClass() && !next.getPlan().equals(step.directive().getPlan())) {
-      // The solvers or their partitions may have changed.
+    if (!next.hasGatheredClass() && !step.roles().hasSameSolvers(tree.findRoles(next.build()))) {
+
       next.setHasSolve(false);
     }
     if (next.getHandoversCount() > 0) {

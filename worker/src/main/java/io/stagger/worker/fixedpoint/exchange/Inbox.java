@@ -117,7 +117,12 @@ public final class Inbox {
   /** Combines every stream into {@code output}, whose index 0 is {@code firstVertex}. */
   public void combineStreams(int firstVertex, double[] output) {
     for (InboundStream stream : streams.values()) {
-      stream.scatterRange(0, stream.targets.length, stream.targets, firstVertex, output);
+      stream.scatterRange(
+          stream.countTargetsBelow(firstVertex),
+          stream.countTargetsBelow(firstVertex + output.length),
+          stream.targets,
+          firstVertex,
+          output);
     }
   }
 }

@@ -47,6 +47,10 @@ final class OutboundStream {
     return destination;
   }
 
+  boolean hasSameVertices(OutboundStream other) {
+    return Arrays.equals(vertexRanges, other.vertexRanges);
+  }
+
   boolean isEmpty() {
     return held.length == 0;
   }

@@ -5,7 +5,9 @@ import io.stagger.worker.fixedpoint.proto.Section;
 import io.stagger.worker.runtime.Messenger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,7 +26,8 @@ public final class Publisher {
   private final int node;
   private final double identity;
   private final Routes routes;
-  private final List<OutboundStream> streams;
+  private List<OutboundStream> streams = List.of();
+  private int[] shards = new int[0];
   private Sources sources = new Sources(List.of(), List.of());
   private int coveredCount;
 
@@ -33,7 +36,23 @@ public final class Publisher {
     this.node = node;
     this.routes = routes;
     this.identity = identity;
-    streams = routes.createStreams(node);
+  }
+
+  /** Sets the shard of each partition. The streams to unchanged shards continue. */
+  public void setShards(int[] newShards) {
+    if (Arrays.equals(shards, newShards)) {
+      return;
+    }
+    shards = newShards;
+    Map<Integer, OutboundStream> previous = new HashMap<>();
+    streams.forEach(stream -> previous.put(stream.getDestination(), stream));
+    streams =
+        routes.createStreams(node, shards).stream()
+            .map(created -> {
+              OutboundStream existing = previous.getOrDefault(created.getDestination(), created);
+              return existing.hasSameVertices(created) ? existing : created;
+            })
+            .toList();
   }
 
   /** Sets the contributions to publish, which are those of {@code coveredCount} partitions. */

@@ -2,6 +2,7 @@ package io.stagger.worker.fixedpoint.exchange;
 
 import io.stagger.worker.runtime.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,9 @@ import java.util.stream.IntStream;
  * partitions, followed by the relays. A partition belongs to the group and the column of its
  * <em>origin</em>, the worker that owned it first. It sends directly to the partitions of its
  * group. Each relay of a group combines that group's contributions to a part of one column.
+ *
+ * <p>Streams end at <em>shards</em>: the partitions of one origin that one thread of their owner
+ * decodes. A shard's node is its first partition.
  */
 public final class Routes {
   /** Several relays for each worker let its threads, or its substitutes, share the work. */
@@ -25,6 +29,10 @@ public final class Routes {
   private final int[] origins;
   private final int[] groups;
   private final int[] groupSizes;
+
+  /** For each partition, the first partition of its shard before any move. */
+  private final int[] initialShards;
+
   private final int relaysPerWorker;
   private final Map<Integer, int[]> relaysByGroup = new HashMap<>();
 
@@ -37,9 +45,44 @@ public final class Routes {
     for (int group : groups) {
       groupSizes[group]++;
     }
+    initialShards = assignShards(topology, origins);
     relaysPerWorker =
         Math.max(
             MIN_RELAYS_PER_WORKER, (int) (topology.countThreads() / topology.getWorkerCount()));
+  }
+
+  /** Cuts the partitions of each origin into one run for each of its threads. */
+  private static int[] assignShards(Topology topology, int[] origins) {
+    int[] ordinals = new int[origins.length];
+    int[] counts = new int[topology.getWorkerCount()];
+    Arrays.setAll(ordinals, partition -> counts[origins[partition]]++);
+    return findFirstPartitions(
+        origins,
+        partition ->
+            ordinals[partition]
+                * topology.getWorker(origins[partition]).getThreadCount()
+                / counts[origins[partition]]);
+  }
+
+  /**
+   * Returns the first partition of each partition's shard, if the partitions have {@code owners}.
+   */
+  public int[] computeShards(int[] owners) {
+    return Arrays.equals(owners, origins)
+        ? initialShards
+        : findFirstPartitions(initialShards, partition -> owners[partition]);
+  }
+
+  /** Returns for each partition the first one that has the same two keys. */
+  private static int[] findFirstPartitions(int[] firstKeys, IntUnaryOperator secondKeys) {
+    Long2IntOpenHashMap partitionsByKey = new Long2IntOpenHashMap();
+    int[] firstPartitions = new int[firstKeys.length];
+    for (int partition = 0; partition < firstKeys.length; partition++) {
+      long key = (long) firstKeys[partition] << Integer.SIZE | secondKeys.applyAsInt(partition);
+      partitionsByKey.putIfAbsent(key, partition);
+      firstPartitions[partition] = partitionsByKey.get(key);
+    }
+    return firstPartitions;
   }
 
   public int getPartitionCount() {
@@ -87,14 +130,14 @@ public final class Routes {
   }
 
   /** Returns the streams that leave {@code node}, one to itself included if it is a partition. */
-  List<OutboundStream> createStreams(int node) {
+  List<OutboundStream> createStreams(int node, int[] shards) {
     int group = getGroup(node);
     int[] relays = relaysByGroup.computeIfAbsent(group, this::assignRelays);
     Map<Integer, IntArrayList> vertexRanges = new TreeMap<>();
     for (int partition = 0; partition < origins.length; partition++) {
       if (!isRelay(node) || relays[partition] == node) {
         int destination =
-            isRelay(node) || groups[partition] == group ? partition : relays[partition];
+            isRelay(node) || groups[partition] == group ? shards[partition] : relays[partition];
         IntArrayList ranges = vertexRanges.computeIfAbsent(destination, _ -> new IntArrayList());
         if (!ranges.isEmpty() && ranges.topInt() == firstVertices[partition]) {
           ranges.popInt();
@@ -119,12 +162,14 @@ public final class Routes {
     int[] columnSizes = new int[workers.length];
     int[] relays = new int[origins.length];
     for (int partition = 0; partition < origins.length; partition++) {
-      if (groups[partition] != group) {
+      if (groups[partition] != group && initialShards[partition] == partition) {
         relays[partition] = columnSizes[columns[origins[partition]]]++;
       }
     }
     for (int partition = 0; partition < origins.length; partition++) {
-      if (groups[partition] != group) {
+      if (initialShards[partition] != partition) {
+        relays[partition] = relays[initialShards[partition]];
+      } else if (groups[partition] != group) {
         int column = columns[origins[partition]];
         int part = relays[partition] * relaysPerWorker / columnSizes[column];
         relays[partition] = origins.length + workers[column] * relaysPerWorker + part;
