@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 /** Puts the lagging workers and the thieves' claims of a step's totals into the next directive. */
 final class LoadChanges {
   /** A worker counts as slow from this multiple of the median sweep time. */
-  private static final double MIN_SLOWDOWN = .1 * Integer.getInteger("ms", 18);
+  private static final double MIN_SLOWDOWN = 1.8;
 
   private static final double RECOVERED_SLOWDOWN = 1.3;
 
