@@ -3,6 +3,7 @@ package io.stagger.worker.exact;
 import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.exact.RowTable;
 import io.stagger.api.result.ResultPart;
+import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.exact.map.SliceBatch;
 import io.stagger.worker.exact.proto.Annotations;
 import io.stagger.worker.exact.reduce.AllReduce;
@@ -13,11 +14,8 @@ import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.TaskExecutor.Priority;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -26,17 +24,27 @@ import java.util.stream.IntStream;
  * results.
  */
 final class BatchPublisher {
+  /** The rest of the stage. */
+  interface Listener {
+    /** Lists the workers that should have no role in the next round. */
+    IntStream streamAvoidedWorkers();
+
+    void onBatchSent(boolean isFirstOfIteration, long nanos);
+  }
+
   private record EncodedBatch(
       BitSet slices, boolean isBackup, List<ByteBuffer> shards, List<ResultPart> resultParts) {}
 
+  private final EventLoop loop;
   private final TaskExecutor executor;
   private final Checkpointer checkpointer;
   private final AllReduce allReduce;
   private final Fanout fanout;
-  private final Supplier<IntStream> avoidedWorkers;
+  private final Listener listener;
   private List<EncodedBatch> batches = new ArrayList<>();
   private RowTable spareTable = new RowTable();
   private int round;
+  private int encodingCount;
   private Phase phase = Phase.INITIALIZATION;
 
   /** Changes whenever the batches that are being encoded become obsolete. */
@@ -45,18 +53,19 @@ final class BatchPublisher {
   /** Changes whenever the result blocks that are being written become obsolete. */
   private int blockGeneration;
 
-  /** {@code avoidedWorkers} lists the workers that should have no role in the next round. */
   BatchPublisher(
+      EventLoop loop,
       TaskExecutor executor,
       Checkpointer checkpointer,
       AllReduce allReduce,
       Fanout fanout,
-      Supplier<IntStream> avoidedWorkers) {
+      Listener listener) {
+    this.loop = loop;
     this.executor = executor;
     this.checkpointer = checkpointer;
     this.allReduce = allReduce;
     this.fanout = fanout;
-    this.avoidedWorkers = avoidedWorkers;
+    this.listener = listener;
   }
 
   /** Returns a table of zeros, whose rows an earlier round has allocated. */
@@ -75,10 +84,12 @@ final class BatchPublisher {
     int generation = batchGeneration;
     // The rows of an initialization round have other keys and lengths than later ones.
     boolean isReusable = phase == Phase.ITERATION && !batch.isBackup() && batches.isEmpty();
+    long startNanos = loop.nanoTime();
+    encodingCount++;
     executor.submitTask(
         Priority.URGENT,
         "encode sums",
-        () -> fanout.encodeShards(batch.sums()),
+        () -> fanout.drainShards(batch.sums()),
         shards -> {
           if (generation == batchGeneration) {
             batches.add(
@@ -86,27 +97,24 @@ final class BatchPublisher {
             contributeBatch(batches.getLast());
           }
           if (isReusable) {
-            executor.submitTask(
-                Priority.NORMAL,
-                "encode sums",
-                () -> clearRows(batch.sums()),
-                table -> spareTable = table);
+            spareTable = batch.sums();
           }
+          // This runs after the transport has written the shards.
+          loop.execute(() -> {
+            encodingCount--;
+            listener.onBatchSent(isReusable, loop.nanoTime() - startNanos);
+          });
         });
+  }
+
+  boolean isIdle() {
+    return encodingCount == 0;
   }
 
   /** Publishes all batches again, with new result blocks, since a lost worker may have held one. */
   void republishBatches() {
     blockGeneration++;
     batches.forEach(this::contributeBatch);
-  }
-
-  private static RowTable clearRows(RowTable table) {
-    table.removeZeroRows();
-    for (long key : table.listKeys()) {
-      Arrays.fill(Objects.requireNonNull(table.findRow(key)), 0);
-    }
-    return table;
   }
 
   private void contributeBatch(EncodedBatch batch) {
@@ -120,7 +128,7 @@ final class BatchPublisher {
                 Annotations.newBuilder()
                     .setLastRound(phase == Phase.LAST_ROUND)
                     .addAllResultBlocks(blocks);
-            avoidedWorkers.get().forEach(annotations::addAvoidedWorkers);
+            listener.streamAvoidedWorkers().forEach(annotations::addAvoidedWorkers);
             allReduce.contributeSums(
                 new PartialSums(
                     batch.slices(), batch.isBackup(), annotations.build(), batch.shards()));

@@ -12,6 +12,7 @@ import io.stagger.worker.exact.map.SliceLayout;
 import io.stagger.worker.exact.map.SliceScheduler;
 import io.stagger.worker.exact.map.SliceStore;
 import io.stagger.worker.exact.map.SliceWorkload;
+import io.stagger.worker.exact.map.StandbyCaches;
 import io.stagger.worker.exact.proto.ExactMessage;
 import io.stagger.worker.exact.reduce.AllReduce;
 import io.stagger.worker.exact.reduce.ReduceRouter;
@@ -42,7 +43,10 @@ import java.util.stream.IntStream;
 
 /** Moves one worker from round to round, and connects its state machines to each other. */
 final class RoundDriver<M>
-    implements AllReduce.Listener, SliceScheduler.Listener, FailureDetector.Listener {
+    implements AllReduce.Listener,
+        BatchPublisher.Listener,
+        SliceScheduler.Listener,
+        FailureDetector.Listener {
   /** A worker that is this much slower than its peers asks for no role in the reduce. */
   private static final double MAX_REDUCER_SLOWDOWN = 2;
 
@@ -57,6 +61,7 @@ final class RoundDriver<M>
   private final SliceStore<M> store;
   private final SliceScheduler<M> scheduler;
   private final SliceWorkload<M> workload;
+  private final StandbyCaches<M> standbyCaches;
   private final WorkStealer stealer;
   private final ReduceRouter router;
   private final AllReduce allReduce;
@@ -85,6 +90,7 @@ final class RoundDriver<M>
     this.executor = executor;
     state = firstState;
     JobSpec spec = context.getAssignment().getSpec();
+
     reassigns = TuningSwitches.allowsReassignment(spec);
     Channel<ExactMessage> exchange = messenger.getChannel(Envelope.Channel.EXCHANGE);
     channel =
@@ -117,12 +123,13 @@ final class RoundDriver<M>
             topology, ownership, executor, context, store, needsBackups, firstState, this);
     workload =
         new SliceWorkload<>(loop, ownership, executor, context, store, scheduler, this::onProgress);
+    standbyCaches =
+        new StandbyCaches<>(ownership, executor, context, store, scheduler, this::onProgress);
     stealer = new WorkStealer(loop, topology, messenger, detector, ownership, workload);
     router = new ReduceRouter(loop, topology, detector, channel);
     allReduce = new AllReduce(router, executor, layout.getSliceCount(), this);
     publisher =
-        new BatchPublisher(
-            executor, checkpointer, allReduce, router.getGroupFanout(), this::streamAvoidedWorkers);
+        new BatchPublisher(loop, executor, checkpointer, allReduce, router.getGroupFanout(), this);
     sums = new GlobalSums<>(firstState);
     snapshots =
         new SnapshotExchange<>(topology, detector, executor, context.getRandom(), channel, sums);
@@ -191,6 +198,9 @@ final class RoundDriver<M>
     }
     if (scheduler.isWaiting() && !stealer.isExpectingGrant()) {
       scheduler.sealBatchIfWaiting();
+      if (reassigns && !hasTotal && publisher.isIdle()) {
+        standbyCaches.startTasks();
+      }
     }
   }
 
@@ -259,7 +269,16 @@ final class RoundDriver<M>
     }
   }
 
-  private IntStream streamAvoidedWorkers() {
+  @Override
+  public void onBatchSent(boolean isFirstOfIteration, long nanos) {
+    if (isFirstOfIteration) {
+      scheduler.recordPublish(nanos);
+    }
+    onProgress();
+  }
+
+  @Override
+  public IntStream streamAvoidedWorkers() {
     context.reportSlowdown(stealer.measureSlowdown());
     boolean isSlow = stealer.measureSlowdown() > MAX_REDUCER_SLOWDOWN;
     return IntStream.concat(

@@ -73,7 +73,7 @@ class ExactRoundLimitsTest {
     scenario.harness.getProcess(1).setSlowdown(10);
     scenario.finishAndVerify();
     assertThat(scenario.deliveries)
-        .filteredOn(delivery -> delivery.getGrantSize() > 3)
+        .filteredOn(delivery -> delivery.sender() == 1 && delivery.getGrantSize() > 3)
         .isNotEmpty()
         .allSatisfy(delivery ->
             assertThat(delivery.steal().getGrant().getUnitsList())

@@ -49,12 +49,29 @@ final class Slice<M> {
 
   /** Returns whether the cache has missed the round before that of {@code state}. */
   boolean needsRebuild(RoundState<M> state) {
-    return state.previousModel() != null && mappedRound != state.round() - 1;
+    return state.previousModel() != null && mappedRound < state.round() - 1;
   }
 
-  /** Returns the mapper if it is free and has the cache of {@code round}. */
+  /** Returns the mapper if it is free and has the combined sums of {@code round}. */
   @Nullable IncrementalMapper<M> findMapperOfRound(int round) {
-    return !isBusy && mappedRound == round && receivedState == null ? mapper : null;
+    return !isBusy && combinedRound == round && receivedState == null ? mapper : null;
+  }
+
+  /** Returns another worker's state of {@code round}, if no task has used it. */
+  @Nullable ByteBuffer findReceivedState(int round) {
+    return combinedRound == round && receivedState != null ? receivedState.duplicate() : null;
+  }
+
+  /** Returns a task that only updates the cache. It must run before any other of this slice. */
+  Callable<Slice<M>> createCacheTask(RoundState<M> state, PointPartition points) {
+    mappedRound = state.round();
+    return () -> {
+      if (mapper == null) {
+        mapper = new IncrementalMapper<>(state.job(), points);
+      }
+      mapper.updateCache(state.model());
+      return this;
+    };
   }
 
   /**

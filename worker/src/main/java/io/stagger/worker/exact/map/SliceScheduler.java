@@ -171,6 +171,16 @@ public final class SliceScheduler<M> {
     return (long) threadNanos / executor.getThreadCount();
   }
 
+  /** Records the time that it took to encode and send the first batch of a round. */
+  public void recordPublish(long nanos) {
+    times.recordPublish(nanos);
+  }
+
+  /** Returns the time to publish the open batch. Only the first of a round is large. */
+  long estimatePublishNanos() {
+    return hasSealedBatch ? 0 : (long) times.getPublishNanos();
+  }
+
   RoundState<M> getState() {
     return state;
   }

@@ -9,6 +9,9 @@ final class SliceTimes {
   private double rebuildNanos;
   private int mapCount;
 
+  /** In units of a map, so that the estimate follows a change of speed as soon as the maps do. */
+  private double publishCost;
+
   /** Rounds differ, so the previous one counts as a single sample. */
   void startRound() {
     mapCount = Math.min(mapCount, 1);
@@ -24,6 +27,16 @@ final class SliceTimes {
         rebuildNanos == 0
             ? (double) nanos
             : rebuildNanos + Math.min((double) nanos - rebuildNanos, rebuildNanos) / 4;
+  }
+
+  void recordPublish(long nanos) {
+    if (mapNanos > 0) {
+      publishCost += ((double) nanos / mapNanos - publishCost) / 4;
+    }
+  }
+
+  double getPublishNanos() {
+    return publishCost * mapNanos;
   }
 
   double getMapNanos() {

@@ -10,11 +10,9 @@ import io.stagger.worker.runtime.Workload;
 import io.stagger.worker.stage.StageControl;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Presents the pending slices of a round to the work stealer. Each slice is one unit of work. */
@@ -34,9 +32,6 @@ public final class SliceWorkload<M> implements Workload {
   private final SliceStore<M> store;
   private final SliceScheduler<M> scheduler;
   private final Runnable onProgress;
-
-  /** A slice moves at most once in a round. */
-  private final BitSet receivedSlices = new BitSet();
 
   private long roundStartNanos;
 
@@ -59,7 +54,7 @@ public final class SliceWorkload<M> implements Workload {
 
   public void startRound() {
     roundStartNanos = loop.nanoTime();
-    receivedSlices.clear();
+    scheduler.getTimes().startRound();
   }
 
   public long getElapsedNanos() {
@@ -68,7 +63,7 @@ public final class SliceWorkload<M> implements Workload {
 
   @Override
   public long estimateRemainingNanos() {
-    return scheduler.estimateRemainingNanos();
+    return scheduler.estimateRemainingNanos() + scheduler.estimatePublishNanos();
   }
 
   @Override
@@ -105,37 +100,44 @@ public final class SliceWorkload<M> implements Workload {
   }
 
   @Override
+  public boolean hasCache(int slice) {
+    return store.getSlice(slice).getMappedRound() >= scheduler.getState().round() - 1;
+  }
+
+  @Override
   public boolean preparePartition(int partition) {
     return store.requestPoints(partition, onProgress);
   }
 
   @Override
   public IntStream streamMovableUnits() {
-    return scheduler
-        .streamPendingSlices()
-        .mapToInt(slice -> slice.id)
-        .filter(id -> ownership.isOwned(id) && !receivedSlices.get(id));
+    return scheduler.streamPendingSlices().mapToInt(slice -> slice.id).filter(ownership::isOwned);
   }
 
   @Override
   public void releaseUnits(int[] ids, Consumer<List<ByteBuffer>> onStates) {
     scheduler.updatePendingSlices();
     RoundState<M> state = scheduler.getState();
-    Map<Slice<M>, IncrementalMapper<M>> mappers = new HashMap<>();
-    List<Slice<M>> slices = IntStream.of(ids).mapToObj(store::getSlice).toList();
-    for (Slice<M> slice : slices) {
+    List<Slice<M>> busySlices = new ArrayList<>();
+    List<Supplier<ByteBuffer>> encoders = new ArrayList<>();
+    for (int id : ids) {
+      Slice<M> slice = store.getSlice(id);
       IncrementalMapper<M> mapper = slice.findMapperOfRound(state.round() - 1);
       if (mapper != null && state.previousModel() != null) {
-        mappers.put(slice, mapper);
+        encoders.add(mapper::encodeState);
+        busySlices.add(slice);
         slice.isBusy = true;
+      } else {
+        ByteBuffer received = slice.findReceivedState(state.round() - 1);
+        encoders.add(() -> received == null ? ByteBuffer.allocate(0) : received);
       }
     }
     executor.submitTask(
         Priority.URGENT,
         "encode states",
-        () -> encodeStates(slices, mappers),
+        () -> encodeStates(encoders),
         states -> {
-          mappers.keySet().forEach(slice -> slice.isBusy = false);
+          busySlices.forEach(slice -> slice.isBusy = false);
           onStates.accept(states);
           onProgress.run();
         });
@@ -145,7 +147,6 @@ public final class SliceWorkload<M> implements Workload {
   public void acceptUnits(int previousOwner, int round, int[] ids, List<ByteBuffer> states) {
     for (int index = 0; index < ids.length; index++) {
       store.getSlice(ids[index]).acceptState(states.get(index), round - 1);
-      receivedSlices.set(ids[index]);
     }
     IntStream.of(ids)
         .map(ownership::getPartition)
@@ -154,13 +155,11 @@ public final class SliceWorkload<M> implements Workload {
     scheduler.updatePendingSlices();
   }
 
-  private static <M> List<ByteBuffer> encodeStates(
-      List<Slice<M>> slices, Map<Slice<M>, IncrementalMapper<M>> mappers) {
+  private static List<ByteBuffer> encodeStates(List<Supplier<ByteBuffer>> encoders) {
     List<ByteBuffer> states = new ArrayList<>();
     long byteCount = 0;
-    for (Slice<M> slice : slices) {
-      IncrementalMapper<M> mapper = byteCount < MAX_GRANT_BYTES ? mappers.get(slice) : null;
-      states.add(mapper == null ? ByteBuffer.allocate(0) : mapper.encodeState());
+    for (Supplier<ByteBuffer> encoder : encoders) {
+      states.add(byteCount < MAX_GRANT_BYTES ? encoder.get() : ByteBuffer.allocate(0));
       byteCount += states.getLast().remaining();
     }
     return states;

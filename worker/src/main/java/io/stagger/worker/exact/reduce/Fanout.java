@@ -16,11 +16,12 @@ import java.util.stream.Stream;
  * @param candidates the default worker of each shard, followed by spare workers
  */
 public record Fanout(int firstRole, int shardCount, int keyDivisor, IntList candidates) {
-  public List<ByteBuffer> encodeShards(RowTable sums) {
+  /** Encodes each shard of {@code sums}, and sets the rows to zero. */
+  public List<ByteBuffer> drainShards(RowTable sums) {
     List<LongArrayList> shardKeys = Stream.generate(LongArrayList::new).limit(shardCount).toList();
     for (long key : sums.listKeys()) {
       shardKeys.get(Math.floorMod(Math.floorDiv(key, keyDivisor), shardCount)).add(key);
     }
-    return RowCodec.encodeShards(sums, shardKeys.stream().map(LongArrayList::toLongArray).toList());
+    return RowCodec.drainShards(sums, shardKeys.stream().map(LongArrayList::toLongArray).toList());
   }
 }

@@ -63,6 +63,6 @@ public record PartialSums(
         slices,
         partials.stream().anyMatch(PartialSums::isBackup),
         annotations.clearAvoidedWorkers().addAllAvoidedWorkers(avoided).build(),
-        fanout.encodeShards(sum));
+        fanout.drainShards(sum));
   }
 }

@@ -6,6 +6,7 @@ import io.stagger.api.exact.RowTable;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -27,11 +28,16 @@ public final class RowCodec {
 
   /** Encodes the rows of {@code table} that {@code keys} name. */
   public static ByteBuffer encodeRows(RowTable table, long[] keys) {
-    return encodeShards(table, List.of(keys)).getFirst();
+    return encodeShards(table, List.of(keys), false).getFirst();
   }
 
-  /** Encodes the rows of each of {@code shardKeys}. */
-  public static List<ByteBuffer> encodeShards(RowTable table, List<long[]> shardKeys) {
+  /** Encodes the rows of each of {@code shardKeys}, and sets them to zero for the next round. */
+  public static List<ByteBuffer> drainShards(RowTable table, List<long[]> shardKeys) {
+    return encodeShards(table, shardKeys, true);
+  }
+
+  private static List<ByteBuffer> encodeShards(
+      RowTable table, List<long[]> shardKeys, boolean clearsRows) {
     // One buffer serves all shards, because a garbage collection here delays every worker.
     ByteBuffer output =
         allocateBuffer(
@@ -40,7 +46,12 @@ public final class RowCodec {
     for (long[] keys : shardKeys) {
       int position = 0;
       for (long key : keys) {
-        position = encodeRow(key, requireNonNull(table.findRow(key)), output, position);
+        long[] row = requireNonNull(table.findRow(key));
+        int rowPosition = position;
+        position = encodeRow(key, row, output, position);
+        if (clearsRows && position > rowPosition) {
+          Arrays.fill(row, 0);
+        }
       }
       shards.add(allocateBuffer(position).put(0, output, 0, position));
     }
