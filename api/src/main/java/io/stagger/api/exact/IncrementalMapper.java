@@ -50,13 +50,6 @@ public final class IncrementalMapper<M> {
     previousSums = isInitialization ? new RowTable() : sums;
   }
 
-  /** Brings the cache up to date with {@code model}, and leaves the combined sums unchanged. */
-  public void updateCache(M model) {
-    if (mapper.hasCache()) {
-      mapper.map(model);
-    }
-  }
-
   /** Returns the state for the next owner. If it is empty, that owner repeats the last round. */
   public ByteBuffer encodeState() {
     return mapper.hasCache() ? mapper.encodeMinimalCache() : ByteBuffer.allocate(0);

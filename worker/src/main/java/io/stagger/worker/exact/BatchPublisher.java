@@ -29,7 +29,8 @@ final class BatchPublisher {
     /** Lists the workers that should have no role in the next round. */
     IntStream streamAvoidedWorkers();
 
-    void onBatchSent(boolean isFirstOfIteration, long nanos);
+    /** Encoding and sending the first batch of an iteration round took {@code nanos}. */
+    void onFirstBatchSent(long nanos);
   }
 
   private record EncodedBatch(
@@ -44,7 +45,6 @@ final class BatchPublisher {
   private List<EncodedBatch> batches = new ArrayList<>();
   private RowTable spareTable = new RowTable();
   private int round;
-  private int encodingCount;
   private Phase phase = Phase.INITIALIZATION;
 
   /** Changes whenever the batches that are being encoded become obsolete. */
@@ -85,7 +85,6 @@ final class BatchPublisher {
     // The rows of an initialization round have other keys and lengths than later ones.
     boolean isReusable = phase == Phase.ITERATION && !batch.isBackup() && batches.isEmpty();
     long startNanos = loop.nanoTime();
-    encodingCount++;
     executor.submitTask(
         Priority.URGENT,
         "encode sums",
@@ -98,17 +97,10 @@ final class BatchPublisher {
           }
           if (isReusable) {
             spareTable = batch.sums();
+            // This runs after the transport has written the shards.
+            loop.execute(() -> listener.onFirstBatchSent(loop.nanoTime() - startNanos));
           }
-          // This runs after the transport has written the shards.
-          loop.execute(() -> {
-            encodingCount--;
-            listener.onBatchSent(isReusable, loop.nanoTime() - startNanos);
-          });
         });
-  }
-
-  boolean isIdle() {
-    return encodingCount == 0;
   }
 
   /** Publishes all batches again, with new result blocks, since a lost worker may have held one. */

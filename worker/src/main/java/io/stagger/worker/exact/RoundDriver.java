@@ -12,7 +12,6 @@ import io.stagger.worker.exact.map.SliceLayout;
 import io.stagger.worker.exact.map.SliceScheduler;
 import io.stagger.worker.exact.map.SliceStore;
 import io.stagger.worker.exact.map.SliceWorkload;
-import io.stagger.worker.exact.map.StandbyCaches;
 import io.stagger.worker.exact.proto.ExactMessage;
 import io.stagger.worker.exact.reduce.AllReduce;
 import io.stagger.worker.exact.reduce.ReduceRouter;
@@ -61,7 +60,6 @@ final class RoundDriver<M>
   private final SliceStore<M> store;
   private final SliceScheduler<M> scheduler;
   private final SliceWorkload<M> workload;
-  private final StandbyCaches<M> standbyCaches;
   private final WorkStealer stealer;
   private final ReduceRouter router;
   private final AllReduce allReduce;
@@ -90,7 +88,6 @@ final class RoundDriver<M>
     this.executor = executor;
     state = firstState;
     JobSpec spec = context.getAssignment().getSpec();
-
     reassigns = TuningSwitches.allowsReassignment(spec);
     Channel<ExactMessage> exchange = messenger.getChannel(Envelope.Channel.EXCHANGE);
     channel =
@@ -123,8 +120,6 @@ final class RoundDriver<M>
             topology, ownership, executor, context, store, needsBackups, firstState, this);
     workload =
         new SliceWorkload<>(loop, ownership, executor, context, store, scheduler, this::onProgress);
-    standbyCaches =
-        new StandbyCaches<>(ownership, executor, context, store, scheduler, this::onProgress);
     stealer = new WorkStealer(loop, topology, messenger, detector, ownership, workload);
     router = new ReduceRouter(loop, topology, detector, channel);
     allReduce = new AllReduce(router, executor, layout.getSliceCount(), this);
@@ -198,9 +193,6 @@ final class RoundDriver<M>
     }
     if (scheduler.isWaiting() && !stealer.isExpectingGrant()) {
       scheduler.sealBatchIfWaiting();
-      if (reassigns && !hasTotal && publisher.isIdle()) {
-        standbyCaches.startTasks();
-      }
     }
   }
 
@@ -270,11 +262,8 @@ final class RoundDriver<M>
   }
 
   @Override
-  public void onBatchSent(boolean isFirstOfIteration, long nanos) {
-    if (isFirstOfIteration) {
-      scheduler.recordPublish(nanos);
-    }
-    onProgress();
+  public void onFirstBatchSent(long nanos) {
+    scheduler.recordPublish(nanos);
   }
 
   @Override

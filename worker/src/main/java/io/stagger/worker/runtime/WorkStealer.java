@@ -223,10 +223,6 @@ public final class WorkStealer {
             .setMaxWork(workload.getAcceptableWork())
             .setVictimCount((int) victimCount)
             .addAllPartitions(preparePartitions(victim));
-    workload
-        .streamStealableUnits()
-        .filter(unit -> ownership.getOwner(unit) == victim.worker && workload.hasCache(unit))
-        .forEach(request::addCachedUnits);
     victim.owesGrant = true;
     victim.requestNanos = loop.nanoTime();
     channel.send(victim.worker, describeLoad(victim).setRequest(request).build());
@@ -257,8 +253,7 @@ public final class WorkStealer {
       long minGainNanos = home == thief.worker ? 0 : workload.getMinGainNanos();
       for (int unit : candidates) {
         double work = workload.getWork(unit);
-        boolean isCached = request.getCachedUnitsList().contains(unit);
-        double movedNanos = work * (isCached ? thief.nanosPerWork : request.getMovedNanosPerWork());
+        double movedNanos = work * request.getMovedNanosPerWork();
         if (ownership.getHome(unit) == home
             && movedNanos + (double) minGainNanos < lagNanos
             && work <= acceptableWork) {

@@ -35,11 +35,6 @@ public interface Workload {
     return true;
   }
 
-  /** Returns whether this worker could run another's {@code unit} at the cost of its own units. */
-  default boolean hasCache(int unit) {
-    return false;
-  }
-
   /** Lists the owned units that can move now, in the order in which they should. */
   IntStream streamMovableUnits();
 

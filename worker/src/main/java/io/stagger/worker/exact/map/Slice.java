@@ -62,18 +62,6 @@ final class Slice<M> {
     return combinedRound == round && receivedState != null ? receivedState.duplicate() : null;
   }
 
-  /** Returns a task that only updates the cache. It must run before any other of this slice. */
-  Callable<Slice<M>> createCacheTask(RoundState<M> state, PointPartition points) {
-    mappedRound = state.round();
-    return () -> {
-      if (mapper == null) {
-        mapper = new IncrementalMapper<>(state.job(), points);
-      }
-      mapper.updateCache(state.model());
-      return this;
-    };
-  }
-
   /**
    * Returns a task that adds the change of the slice's sums to {@code sums}, and returns the last
    * round's results. The caller must run it before any other task of this slice.

@@ -6,24 +6,18 @@ import io.stagger.worker.runtime.OwnershipTable;
 import io.stagger.worker.runtime.PartitionLoader;
 import io.stagger.worker.runtime.Topology;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The slices of the partitions that this worker holds, whether it owns them or not. */
 public final class SliceStore<M> {
-  /** The share of each partition that a holder keeps ready to take from its owner. */
-  private static final int STANDBY_PERCENT = 25;
-
-  /** Bounds the caches of other homes' slices that it does not own, relative to its home slices. */
-  private static final int MAX_STALE_CACHE_PERCENT = 40;
+  /** Bounds the caches of other homes' slices that it has returned, relative to those it owns. */
+  private static final int MAX_STALE_CACHE_PERCENT = 25;
 
   /** Keeps the cost of a scan for new replicas constant as the cluster grows. */
   private static final int SCANNED_PARTITION_COUNT = 128;
@@ -97,25 +91,6 @@ public final class SliceStore<M> {
         .filter(id -> !ownership.isOwned(id));
   }
 
-  /** Lists the slices that this worker would steal first: one of each partition, then another. */
-  List<Slice<M>> listStandbySlices() {
-    Collection<List<Integer>> partitions =
-        streamRemoteSlices()
-            .filter(id -> peersByPartition.containsKey(ownership.getPartition(id)))
-            .boxed()
-            .collect(Collectors.groupingBy(ownership::getPartition))
-            .values();
-    List<Slice<M>> standbySlices = new ArrayList<>();
-    for (int index = 0; index < layout.slicesPerPartition() * STANDBY_PERCENT / 100; index++) {
-      for (List<Integer> ids : partitions) {
-        if (index < ids.size()) {
-          standbySlices.add(getSlice((isHome(ids.getFirst()) ? ids : ids.reversed()).get(index)));
-        }
-      }
-    }
-    return standbySlices;
-  }
-
   /** Returns the worker that most probably can steal from {@code partition}. */
   int getPeer(int partition) {
     return peersByPartition.getOrDefault(partition, topology.getPlacement().getOwner(partition));
@@ -139,18 +114,14 @@ public final class SliceStore<M> {
 
   /** A home keeps all of its caches, because even a stale one shortens a later map. */
   void evictStaleCaches(IntPredicate isComputed) {
-    long homeCount = slices.keySet().stream().filter(this::isHome).count();
+    long computedCount = slices.keySet().stream().filter(isComputed::test).count();
     slices.values().stream()
         .filter(slice -> slice.getMappedRound() >= 0 && !isComputed.test(slice.id))
-        .filter(slice -> !isHome(slice.id))
+        .filter(slice -> ownership.getHome(slice.id) != topology.getLocalWorker())
         .sorted(Comparator.comparingInt(slice -> -slice.getMappedRound()))
-        .skip(homeCount * MAX_STALE_CACHE_PERCENT / 100)
+        .skip(computedCount * MAX_STALE_CACHE_PERCENT / 100)
         .toList()
         .forEach(slice -> slices.put(slice.id, new Slice<>(slice.id)));
-  }
-
-  private boolean isHome(int slice) {
-    return ownership.getHome(slice) == topology.getLocalWorker();
   }
 
   private void addPartitionIfLocal(int partition) {

@@ -100,11 +100,6 @@ public final class SliceWorkload<M> implements Workload {
   }
 
   @Override
-  public boolean hasCache(int slice) {
-    return store.getSlice(slice).getMappedRound() >= scheduler.getState().round() - 1;
-  }
-
-  @Override
   public boolean preparePartition(int partition) {
     return store.requestPoints(partition, onProgress);
   }

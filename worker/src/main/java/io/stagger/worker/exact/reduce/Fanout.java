@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 public record Fanout(int firstRole, int shardCount, int keyDivisor, IntList candidates) {
   /** Encodes each shard of {@code sums}, and sets the rows to zero. */
   public List<ByteBuffer> drainShards(RowTable sums) {
+    // A reused table would otherwise keep the row of every key that it has ever had.
+    sums.removeZeroRows();
     List<LongArrayList> shardKeys = Stream.generate(LongArrayList::new).limit(shardCount).toList();
     for (long key : sums.listKeys()) {
       shardKeys.get(Math.floorMod(Math.floorDiv(key, keyDivisor), shardCount)).add(key);
