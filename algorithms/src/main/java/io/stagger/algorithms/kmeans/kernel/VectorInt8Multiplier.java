@@ -108,17 +108,18 @@ final class VectorInt8Multiplier implements Multiplier {
       int fromIndex,
       int rowCount,
       long targetAddress) {
-    for (long offset = 0; offset != rowBytes; offset += 2L * VECTOR_BYTES) {
-      long firstSource = sourceAddress + offset;
-      long firstTarget = targetAddress + offset;
-      for (int row = 0; row < rowCount; row++) {
-        long source = (firstSource + selected[fromIndex + row] * rowBytes) & ADDRESS_MASK;
-        long target = (firstTarget + row * rowBytes) & ADDRESS_MASK;
-        IntVector low = IntVector.fromMemorySegment(INTS, MEMORY, source, ORDER);
-        IntVector high = IntVector.fromMemorySegment(INTS, MEMORY, source + VECTOR_BYTES, ORDER);
-        low.intoMemorySegment(MEMORY, target, ORDER);
-        high.intoMemorySegment(MEMORY, target + VECTOR_BYTES, ORDER);
-      }
+    long target = targetAddress;
+    for (int index = fromIndex; index < fromIndex + rowCount; index++) {
+      long distance = sourceAddress + selected[index] * rowBytes - target;
+      long endAddress = target + rowBytes;
+      do {
+        long source = (target + distance) & ADDRESS_MASK;
+        IntVector.fromMemorySegment(INTS, MEMORY, source, ORDER)
+            .intoMemorySegment(MEMORY, target & ADDRESS_MASK, ORDER);
+        IntVector.fromMemorySegment(INTS, MEMORY, source + VECTOR_BYTES, ORDER)
+            .intoMemorySegment(MEMORY, (target & ADDRESS_MASK) + VECTOR_BYTES, ORDER);
+        target += 2L * VECTOR_BYTES;
+      } while (target != endAddress);
     }
   }
 }
