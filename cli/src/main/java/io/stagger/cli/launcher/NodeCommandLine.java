@@ -88,6 +88,9 @@ final class NodeCommandLine {
     }
     if (dataBytes < SMALL_WORKER_BYTES) {
       command.addAll(List.of("-Xms16m", "-Xmn8m", "-XX:TrimNativeHeapInterval=10000"));
+      command.addAll(
+          List.of(
+              "-XX:MinHeapFreeRatio=10", "-XX:MaxHeapFreeRatio=25", "-XX:MarkSweepDeadRatio=0"));
       // One pool of network buffers, in chunks of 512 KiB.
       command.addAll(
           List.of(

@@ -19,6 +19,12 @@ final class MemoryGuard {
   /** The old generation grows by at least this fraction of the memory between two collections. */
   private static final int GROWTH_DIVISOR = 10;
 
+  /**
+   * The young generation of a small worker, and the code and compiler memory that its jobs add to
+   * an idle JVM. See journal/scale.md.
+   */
+  private static final long RESERVED_BYTES = 40 << 20;
+
   private final EventLoop loop;
   private final long memoryBytes = Runtime.getRuntime().maxMemory();
   private final List<BufferPoolMXBean> bufferPools =
@@ -41,7 +47,7 @@ final class MemoryGuard {
     long oldBytes = measureOldBytes();
     long bufferBytes = bufferPools.stream().mapToLong(BufferPoolMXBean::getMemoryUsed).sum();
     minOldBytes = Math.min(minOldBytes, oldBytes);
-    if (oldBytes + bufferBytes > memoryBytes
+    if (oldBytes + bufferBytes > memoryBytes - RESERVED_BYTES
         && oldBytes - minOldBytes > memoryBytes / GROWTH_DIVISOR) {
       System.gc();
       minOldBytes = measureOldBytes();
