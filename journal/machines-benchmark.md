@@ -19,8 +19,35 @@ Only the last was built.
 
 - Digests are taken after a night, not between its jobs. A pause would hide the first job's background replication from the second.
 - References run after a cluster's nights, so that they warm no JVM before them. At first there was one, at the end of the plan. Three of 230 machines
-  were then lost in 15 minutes, and a lost shard changes the answer, so each set of machines now has its own.
+  were then lost in 15 minutes, and a lost shard changes the answer, so each set of machines got its own. The next section replaces that.
 - The benchmark's own JVM shares the worker's core. It runs with C1 alone, and during a job it only sends the straggler signals.
 - CPU time is reported by thread. That column showed the compilers' and the collector's share of a first night (`warm-up.md`).
 
 The first digest read only integer ids, and a graph of URLs ended the plan on every machine. It now hashes text ids.
+
+## A plan that outlives its machines
+
+Five of 312 rented machines vanished in one day. At the rate above, 800 machines lose one every 90 s, which is about one a night. One loss used to end a series:
+later jobs waited for the lost shard, and no reference ran. A minute of 800 machines costs 13 core-hours, so a second attempt is expensive.
+
+| Option for the input | Verdict |
+|---|---|
+| Run on the remaining shards | Every loss needs new references, and earlier nights stay unverified. |
+| Each shard on a pair of machines | The survivor reads and holds two shards. Twelve losses hit a pair with a probability of 8%. |
+| Second copies of a shard's 16 files on 16 machines | A loss adds a sixteenth to each. But a machine shares files with 32 others, so twelve losses almost surely destroy a file. |
+| **The same, and regenerate lost copies before each night** (17221e73) | Only two losses within one night can destroy a file: 4% of such pairs. |
+
+Only the last was built. It showed a defect of the product: a file that two hosts see was divided between them, so every worker would have read 32 distant
+half files. Such a file now goes to the host that sees the most adjacent files.
+
+| Problem | Change |
+|---|---|
+| TCP keep-alive does not run while data is unacknowledged, so a lost machine could hold a step for 5 minutes. | Heartbeats. Silence counts from the median machine's last one, so a stall of the first machine drops no other. |
+| Ranks lie on their machines' disks during the whole k-means, before their digest. | If rows are missing after a loss, the durable result is exported again. Without a loss, missing rows are an error. |
+| `SIGKILL` closes connections, so the leader learns of it in milliseconds. | `destroy` stops the process instead. Its kernel still acknowledges packets, which a destroyed machine does not. |
+| The cause of the losses is unknown. | Each heartbeat carries the machine's available memory. |
+| 300 machines needed 3.5 minutes before their idle time. | The AOT caches are recorded once and copied with the installation, at the same path and with the jars' times. Inputs are generated in the plan's own JVM. Ten machines were up after 36 s, with three inputs in two copies. |
+
+The barrier night's k-means is the reference, since it must match bit for bit. Its PageRank is not: two results that are each within 1e-6 prove only 2e-6.
+
+The plan's JVM now has C2. With C1 alone, one machine's hashed graph and points took 6.5 and 4.5 s, against 3.9 and 3.1 s.
