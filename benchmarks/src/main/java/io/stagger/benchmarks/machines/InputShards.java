@@ -7,6 +7,7 @@ import io.stagger.generator.graph.GraphShape;
 import io.stagger.generator.points.PointGenerator;
 import io.stagger.generator.points.PointShape;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -66,21 +67,34 @@ final class InputShards {
    * Makes the directory hold exactly this machine's files, given that {@code liveWorkers} remain.
    */
   void updateFiles(PlannedJob job, BitSet liveWorkers) throws IOException {
-    int workerCount = machine.getWorkerCount();
-    int worker = machine.getWorkerIndex();
-    List<Integer> parts =
-        IntStream.range(0, PARTS_PER_SHARD * workerCount)
-            .filter(part ->
-                streamHolders(part, workerCount, liveWorkers, plan.copyCount)
-                    .anyMatch(holder -> holder == worker))
-            .boxed()
-            .toList();
+    List<Integer> parts = listParts(liveWorkers, plan.copyCount);
     Path directory = Files.createDirectories(getDirectory(job));
-    if (!parts.equals(storedParts.put(job, parts)) && worker >= 0) {
+    if (!parts.equals(storedParts.put(job, parts)) && !parts.isEmpty()) {
       writeFiles(createPartFiles(job), parts, directory);
       // The worker beside this process needs the memory.
       System.gc();
     }
+  }
+
+  /** Reads the first copies into the page cache, from which other inputs may have evicted them. */
+  void cacheFiles(PlannedJob job, BitSet liveWorkers) throws IOException {
+    for (int part : listParts(liveWorkers, 1)) {
+      try (DirectoryStream<Path> files =
+          Files.newDirectoryStream(getDirectory(job), "part-%05d.*".formatted(part))) {
+        Files.copy(files.iterator().next(), OutputStream.nullOutputStream());
+      }
+    }
+  }
+
+  private List<Integer> listParts(BitSet liveWorkers, int copyCount) {
+    int workerCount = machine.getWorkerCount();
+    int worker = machine.getWorkerIndex();
+    return IntStream.range(0, PARTS_PER_SHARD * workerCount)
+        .filter(part ->
+            streamHolders(part, workerCount, liveWorkers, copyCount)
+                .anyMatch(holder -> holder == worker))
+        .boxed()
+        .toList();
   }
 
   /**

@@ -117,6 +117,9 @@ record PlanRunner(
             .map(job -> JobRun.formatName(build.label(), repeat, nightIndex, job))
             .toList();
     Set<String> initialHosts = barrier.getLiveHosts();
+    for (PlannedJob job : jobs) {
+      inputs.cacheFiles(job, getLiveWorkers());
+    }
     List<Outcome> outcomes = new ArrayList<>();
     List<NodeUsage> usages = new ArrayList<>();
     var fault = new WorkerFault(plan, machine, build, night, names, getLiveWorkers());
