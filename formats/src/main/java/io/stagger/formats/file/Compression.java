@@ -2,7 +2,8 @@ package io.stagger.formats.file;
 
 import com.github.luben.zstd.ZstdInputStream;
 import java.io.BufferedInputStream;
-import java.util.regex.Pattern;
+import java.util.Locale;
+import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 
@@ -13,7 +14,7 @@ enum Compression {
   ZSTD,
   BZIP2;
 
-  private static final Pattern SUFFIX = Pattern.compile("(?i)\\.(gz|gzip|zst|zstd|bz2)$");
+  private static final Set<String> SUFFIXES = Set.of(".gz", ".gzip", ".zst", ".zstd", ".bz2");
   private static final int ZSTD_MAGIC = 0xFD2FB528;
 
   /** "BZh" and the high bits of a digit. */
@@ -34,7 +35,11 @@ enum Compression {
   }
 
   static String removeSuffix(String fileName) {
-    return SUFFIX.matcher(fileName).replaceFirst("");
+    // Every worker asks this of every file, and a search from the start takes a microsecond.
+    int start = Math.max(0, fileName.lastIndexOf('.'));
+    return SUFFIXES.contains(fileName.substring(start).toLowerCase(Locale.ROOT))
+        ? fileName.substring(0, start)
+        : fileName;
   }
 
   /** Returns the decompressed content of {@code stored}. */
