@@ -45,7 +45,7 @@ half files. Such a file now goes to the host that sees the most adjacent files.
 | TCP keep-alive does not run while data is unacknowledged, so a lost machine could hold a step for 5 minutes. | Heartbeats. Silence counts from the median machine's last one, so a stall of the first machine drops no other. |
 | Ranks lie on their machines' disks during the whole k-means, before their digest. | If rows are missing after a loss, the durable result is exported again. Without a loss, missing rows are an error. |
 | `SIGKILL` closes connections, so the leader learns of it in milliseconds. | `destroy` stops the process instead. Its kernel still acknowledges packets, which a destroyed machine does not. |
-| With three inputs in two copies, the points left the page cache, probably: k-means took 4.5 to 5.3 s instead of 2.5 s to start iterating. | Each machine reads its shard before each night, for every build alike. Earlier series left this to chance. |
+| With three inputs in two copies, k-means sometimes took 4.5 to 5.2 s instead of 2.5 s to start iterating. I suspect the page cache. | Each machine reads its shard before each night, for every build alike: 2.6 to 3.8 s in three nights. Earlier series left this to chance. |
 | The cause of the losses is unknown. | Each heartbeat carries the machine's available memory. |
 | 300 machines needed 3.5 minutes before their idle time. | The AOT caches are recorded once and copied with the installation, at the same path and with the jars' times. Inputs are generated in the plan's own JVM. Ten machines were up after 36 s, with three inputs in two copies. |
 
