@@ -1,5 +1,6 @@
 package io.stagger.algorithms.kmeans.centroids;
 
+import io.stagger.algorithms.kmeans.kernel.VectorDistance;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -57,7 +58,8 @@ public final class Centroids {
     int offset = centroid * dimensionCount;
     double sum = 0;
     for (int dimension = 0; dimension < dimensionCount; dimension++) {
-      sum += squareDifference(point[dimension], values[offset + dimension]);
+      double difference = (double) point[dimension] - values[offset + dimension];
+      sum += difference * difference;
     }
     return sum;
   }
@@ -68,45 +70,20 @@ public final class Centroids {
    */
   public double[] computeSquaredDistances(PointRows points, int[] labels) {
     double[] distances = new double[labels.length];
-    float[] rows = new float[4 * dimensionCount];
-    int row = 0;
-    for (; row + 4 <= labels.length; row += 4) {
-      for (int index = 0; index < 4; index++) {
-        points.copyRow(row + index, rows, index * dimensionCount);
+    float[] point = new float[dimensionCount];
+    double[][] squares = new double[4][dimensionCount];
+    double[] sums = new double[squares.length];
+    for (int firstRow = 0; firstRow < labels.length; firstRow += sums.length) {
+      int rowCount = Math.min(sums.length, labels.length - firstRow);
+      for (int index = 0; index < rowCount; index++) {
+        points.copyRow(firstRow + index, point, 0);
+        VectorDistance.squareDifferences(
+            point, values, labels[firstRow + index] * dimensionCount, squares[index]);
       }
-      computeFourDistances(rows, labels, row, distances);
-    }
-    for (; row < labels.length; row++) {
-      points.copyRow(row, rows, 0);
-      distances[row] = computeSquaredDistance(labels[row], rows);
+      VectorDistance.sumFourRows(squares, sums);
+      System.arraycopy(sums, 0, distances, firstRow, rowCount);
     }
     return distances;
-  }
-
-  private void computeFourDistances(float[] rows, int[] labels, int firstRow, double[] distances) {
-    int offset0 = labels[firstRow] * dimensionCount;
-    int offset1 = labels[firstRow + 1] * dimensionCount;
-    int offset2 = labels[firstRow + 2] * dimensionCount;
-    int offset3 = labels[firstRow + 3] * dimensionCount;
-    double sum0 = 0;
-    double sum1 = 0;
-    double sum2 = 0;
-    double sum3 = 0;
-    for (int dimension = 0; dimension < dimensionCount; dimension++) {
-      sum0 += squareDifference(rows[dimension], values[offset0 + dimension]);
-      sum1 += squareDifference(rows[dimensionCount + dimension], values[offset1 + dimension]);
-      sum2 += squareDifference(rows[2 * dimensionCount + dimension], values[offset2 + dimension]);
-      sum3 += squareDifference(rows[3 * dimensionCount + dimension], values[offset3 + dimension]);
-    }
-    distances[firstRow] = sum0;
-    distances[firstRow + 1] = sum1;
-    distances[firstRow + 2] = sum2;
-    distances[firstRow + 3] = sum3;
-  }
-
-  private static double squareDifference(float left, float right) {
-    double difference = (double) left - right;
-    return difference * difference;
   }
 
   /** Returns the root mean square distance of the centroids from those of {@code previous}. */

@@ -1,13 +1,16 @@
 package io.stagger.algorithms.kmeans.kernel;
 
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.DOUBLES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HALF_FLOATS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
 
+import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
 
-/** The unblocked float32 distance. {@link DistanceEstimator} bounds its error. */
-final class VectorDistance {
+/** Unblocked distances. {@link DistanceEstimator} bounds the error of the float32 one. */
+public final class VectorDistance {
   private VectorDistance() {}
 
   static float computeSquaredDistance(
@@ -28,5 +31,45 @@ final class VectorDistance {
       sum += difference * difference;
     }
     return sum + squares.reduceLanes(VectorOperators.ADD);
+  }
+
+  /**
+   * Sets each of {@code squares} to the float64 square of a difference, as the reference rule does.
+   */
+  public static void squareDifferences(
+      float[] point, float[] centroids, int offset, double[] squares) {
+    int vectorEnd = DOUBLES.loopBound(squares.length);
+    for (int index = 0; index < vectorEnd; index += LANES / 2) {
+      DoubleVector difference =
+          ((DoubleVector)
+                  FloatVector.fromArray(HALF_FLOATS, point, index)
+                      .convertShape(VectorOperators.F2D, DOUBLES, 0))
+              .sub(
+                  FloatVector.fromArray(HALF_FLOATS, centroids, offset + index)
+                      .convertShape(VectorOperators.F2D, DOUBLES, 0));
+      difference.mul(difference).intoArray(squares, index);
+    }
+    for (int index = vectorEnd; index < squares.length; index++) {
+      double difference = (double) point[index] - centroids[offset + index];
+      squares[index] = difference * difference;
+    }
+  }
+
+  /** Sums each row in dimension order. */
+  public static void sumFourRows(double[][] squares, double[] sums) {
+    double sum0 = 0;
+    double sum1 = 0;
+    double sum2 = 0;
+    double sum3 = 0;
+    for (int dimension = 0; dimension < squares[0].length; dimension++) {
+      sum0 += squares[0][dimension];
+      sum1 += squares[1][dimension];
+      sum2 += squares[2][dimension];
+      sum3 += squares[3][dimension];
+    }
+    sums[0] = sum0;
+    sums[1] = sum1;
+    sums[2] = sum2;
+    sums[3] = sum3;
   }
 }

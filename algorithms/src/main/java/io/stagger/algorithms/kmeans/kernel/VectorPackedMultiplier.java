@@ -3,9 +3,11 @@ package io.stagger.algorithms.kmeans.kernel;
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 import static io.stagger.algorithms.kmeans.kernel.ProductBuffer.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ADDRESS_MASK;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.DOUBLES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.INTS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LONGS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.MEMORY;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ORDER;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.VECTOR_BYTES;
@@ -19,7 +21,6 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Multiplies in Java, with three multiply-adds in each float64 lane where float32 has two. A word
@@ -34,8 +35,6 @@ import jdk.incubator.vector.VectorSpecies;
  * 14 low mantissa bits are the dot product in units of 32. So each word adds an error below 17.
  */
 record VectorPackedMultiplier(int dimensionCount) implements Multiplier {
-  private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
   private static final int DIGITS_PER_WORD = 3;
   private static final int DIGIT_BITS = 10;
   private static final int UNUSED_LOW_BITS = Integer.SIZE - DIGITS_PER_WORD * DIGIT_BITS;

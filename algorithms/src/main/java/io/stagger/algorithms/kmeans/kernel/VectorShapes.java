@@ -28,6 +28,12 @@ final class VectorShapes {
   static final VectorSpecies<Short> SHORTS =
       VectorSpecies.of(short.class, VectorShape.forBitSize(INTS.vectorBitSize() / 2));
 
+  static final VectorSpecies<Double> DOUBLES = FLOATS.withLanes(double.class);
+  static final VectorSpecies<Long> LONGS = FLOATS.withLanes(long.class);
+
+  /** Has as many lanes as {@link #DOUBLES}. */
+  static final VectorSpecies<Float> HALF_FLOATS = SHORTS.withLanes(float.class);
+
   /** The number of 32-bit lanes. */
   static final int LANES = FLOATS.length();
 

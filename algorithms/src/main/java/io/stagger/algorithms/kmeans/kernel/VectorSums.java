@@ -1,19 +1,17 @@
 package io.stagger.algorithms.kmeans.kernel;
 
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.DOUBLES;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HALF_FLOATS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
-import static io.stagger.algorithms.kmeans.kernel.VectorShapes.SHORTS;
+import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LONGS;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 
 /** The loops that add points to sums in an {@link io.stagger.api.exact.ExactSumFormat}. */
 public final class VectorSums {
-  private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Float> HALF_FLOATS = SHORTS.withLanes(float.class);
   private static final int LONG_LANES = LANES / 2;
 
   private VectorSums() {}
