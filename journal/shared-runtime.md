@@ -66,7 +66,7 @@ The thresholds were tried again at 041db78, on 48 machines. Iterate seconds of j
 
 Of job 7's 41.5 s, maps take 23.2, rebuilds 2.7, the tail 10.8 and the reduce 2.6. So three designs (balancing to single slices, late stealing, and
 late stealing with speculation) all wait or rebuild for far more than the target of 15%. About half of the tail falls in the first rounds, beside replication,
-when nothing can be stolen. A late round of 600 ms has a tail of 100 to 200 ms. Its last worker has mostly received the total 40 to 100 ms late, and a
+when nothing can be stolen. A late round of 600 ms has a tail of 100 to 200 ms. Its last worker seemed to receive the total 40 to 100 ms late ([that was clock skew](exact-round-tails.md)), and a
 stolen slice costs about five times its owner's time, so stealing recovers little of a small lag.
 
 Not all slices return to a recovered worker. In simulation, with a rebuild of five maps' time, 12 of about 43 are still away five rounds later; with
