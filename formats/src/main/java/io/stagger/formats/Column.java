@@ -9,8 +9,10 @@ import java.util.stream.IntStream;
  * @param name empty if the file has no names
  * @param spread the difference between the largest and the smallest sampled number
  * @param roundingError the largest change of a sampled number by rounding it to float32
+ * @param paddedLength the length to which zeros pad all sampled numbers, as in ZIP codes; or else 0
  */
-public record Column(String name, Kind kind, Role role, double spread, double roundingError) {
+public record Column(
+    String name, Kind kind, Role role, double spread, double roundingError, int paddedLength) {
   /** The type of the values. */
   public enum Kind {
     INTEGER,
@@ -65,7 +67,7 @@ public record Column(String name, Kind kind, Role role, double spread, double ro
         roundingError = Math.max(roundingError, Math.abs(value - (float) value));
       }
     }
-    return new Column(name, kind, role, Math.max(0, max - min), roundingError);
+    return new Column(name, kind, role, Math.max(0, max - min), roundingError, 0);
   }
 
   /** Returns this column with the sample of {@code other}, the same column in another file. */
@@ -75,7 +77,8 @@ public record Column(String name, Kind kind, Role role, double spread, double ro
         kind == Kind.NUMBER ? other.kind : kind,
         role,
         Math.max(spread, other.spread),
-        Math.max(roundingError, other.spread > 0 ? other.roundingError : 0));
+        Math.max(roundingError, other.spread > 0 ? other.roundingError : 0),
+        paddedLength);
   }
 
   /**

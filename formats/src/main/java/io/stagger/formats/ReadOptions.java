@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,30 @@ public record ReadOptions(
   }
 
   public ReadOptions withSchema(InputSchema inputSchema) {
+    return copyWith(sideInput, inputSchema);
+  }
+
+  /** Returns the options of a side input with {@code mainOptions}, which have a schema. */
+  public ReadOptions withMainOptions(ReadOptions mainOptions) {
+    return copyWith(new SideInput(Objects.requireNonNull(sideInput).name(), mainOptions), schema);
+  }
+
+  /** Returns the length to which the main input pads its numeric ids with zeros, or 0. */
+  public int getPaddedIdLength() {
+    if (sideInput != null) {
+      return sideInput.mainOptions().getPaddedIdLength();
+    }
+    return schema == null
+        ? 0
+        : schema.selection().stream()
+            .limit(2)
+            .map(schema.head().columns()::get)
+            .mapToInt(Column::paddedLength)
+            .max()
+            .orElse(0);
+  }
+
+  private ReadOptions copyWith(@Nullable SideInput newSideInput, @Nullable InputSchema newSchema) {
     return new ReadOptions(
         idType,
         hasHeader,
@@ -125,8 +150,8 @@ public record ReadOptions(
         undirected,
         allowsRounding,
         maxBadRowCount,
-        sideInput,
-        inputSchema);
+        newSideInput,
+        newSchema);
   }
 
   /**

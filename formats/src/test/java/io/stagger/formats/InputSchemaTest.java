@@ -107,6 +107,9 @@ class InputSchemaTest {
         "EDGE => 5\t6,7~6\t5,7 => 5|6,7 6|5,7 => ids=string",
         "EDGE => page,view_count~5,6 => 5|6 => columns=page,view_count",
         "POINT => 1,5,5~2,5,5~3,5,5~4,5,5~5,5,5~6,5,5~7,5,5~8,5,5 => [5.0] [5.0] [5.0] [5.0] [5.0] [5.0] [5.0] [5.0] => columns=2",
+        "EDGE => 007,120~120,031 & 7,120 => 7|120 120|31 7|120 => ids=integer",
+        "EDGE => 007,120~120,7 => 007|120 120|7 => ids=string",
+        "EDGE => 007,120~120,031 & 120,1200 => 007|120 120|031 120|1200",
         "EDGE => 05 5~5 050 => 05|5 5|050",
         "EDGE => 5,6.0~6,7.0 => 5|6 6|7",
         "EDGE => (5,6)~(6,7) => 5|6 6|7",
@@ -173,6 +176,7 @@ class InputSchemaTest {
         "# payer payee~1 2~2 3 & receiver,sender~4,3 => the columns are [receiver, sender]",
         "from,to~x,y~From,To~y,x => line 3: the row repeats the header",
         "# src dst~5 6~# dst src~7 6 => line 3: the comment changes the order",
+        "From,To~4.00078E+12,4.00031E+12 => scientific notation drops some",
         "Report~5,6~6,7 => the first line, 'Report', has 1 column",
         "src,dst~x,5.0~y,6.0 => column 2 holds lists or literals",
         "src;dst~1\u202f200;1\u202f300 => must be an integer",
@@ -194,6 +198,26 @@ class InputSchemaTest {
             readRows(
                 "EDGE", "-5 7~".repeat(5000) + "-5 " + id, Map.of("max-bad-rows", "1"), 100_000))
         .hasMessageContaining("line 5001: column 2 is '%s', unlike the spelling", id);
+  }
+
+  @Test
+  void rejectsVerticesWithoutTheLeadingZerosOfTheEdges() {
+    InputSchema schema =
+        EdgeReader.resolveSchema(
+            createFiles("007,120~120,031"), RowShape.EDGE, null, ReadOptions.DEFAULT);
+    ReadOptions options =
+        ReadOptions.parseSideInput("vertices", Map.of(), Map.of())
+            .withMainOptions(ReadOptions.DEFAULT.withSchema(schema));
+
+    assertThatThrownBy(() -> readEdges(createFiles("031~120~7"), RowShape.VERTEX, options, 100))
+        .hasMessageContaining("line 3: the id '7' may have lost its leading zeros");
+  }
+
+  @Test
+  void skipsTheCountLineOfWordVectors() {
+    String text = "2 3~the .5 1.5 2.5 ~of 3.5 4.5 5.5 ";
+    assertThat(readRows("POINT", text, Map.of("header", "true", "id-column", "1"), 100))
+        .isEqualTo("the[0.5, 1.5, 2.5] of[3.5, 4.5, 5.5]");
   }
 
   @Test

@@ -39,6 +39,10 @@ public final class FileAccess {
 
   private static final Pattern URI_SCHEME = Pattern.compile("[A-Za-z][A-Za-z0-9+.-]*://");
 
+  /** The suffixes that HDFS, gsutil, rclone, WinSCP and Chrome give a file while they copy it. */
+  private static final List<String> PARTIAL_COPY_SUFFIXES =
+      List.of("._COPYING_", "_.gstmp", ".partial", ".filepart", ".crdownload");
+
   private final FileStore localStore;
   private final FileStore s3Store;
 
@@ -136,7 +140,7 @@ public final class FileAccess {
       Consumer<Path> onHiddenPath =
           path -> {
             TransactionLogs.checkNotLog(path);
-            if (path.endsWith(NameFilter.UNCOMMITTED_DIRECTORY)) {
+            if (NameFilter.isUncommittedDirectory(path)) {
               uncommittedDirectories.add(path);
             }
           };
@@ -148,6 +152,7 @@ public final class FileAccess {
       List<InputFile> sorted =
           files.stream().sorted(Comparator.comparing(InputFile::name)).toList();
       if (!sorted.isEmpty() && !sorted.getFirst().name().equals(location)) {
+        sorted.forEach(FileAccess::checkNotPartialCopy);
         TransactionLogs.checkFiles(store, location, sorted);
       }
       FileFormat.checkNoCompressedCopy(sorted);
@@ -203,6 +208,14 @@ public final class FileAccess {
                     + " delete %s if the other files are complete")
                 .formatted(file.name(), directory));
       }
+    }
+  }
+
+  private static void checkNotPartialCopy(InputFile file) {
+    if (PARTIAL_COPY_SUFFIXES.stream().anyMatch(file.name()::endsWith)) {
+      throw StaggerException.invalidInput(
+          file.name()
+              + " is named like an unfinished copy; wait for it, or rename it if it is complete");
     }
   }
 

@@ -66,6 +66,19 @@ final class Numbers {
     return textMargin > 0 ? Column.Kind.TEXT : Column.Kind.EMPTY;
   }
 
+  /** Returns the length of a column of digits if all rows have it and one starts with 0; else 0. */
+  static int findPaddedLength(List<Fields> rows, int field) {
+    List<String> texts =
+        rows.stream()
+            .filter(row -> classifyField(row, field).isInteger())
+            .map(row -> row.getText(field))
+            .toList();
+    boolean isPadded =
+        texts.stream().mapToInt(String::length).distinct().count() == 1
+            && texts.stream().anyMatch(text -> text.startsWith("0"));
+    return isPadded ? texts.getFirst().length() : 0;
+  }
+
   /**
    * Returns a 64-bit integer in any notation, such as {@code 007}, the {@code 7.0} of pandas or the
    * {@code 1e+05} of R. Empty if digits may be lost, as in {@code 1.23457E+11}, or if the point may

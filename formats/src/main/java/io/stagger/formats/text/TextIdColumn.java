@@ -32,6 +32,8 @@ final class TextIdColumn {
   private static final Pattern LITERAL =
       Pattern.compile("[\\[{].*[\\]}]|[ub]?'.*'|=\".*\"|\\([^)]*|-?\\d+\\.0");
 
+  private static final Pattern SCIENTIFIC_NOTATION =
+      Pattern.compile("-?\\d(\\.\\d+[eE]\\+?|[eE]\\+)\\d+");
   private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;| \\x02]+");
 
   private final RowCursor rows;
@@ -49,6 +51,7 @@ final class TextIdColumn {
 
   private final boolean quotesAllIds;
   private final boolean checksTextIds;
+  private final int paddedLength;
   private final IdPadding padding;
   private final boolean expectsBlanks;
   private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
@@ -74,6 +77,7 @@ final class TextIdColumn {
     padding = idType == IdType.STRING ? IdPadding.detect(sampleRows, column) : IdPadding.NONE;
     expectsBlanks = padding.leadingCount() + padding.trailingCount() > 0;
     checksTextIds = options.checksTextIds();
+    paddedLength = checksTextIds ? options.getPaddedIdLength() : 0;
   }
 
   /** Throws if the fields of {@code column} are lists or literals, and not the ids themselves. */
@@ -152,7 +156,10 @@ final class TextIdColumn {
         Numbers.parseDecimalId(fields.getText(column))
             .orElseThrow(() ->
                 rows.createFieldError(
-                    column, "an integer of 64 bits (pass --ids string for other ids)"));
+                    column,
+                    SCIENTIFIC_NOTATION.matcher(fields.getText(column)).matches()
+                        ? "an integer with all its digits (scientific notation drops some; export the ids as text)"
+                        : "an integer of 64 bits (pass --ids string for other ids)"));
     if (fields.hasOnlyDigits(column) ? options.idType() == null : !acceptsFloats) {
       throw rows.createError(
           "column %d is %s, unlike the spelling of the first ids; pass --ids string to keep ids as given, or --ids integer to read it as %s"
@@ -166,6 +173,11 @@ final class TextIdColumn {
     boolean isQuoted = fields.isQuoted(column);
     if (length == 0) {
       throw rows.createFieldError(column, "a non-empty id");
+    }
+    if (length < paddedLength && fields.parseInteger(column)) {
+      throw rows.createError(
+          "the id %s may have lost its leading zeros, since the first ids of the graph have %d digits; restore them, or pass --ids integer to ignore leading zeros, or --ids string if they distinguish ids"
+              .formatted(fields.quoteField(column), paddedLength));
     }
     if (length <= "#VALUE!".length()
         && "\\Nn<#".indexOf(fields.getBytes()[fields.getStart(column)]) >= 0

@@ -129,27 +129,35 @@ final class TextLayout {
     List<String> commentNames = listCommentNames(columnCount);
     List<String> defaultNames =
         commentNames.containsAll(options.columnNames()) ? commentNames : options.columnNames();
-    List<String> names =
-        verdict == Verdict.HEADER ? listHeaderNames(dataRows, columnCount) : defaultNames;
+    boolean hasHeaderNames = verdict == Verdict.HEADER && !startsWithCounts(columnCount);
+    List<String> names = hasHeaderNames ? listHeaderNames(dataRows, columnCount) : defaultNames;
     List<Column> columns = new ArrayList<>();
     for (int index = 0; index < (names.isEmpty() ? columnCount : names.size()); index++) {
       columns.add(describeColumn(dataRows, index, names));
     }
-    FileHead.Header header =
-        switch (verdict) {
-          case HEADER -> FileHead.Header.DECLARED;
-          case DATA, AMBIGUOUS -> names.isEmpty() ? FileHead.Header.NONE : FileHead.Header.COMMENT;
-        };
+    FileHead.Header header = names.isEmpty() ? FileHead.Header.NONE : FileHead.Header.COMMENT;
     FileHead.Evidence evidence =
         rows.size() == 1 ? FileHead.Evidence.ONE_LINE : FileHead.Evidence.ROWS;
     return new FileHead(
         file.getName(),
         dataRows.isEmpty() ? FileHead.Evidence.NO_ROWS : evidence,
-        hasStatedNames ? FileHead.Header.DECLARED : header,
+        hasHeaderNames || hasStatedNames ? FileHead.Header.DECLARED : header,
         columns,
         dialect.delimiter(),
         rows.stream().limit(2).map(Fields::computeHash).toList(),
         sample.listDeclaredSize());
+  }
+
+  /** Returns whether the first row has counts in place of names, as in a word2vec file. */
+  private boolean startsWithCounts(int columnCount) {
+    Fields first = rows.getFirst();
+    return columnCount > 2
+        && first.getTrimmedCount() == 2
+        && IntStream.range(0, 2)
+            .allMatch(field ->
+                !first.isQuoted(field)
+                    && first.parseInteger(field)
+                    && first.getParsedInteger() > 1);
   }
 
   /**
@@ -210,6 +218,9 @@ final class TextLayout {
     boolean isRowIndex =
         names.size() > 1 && ((index == 0 && name.isEmpty()) || name.startsWith("Unnamed: 0"));
     Column.Role role = isRowIndex ? Column.Role.ROW_INDEX : Column.Role.DATA;
+    if (shape != null && kind == Column.Kind.DIGITS) {
+      return new Column(name, kind, role, 0, 0, Numbers.findPaddedLength(dataRows, index));
+    }
     if (!kind.isNumeric()
         || (shape != null && dataRows.getFirst().getCount() <= shape.getColumnCount())) {
       boolean isSpacer = kind == Column.Kind.EMPTY && name.isEmpty() && !names.isEmpty();

@@ -66,8 +66,22 @@ class FileAccessTest {
   }
 
   @Test
-  void refusesADirectoryWithUncommittedParts() throws IOException {
-    Path attempt = Files.createDirectories(root.resolve("in/_temporary/0/_temporary/attempt"));
+  void refusesAnUnfinishedCopyUnlessItIsTheNamedFile() throws IOException {
+    Files.writeString(root.resolve("in/c.txt._COPYING_"), "1 2\n");
+
+    assertThatThrownBy(() -> listNames("in")).hasMessageContaining("unfinished copy");
+    assertThat(listNames("in/c.txt._COPYING_")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "_temporary/0/_temporary/attempt",
+        ".hive-staging_hive_1/_task_tmp.-ext-10000",
+        ".spark-staging-5f/day=2"
+      })
+  void refusesADirectoryWithUncommittedParts(String directory) throws IOException {
+    Path attempt = Files.createDirectories(root.resolve("in").resolve(directory));
     assertThat(listNames("in")).hasSize(3);
     Files.writeString(attempt.resolve("part-7"), "1 2");
 

@@ -89,7 +89,11 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
                   idType == null ? format.options.idType() : idType,
                   format.options);
       idType = schema.idType();
-      formats.add(new InputFormat(format.name, format.shape, format.options.withSchema(schema)));
+      ReadOptions options = format.options.withSchema(schema);
+      if (index > 0 && assignment.getKind() != StageKind.STAGE_KIND_JOIN) {
+        options = options.withMainOptions(formats.getFirst().options);
+      }
+      formats.add(new InputFormat(format.name, format.shape, options));
     }
     return formats;
   }
@@ -122,7 +126,8 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
               .setKind(column.kind().name())
               .setRole(column.role().name())
               .setSpread(column.spread())
-              .setRoundingError(column.roundingError()));
+              .setRoundingError(column.roundingError())
+              .setPaddedLength(column.paddedLength()));
     }
     return encoded.build();
   }
@@ -143,7 +148,8 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
                     Column.Kind.valueOf(column.getKind()),
                     Column.Role.valueOf(column.getRole()),
                     column.getSpread(),
-                    column.getRoundingError()))
+                    column.getRoundingError(),
+                    column.getPaddedLength()))
             .toList(),
         head.getDelimiter().isEmpty() ? null : Delimiter.valueOf(head.getDelimiter()),
         head.getRowHashesList(),
