@@ -35,7 +35,9 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
         input = mergeInputs(input, listing.getInputs(index).toBuilder().clearFiles().build());
         files.addAll(listing.getInputs(index).getFilesList());
       }
-      merged.addInputs(input.toBuilder().addAllFiles(mergeCopies(files)));
+      // A range names an uploaded file by its index in the spec, so uploads keep that order.
+      boolean isUpload = specs.get(index).getUploadedFilesCount() > 0;
+      merged.addInputs(input.toBuilder().addAllFiles(isUpload ? files : mergeCopies(files)));
     }
     return merged.build();
   }

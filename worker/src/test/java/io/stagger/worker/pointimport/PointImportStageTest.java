@@ -190,6 +190,27 @@ class PointImportStageTest {
   }
 
   @Test
+  void readsUploadedFilesInTheGivenOrder() {
+    InputSpec.Builder input = InputSpec.newBuilder().setLocation("label");
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < points.length; index++) {
+      text.append(points[index]).append((index + 1) % DIMENSION_COUNT == 0 ? "\n" : ",");
+      if (index + 1 == 100 * DIMENSION_COUNT || index + 1 == points.length) {
+        byte[] block = text.toString().getBytes(StandardCharsets.UTF_8);
+        input
+            .addUploadedFilesBuilder()
+            .setName(index + 1 == points.length ? "part-10" : "part-2")
+            .addBlocks(harness.storeBlock(MemorySegment.ofArray(block), 1, 2));
+        text.setLength(0);
+      }
+    }
+
+    startImport(createAssignment(input));
+
+    assertBalancedAndComplete(harness.awaitFinalCommit(), 6, 0.05);
+  }
+
+  @Test
   void readsUploadedTextAcrossBlockBoundaries() {
     StringBuilder text = new StringBuilder("a,b,c,d,e\r\n");
     for (int index = 0; index < points.length; index++) {
