@@ -75,6 +75,23 @@ These still differ from what their writer meant. Each is a valid file of another
 
 One older file remains too: with `--header false`, the header `citing,cited` in one of 300 shards of two rows is an edge. A shard of 16 rows or more gives the evidence.
 
+## A third batch
+
+30 more model-written inputs, of 1,500 to 3,000 rows, were made from the user's guide alone, with pandas, pyarrow and NumPy. Their results were computed in Python before any run.
+12 were right, 15 were refused and 3 were misread with exit code 0. In 8 refusals an option gave the right result; the other 7 need a change to the files.
+
+| Input | Cause | Change |
+|---|---|---|
+| ZIP codes as `00501` in two shards and `501` in a third | String ids accept any text. Only the opposite order of the shards was refused. | The schema has the padded length, and a shorter number is an error. Refusing all leading zeros would also refuse consistent files. |
+| One committed part beside `.hive-staging*` | Only `_temporary` was known. A `._COPYING_` file was refused only because its last line was cut. | More names of staging directories and of partial copies |
+| A 6-digit `sku` beside integer features | It is a valid table of integers. | None. Its spread is about 1,000 times that of the others, but so is that of an income beside an age. |
+
+Following the advice of the refusals found more. `--ids string` merged Excel's `4.00078E+12`, so that error no longer suggests it. In a word2vec file, `--header true` failed, and the word `#` was dropped as a comment.
+An unpadded id in `--teleport` is still ignored like any id that is not in the graph, because a join has no schema of the edges. Parquet has no check of the padding.
+
+A wrong guess: 3 k-means cases with well-separated clusters ended in a local optimum, which suggested a defect in seeding. All had seed 0 and 1,500 rows, and so shared one acceptance
+draw of 0.00015. Seeds 1 to 9 gave the optimum on the case that was tried.
+
 ## Size
 
 Six lists of names in three classes became one vocabulary, `ColumnNames`. No value can replace it, since only a name tells a source from a target.

@@ -3,7 +3,7 @@ package io.stagger.formats;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** What a column's name says about its purpose. No other class has a list of names. */
+/** What a column's name says about its purpose. */
 public enum ColumnNames {
   SOURCE(".*\\b@?(source|src|from|start)(s|@*)\\b.*"),
   TARGET(".*\\b@?(target|tgt|dst|dest|destination|to|end)(s|@*)\\b.*"),

@@ -113,6 +113,6 @@ public record InputSchema(
             head.evidence(),
             FileHead.Header.NONE,
             Collections.nCopies(head.columns().size(), unnamed))
-        .formatSelection(selection.subList(options.idColumn() == null ? 0 : 1, selection.size()));
+        .formatSelection(options.listCoordinates(selection));
   }
 }

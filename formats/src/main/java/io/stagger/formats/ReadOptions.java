@@ -169,6 +169,11 @@ public record ReadOptions(
     return !allowsRounding && sideInput == null;
   }
 
+  /** Returns the {@code selection} of a point input without its id column. */
+  public List<Integer> listCoordinates(List<Integer> selection) {
+    return selection.stream().skip(idColumn == null ? 0 : 1).toList();
+  }
+
   /** Throws if {@code badRowCount}, the sum over all readers of the input, exceeds the limit. */
   public void checkBadRowCount(long badRowCount) {
     if (badRowCount > maxBadRowCount) {
@@ -183,6 +188,12 @@ public record ReadOptions(
     return sideInput == null
         ? "--%s %s".formatted(name, value)
         : "--file-option %s.%s=%s".formatted(sideInput.name(), name, value);
+  }
+
+  /** Returns the advice to set {@code name} to {@code value} if {@code condition} holds. */
+  public String formatChoice(String name, String value, String condition, String otherValue) {
+    return "pass %s if %s, or else %s"
+        .formatted(formatOption(name, value), condition, formatOption(name, otherValue));
   }
 
   private static List<String> splitList(@Nullable String value) {

@@ -220,6 +220,14 @@ class InputSchemaTest {
         .isEqualTo("the[0.5, 1.5, 2.5] of[3.5, 4.5, 5.5]");
   }
 
+  @ParameterizedTest
+  @CsvSource({"id-column,1", "columns,2-3"})
+  void rejectsACommentThatMayBeTheVectorOfAWord(String option, String value) {
+    assertThatThrownBy(
+            () -> readRows("POINT", "the .5 1.5~of 2.5 .5~# 3.5 4.5", Map.of(option, value), 100))
+        .hasMessageContaining("--comments false");
+  }
+
   @Test
   void appliesTheMainHeaderOptionOnlyToAnAmbiguousSideInput() {
     ReadOptions options =

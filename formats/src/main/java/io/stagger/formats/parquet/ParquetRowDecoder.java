@@ -43,7 +43,7 @@ final class ParquetRowDecoder implements RowDecoder {
         options.idColumn() == null || selection.isEmpty()
             ? null
             : table.openIdColumn(selection.getFirst(), idType);
-    List<Integer> fields = selection.subList(idColumn == null ? 0 : 1, selection.size());
+    List<Integer> fields = options.listCoordinates(selection);
     lengths = fields.stream().mapToInt(this::findLength).toArray();
     columns =
         fields.stream()

@@ -30,8 +30,7 @@ public final class PointColumns {
   /** Throws if a selected coordinate may be an id, or if float32 distorts it. */
   private static void checkCoordinates(
       FileHead head, List<Integer> selection, ReadOptions options) {
-    List<Integer> coordinates =
-        selection.stream().skip(options.idColumn() == null ? 0 : 1).toList();
+    List<Integer> coordinates = options.listCoordinates(selection);
     if (options.columns().isEmpty()) {
       checkNoKeyColumn(head, coordinates, options);
     }

@@ -95,7 +95,6 @@ public final class PointReader implements AutoCloseable {
   }
 
   /** Returns a copy of the {@link ReadOptions#idColumn} of the rows of the last read. */
-  @SuppressWarnings("DoNotCallSuggester")
   public VertexIds getIds() {
     return ids.copyIds(idType);
   }

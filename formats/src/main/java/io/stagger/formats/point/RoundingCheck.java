@@ -21,8 +21,7 @@ public final class RoundingCheck {
             : Math.max(
                 1,
                 Column.findMinSpread(
-                    schema.selection().stream()
-                        .skip(options.idColumn() == null ? 0 : 1)
+                    options.listCoordinates(schema.selection()).stream()
                         .map(schema.head().columns()::get)
                         .toList()));
   }

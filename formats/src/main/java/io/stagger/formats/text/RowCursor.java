@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.api.StaggerException;
 import io.stagger.formats.BadRowException;
+import io.stagger.formats.Column;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
@@ -23,7 +24,7 @@ final class RowCursor {
   private final Dialect dialect;
   private final int columnCount;
   private final List<String> names;
-  private final IdType idType;
+  private final boolean hasTextColumn;
   private final ReadOptions options;
   private long rowPosition;
 
@@ -37,7 +38,9 @@ final class RowCursor {
     this.dialect = dialect;
     columnCount = head.isEmpty() ? 0 : head.columns().size();
     names = head.listNames();
-    this.idType = idType;
+    hasTextColumn =
+        idType == IdType.STRING
+            || (columnCount > 0 && head.columns().getFirst().kind() == Column.Kind.TEXT);
     this.options = options;
     lines = new LineBuffer(split, dataStart, split.getStart(), split.getEnd());
     fields = new Fields(dialect);
@@ -113,16 +116,19 @@ final class RowCursor {
         HASHTAG.matcher(first).matches()
             || (first.equals("#")
                 && fields.getTrimmedCount() > 1
-                && fields.getDelimiter() != Delimiter.SPACE);
+                && (fields.getDelimiter() != Delimiter.SPACE || endsInNumbers()));
     if (SPREADSHEET_ERROR.matcher(first).lookingAt()
-        || (idType == IdType.STRING && mayBeId && hasColumnCount())) {
+        || (hasTextColumn && mayBeId && hasColumnCount())) {
       throw createError(
-          "%s may start a comment or a row; pass %s if it is a comment, or else %s"
+          "%s may start a comment or a row; %s"
               .formatted(
                   fields.quoteField(0),
-                  options.formatOption("comments", "true"),
-                  options.formatOption("comments", "false")));
+                  options.formatChoice("comments", "true", "it is a comment", "false")));
     }
+  }
+
+  private boolean endsInNumbers() {
+    return FirstRowEvidence.parseNumbers(fields).length == fields.getTrimmedCount() - 1;
   }
 
   /** Returns the exception for a value of the current row that is not {@code expected}. */

@@ -141,11 +141,10 @@ final class TextIdColumn {
         end += fields.countTrailingBlanks(column);
       } else if (options.trimsIds() == null && !padding.matchesField(fields, column)) {
         throw rows.createError(
-            "the blanks around the id %s differ from those around other ids; pass %s if blanks are part of an id, or else %s"
+            "the blanks around the id %s differ from those around other ids; %s"
                 .formatted(
                     fields.quoteField(column),
-                    options.formatOption("trim", "false"),
-                    options.formatOption("trim", "true")));
+                    options.formatChoice("trim", "false", "blanks are part of an id", "true")));
       }
     }
     sink.appendTextId(fields.getBytes(), start, end - start);
@@ -194,11 +193,11 @@ final class TextIdColumn {
         && options.quoting() == null
         && fields.getText(column).contains("\\\\")) {
       throw rows.createError(
-          "the id %s has two backslashes; pass %s if they stand for one, as in Spark, or else %s"
+          "the id %s has two backslashes; %s"
               .formatted(
                   fields.quoteField(column),
-                  options.formatOption("quotes", "backslash"),
-                  options.formatOption("quotes", "double")));
+                  options.formatChoice(
+                      "quotes", "backslash", "they stand for one, as in Spark", "double")));
     }
     if (checksQuotes
         && isQuoted != quotesAllIds
@@ -206,12 +205,11 @@ final class TextIdColumn {
             ? !needsQuotes()
             : Numbers.classifyField(fields, column) == Column.Kind.TEXT)) {
       throw rows.createError(
-          "the id %s is %s, unlike other ids; pass %s if quotes are part of an id, or else %s"
+          "the id %s is %s, unlike other ids; %s"
               .formatted(
                   fields.quoteField(column),
                   isQuoted ? "in quotes" : "not in quotes",
-                  options.formatOption("quotes", "none"),
-                  options.formatOption("quotes", "double")));
+                  options.formatChoice("quotes", "none", "quotes are part of an id", "double")));
     }
   }
 

@@ -41,7 +41,7 @@ final class TextRowDecoder implements RowDecoder {
         options.idColumn() == null || head.isEmpty()
             ? null
             : new TextIdColumn(rows, selection.getFirst(), layout.listDataRows(), idType, options);
-    columns = selection.stream().skip(idColumn == null ? 0 : 1).mapToInt(index -> index).toArray();
+    columns = options.listCoordinates(selection).stream().mapToInt(index -> index).toArray();
     boolean hasReals =
         head.columns().stream().anyMatch(column -> column.kind() == Column.Kind.REAL);
     List<String> names = HeaderNames.listNames(head, columns);
