@@ -163,21 +163,26 @@ public final class PartitionSearch {
         return true;
       }
       if (pruning == Pruning.SORTED && hasLabels) {
-        sortByScore();
+        sortColumns();
         return true;
       }
       return false;
     }
 
-    private void sortByScore() {
+    private void sortColumns() {
       float[] scores = new float[order.length];
+      float[] norms = new float[order.length];
       Panel[] encoded = new Panel[panelCount];
       for (int panel = 0; panel < panelCount; panel++) {
         encoded[panel] = loadPanel(panel);
+        encoded[panel].copyNorms(norms, panel * WIDTH);
         loadLabels(panel * WIDTH);
         scratch.batch().scoreLabels(encoded[panel], encoding, scores, panel * WIDTH);
       }
-      int[] newIndexes = RowOrder.sortByScore(scores);
+      int[] newIndexes =
+          RowOrder.areRowsNearCentroids(norms, scores)
+              ? RowOrder.sortByLabel(order, labels, context.getSpatialRanks(index.centroids))
+              : RowOrder.sortByScore(scores);
       int[] oldOrder = order.clone();
       for (int oldIndex = 0; oldIndex < order.length; oldIndex++) {
         order[newIndexes[oldIndex]] = oldOrder[oldIndex];
