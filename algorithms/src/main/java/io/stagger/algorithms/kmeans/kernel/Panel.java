@@ -42,10 +42,6 @@ public final class Panel {
     return maxNorm;
   }
 
-  public void copyNorms(float[] target, int offset) {
-    System.arraycopy(norms, 0, target, offset, WIDTH);
-  }
-
   /**
    * Moves column i of all {@code panels} to {@code newIndexes[i]}, which is cheaper than encoding
    * it again. Emptied panels are reused.

@@ -163,26 +163,21 @@ public final class PartitionSearch {
         return true;
       }
       if (pruning == Pruning.SORTED && hasLabels) {
-        sortColumns();
+        sortByScore();
         return true;
       }
       return false;
     }
 
-    private void sortColumns() {
+    private void sortByScore() {
       float[] scores = new float[order.length];
-      float[] norms = new float[order.length];
       Panel[] encoded = new Panel[panelCount];
       for (int panel = 0; panel < panelCount; panel++) {
         encoded[panel] = loadPanel(panel);
-        encoded[panel].copyNorms(norms, panel * WIDTH);
         loadLabels(panel * WIDTH);
         scratch.batch().scoreLabels(encoded[panel], encoding, scores, panel * WIDTH);
       }
-      int[] newIndexes =
-          RowOrder.areRowsNearCentroids(norms, scores)
-              ? RowOrder.sortByLabel(order, labels, context.getSpatialRanks(index.centroids))
-              : RowOrder.sortByScore(scores);
+      int[] newIndexes = RowOrder.sortByScore(scores);
       int[] oldOrder = order.clone();
       for (int oldIndex = 0; oldIndex < order.length; oldIndex++) {
         order[newIndexes[oldIndex]] = oldOrder[oldIndex];

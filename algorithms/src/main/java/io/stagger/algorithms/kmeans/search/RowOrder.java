@@ -9,24 +9,10 @@ final class RowOrder {
   /** Up to this many dimensions, a panel can cover a small part of the space. */
   static final int MAX_TILED_DIMENSION_COUNT = 6;
 
-  private static final float MIN_EXPLAINED_SHARE = 0.5f;
   private static final int BAND_COUNT = 4;
   private static final int SAMPLE_SIZE = 256;
 
   private RowOrder() {}
-
-  /**
-   * Returns whether most rows are much nearer to their centroid than to the origin. Then rows of
-   * near centroids exclude the same others. Otherwise the size of a score says more than the label.
-   */
-  static boolean areRowsNearCentroids(float[] norms, float[] scores) {
-    int nearCount = 0;
-    for (int index = 0; index < scores.length; index++) {
-      float norm = norms[index];
-      nearCount += -scores[index] > MIN_EXPLAINED_SHARE * norm * norm ? 1 : 0;
-    }
-    return 2 * nearCount > scores.length;
-  }
 
   /**
    * Cuts columns into bands by the {@code scores} of their own centroids, and returns the new index
@@ -39,29 +25,15 @@ final class RowOrder {
     }
     Arrays.sort(sample);
     int[] bands = new int[scores.length];
+    int[] nextIndexes = new int[BAND_COUNT + 1];
     for (int index = 0; index < scores.length; index++) {
       for (int band = 1; band < BAND_COUNT; band++) {
         float limit = sample[band * SAMPLE_SIZE / BAND_COUNT];
         bands[index] += Float.floatToRawIntBits(limit - scores[index]) >>> 31;
       }
+      nextIndexes[bands[index] + 1]++;
     }
-    return convertToIndexes(bands, BAND_COUNT);
-  }
-
-  /** Returns the new index of each column of {@code order}, by the {@code ranks} of its label. */
-  static int[] sortByLabel(int[] order, int[] labels, int[] ranks) {
-    int[] bands = new int[order.length];
-    Arrays.setAll(bands, index -> ranks[labels[order[index]]]);
-    return convertToIndexes(bands, ranks.length);
-  }
-
-  /** Replaces each of {@code bands} by its index after a stable counting sort. */
-  private static int[] convertToIndexes(int[] bands, int bandCount) {
-    int[] nextIndexes = new int[bandCount + 1];
-    for (int band : bands) {
-      nextIndexes[band + 1]++;
-    }
-    for (int band = 1; band < bandCount; band++) {
+    for (int band = 1; band < BAND_COUNT; band++) {
       nextIndexes[band] += nextIndexes[band - 1];
     }
     for (int index = 0; index < bands.length; index++) {
@@ -91,7 +63,7 @@ final class RowOrder {
     copyRows(keys, order);
   }
 
-  static long createKey(float value, int row) {
+  private static long createKey(float value, int row) {
     int bits = Float.floatToRawIntBits(value);
     return ((long) (bits ^ (bits >> 31 >>> 1)) << Integer.SIZE) | row;
   }

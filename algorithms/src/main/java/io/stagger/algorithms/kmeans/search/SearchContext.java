@@ -32,7 +32,6 @@ public final class SearchContext {
 
   private final Deque<CentroidIndex> newestIndexes = new ArrayDeque<>();
   private final Deque<SearchScratch> idleScratch = new ArrayDeque<>();
-  private int[] spatialRanks = new int[0];
 
   public SearchContext(
       int centroidCount,
@@ -63,14 +62,6 @@ public final class SearchContext {
     newestIndexes.addFirst(
         new CentroidIndex(centroids, newestIndexes.peekFirst(), origin, estimator));
     return newestIndexes.getFirst();
-  }
-
-  /** The first call's order serves all later centroids, which move little. */
-  synchronized int[] getSpatialRanks(Centroids centroids) {
-    if (spatialRanks.length == 0) {
-      spatialRanks = SpatialOrder.computeRanks(centroids, estimator);
-    }
-    return spatialRanks;
   }
 
   /** Requires an earlier call of {@link #getIndex}. */
