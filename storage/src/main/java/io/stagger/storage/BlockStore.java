@@ -1,8 +1,12 @@
 package io.stagger.storage;
 
 import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.transport.runtime.Cancellable;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A worker's own blocks, which it also serves to peers. Confined to the event loop. */
@@ -26,6 +30,23 @@ public interface BlockStore extends BlockClient {
 
   /** Returns whether this store holds a synced copy. */
   boolean hasBlock(BlockId id);
+
+  /** Sets the test of whether a background write would take CPU time from this worker's tasks. */
+  void setComputeProbe(BooleanSupplier isComputing);
+
+  /**
+   * As {@link #write}, but sends the content while neither this worker nor the receiver computes,
+   * unless the receivers wait for this worker or its writes have been deferred for too long.
+   */
+  Cancellable writeInBackground(
+      BlockId id,
+      MemorySegment content,
+      List<WorkerInfo> candidates,
+      Consumer<BlockRef> onDurable,
+      Consumer<Throwable> onFailure);
+
+  /** Returns whether a background write of {@code id} awaits its remote copy. */
+  boolean isWritingInBackground(BlockId id);
 
   /** Copies a block from one of {@code holders} to this store and syncs it. */
   void copyBlock(

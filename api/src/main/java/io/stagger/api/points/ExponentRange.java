@@ -1,5 +1,8 @@
 package io.stagger.api.points;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+
 /**
  * The binary exponents that a set of numbers occupies. It sizes exact sums.
  *
@@ -18,10 +21,12 @@ public record ExponentRange(int minExponent, int maxExponent) {
    * maxExponent} exceeds that of {@link #FLOAT32}.
    */
   public static ExponentRange of(float[] values, int fromIndex, int toIndex) {
+    // C2 vectorizes loads from a segment, but not Float.floatToRawIntBits.
+    MemorySegment segment = MemorySegment.ofArray(values);
     int maxBits = 0;
     int minBits = Integer.MAX_VALUE;
     for (int index = fromIndex; index < toIndex; index++) {
-      int bits = Float.floatToRawIntBits(values[index]) & Integer.MAX_VALUE;
+      int bits = segment.getAtIndex(ValueLayout.JAVA_INT_UNALIGNED, index) & Integer.MAX_VALUE;
       maxBits = Math.max(maxBits, bits);
       // Zero wraps to the largest value, which excludes it without a branch.
       minBits = Math.min(minBits, (bits - 1) & Integer.MAX_VALUE);

@@ -50,6 +50,15 @@ final class ClientEndpoint {
     silenceDetector.removeWatch(transfer.channel.peer(), transfer.late);
   }
 
+  /** The peer of a paused transfer has no reason to reply, and is not pinged. */
+  void setWatched(Peer peer, boolean isWatched) {
+    if (isWatched) {
+      silenceDetector.addWatch(peer);
+    } else {
+      silenceDetector.removeWatch(peer, /* wasLate= */ false);
+    }
+  }
+
   boolean isSilent(Peer peer) {
     return silenceDetector.isSilent(peer);
   }

@@ -152,6 +152,9 @@ abstract class HedgedOperation<R> implements Cancellable, Transfer.Listener<R> {
   /** Advances the timeouts by one tick, retransmits, and hedges the late transfers. */
   final void checkTransfers() {
     for (Transfer<R> transfer : List.copyOf(transfers)) {
+      if (transfer.isPaused()) {
+        continue;
+      }
       boolean isSilent = transfer.isPeerSilent();
       int timeoutTicks = isSilent ? SILENCE_TIMEOUT_TICKS : STALL_TIMEOUT_TICKS;
       if (++transfer.idleTicks > timeoutTicks) {

@@ -8,9 +8,9 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
 /** Offers a block to a worker and serves the chunks that it requests. */
-final class RemoteWrite extends RemoteTransfer<BlockRef> {
+sealed class RemoteWrite extends RemoteTransfer<BlockRef> permits BackgroundWrite {
 
-  private final BlockRef block;
+  final BlockRef block;
   private final MemorySegment content;
   private boolean hasServedChunk;
   private boolean isAcknowledged;
@@ -34,21 +34,25 @@ final class RemoteWrite extends RemoteTransfer<BlockRef> {
 
   @Override
   void retransmit() {
-    channel.sendContent(Kind.OFFER, block, content.asSlice(0, 0), 0);
+    channel.sendOffer(block, /* isBackground= */ false);
   }
 
   @Override
   void handleMessage(StorageMessage message, ByteBuffer payload) {
     if (message.getKind() == Kind.FETCH) {
-      hasServedChunk = true;
-      channel.sendContent(Kind.CHUNK, block, content, message.getOffset());
-      // Requests run up to one window ahead of the chunks that the worker has written.
-      long windowBytes = (long) Download.MAX_WINDOW_CHUNKS * TransferChannel.CHUNK_BYTES;
-      recordProgress(message.getOffset() + TransferChannel.CHUNK_BYTES - windowBytes);
+      serveChunk(message.getOffset());
     } else if (message.getKind() == Kind.STORED) {
       isAcknowledged = true;
       listener.handleSuccess(this, block);
     }
+  }
+
+  void serveChunk(long offset) {
+    hasServedChunk = true;
+    channel.sendContent(Kind.CHUNK, block, content, offset);
+    // Requests run up to one window ahead of the chunks that the worker has written.
+    long windowBytes = (long) Download.MAX_WINDOW_CHUNKS * TransferChannel.CHUNK_BYTES;
+    recordProgress(offset + TransferChannel.CHUNK_BYTES - windowBytes);
   }
 
   @Override

@@ -30,17 +30,24 @@ final class ReplicaReceiver {
 
   private final TaskPool ioPool;
   private final LocalBlocks blocks;
+  private final BackgroundTransfers background;
   private final Ticker ticker;
   private final Map<TransferChannel, IncomingBlock> transfers = new LinkedHashMap<>();
 
-  ReplicaReceiver(EventLoop eventLoop, TaskPool ioPool, LocalBlocks blocks) {
+  ReplicaReceiver(
+      EventLoop eventLoop, TaskPool ioPool, LocalBlocks blocks, BackgroundTransfers background) {
+    this.background = background;
     this.ioPool = ioPool;
     this.blocks = blocks;
     ticker = new Ticker(eventLoop, this::checkTransfers);
   }
 
   void handleOffer(TransferChannel channel, StorageMessage offer, ByteBuffer firstChunk) {
-    if (transfers.containsKey(channel)) {
+    IncomingBlock running = transfers.get(channel);
+    if (running != null) {
+      if (running.isBackground) {
+        running.download.repeatRequests();
+      }
       return;
     }
     BlockRef block = offer.getBlock();
@@ -54,7 +61,10 @@ final class ReplicaReceiver {
     } else if (transfers.size() >= MAX_TRANSFER_COUNT) {
       channel.sendAbort("The worker is already receiving " + transfers.size() + " blocks");
     } else {
-      var transfer = new IncomingBlock(channel, block);
+      var transfer = new IncomingBlock(channel, block, offer.getIsBackground());
+      if (transfer.isBackground) {
+        background.addIncoming(channel);
+      }
       transfers.put(channel, transfer);
       ticker.ensureRunning();
       if (!transfer.download.addChunk(0, firstChunk)) {
@@ -71,9 +81,16 @@ final class ReplicaReceiver {
   }
 
   void abortTransfer(TransferChannel channel) {
-    IncomingBlock transfer = transfers.remove(channel);
+    IncomingBlock transfer = transfers.get(channel);
     if (transfer != null) {
+      removeTransfer(transfer);
       transfer.download.abortDownload();
+    }
+  }
+
+  private void removeTransfer(IncomingBlock transfer) {
+    if (transfers.remove(transfer.channel, transfer)) {
+      background.removeIncoming(transfer.channel);
     }
   }
 
@@ -91,7 +108,7 @@ final class ReplicaReceiver {
       if (++transfer.idleTicks > IDLE_TIMEOUT_TICKS) {
         abortTransfer(transfer.channel);
         transfer.channel.sendAbort("The transfer timed out on the receiving worker");
-      } else if (Ticker.isRetransmissionDue(transfer.idleTicks)) {
+      } else if (!transfer.isBackground && Ticker.isRetransmissionDue(transfer.idleTicks)) {
         transfer.download.repeatRequests();
       }
     }
@@ -101,10 +118,12 @@ final class ReplicaReceiver {
   private final class IncomingBlock {
     final TransferChannel channel;
     final Download<BlockRef> download;
+    final boolean isBackground;
     int idleTicks;
 
-    IncomingBlock(TransferChannel channel, BlockRef block) {
+    IncomingBlock(TransferChannel channel, BlockRef block, boolean isBackground) {
       this.channel = channel;
+      this.isBackground = isBackground;
       download =
           new Download<>(
               ioPool,
@@ -114,11 +133,11 @@ final class ReplicaReceiver {
               ReplicaReceiver.this::getWindowChunks,
               ReplicaReceiver.this::getInFlightChunks,
               _ -> {
-                transfers.remove(channel, this);
+                removeTransfer(this);
                 channel.sendSignal(Kind.STORED);
               },
               cause -> {
-                transfers.remove(channel, this);
+                removeTransfer(this);
                 channel.sendAbort(cause.toString());
               });
     }

@@ -14,6 +14,7 @@ import io.stagger.transport.runtime.TaskPool;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -24,6 +25,8 @@ public final class ReplicatedBlockStore implements BlockStore {
   private final long incarnation;
   private final LocalBlocks blocks;
   private final ReplicaReceiver replicaReceiver;
+  private final BackgroundTransfers background;
+  private final ClientEndpoint endpoint;
   private final ChunkServer chunkServer;
   private final RemoteBlockClient client;
   private final OperationQueue repairs;
@@ -36,12 +39,12 @@ public final class ReplicatedBlockStore implements BlockStore {
     this.ioPool = ioPool;
     incarnation = network.getLocalPeer().incarnation();
     blocks = new LocalBlocks(eventLoop, ioPool, disk, random);
-    replicaReceiver = new ReplicaReceiver(eventLoop, ioPool, blocks);
+    background = new BackgroundTransfers(eventLoop);
+    replicaReceiver = new ReplicaReceiver(eventLoop, ioPool, blocks, background);
     chunkServer = new ChunkServer(eventLoop, blocks);
     repairs = new OperationQueue(eventLoop, /* concurrencyLimit= */ 4);
-    client =
-        new RemoteBlockClient(
-            eventLoop, ioPool, new ClientEndpoint(eventLoop, network, this::handleRequest));
+    endpoint = new ClientEndpoint(eventLoop, network, this::handleRequest);
+    client = new RemoteBlockClient(eventLoop, ioPool, endpoint);
   }
 
   @Override
@@ -88,7 +91,37 @@ public final class ReplicatedBlockStore implements BlockStore {
       List<WorkerInfo> candidates,
       Consumer<BlockRef> onDurable,
       Consumer<Throwable> onFailure) {
-    return client.writeCopies(this::createWrite, id, content, candidates, onDurable, onFailure);
+    return client.writeCopies(
+        includeLocalWrites(client::createRemoteWrite),
+        id,
+        content,
+        candidates,
+        onDurable,
+        onFailure);
+  }
+
+  @Override
+  public Cancellable writeInBackground(
+      BlockId id,
+      MemorySegment content,
+      List<WorkerInfo> candidates,
+      Consumer<BlockRef> onDurable,
+      Consumer<Throwable> onFailure) {
+    WriteOperation.TransferFactory remoteWrites =
+        (worker, block, _, listener) ->
+            new BackgroundWrite(endpoint, background, worker, block, content, listener);
+    return client.writeCopies(
+        includeLocalWrites(remoteWrites), id, content, candidates, onDurable, onFailure);
+  }
+
+  @Override
+  public boolean isWritingInBackground(BlockId id) {
+    return background.isSending(id);
+  }
+
+  @Override
+  public void setComputeProbe(BooleanSupplier isComputing) {
+    background.setComputeProbe(isComputing);
   }
 
   @Override
@@ -148,14 +181,12 @@ public final class ReplicatedBlockStore implements BlockStore {
     return workers.stream().filter(worker -> worker.getIncarnation() != incarnation).toList();
   }
 
-  private Transfer<BlockRef> createWrite(
-      WorkerInfo worker,
-      BlockRef block,
-      MemorySegment content,
-      Transfer.Listener<BlockRef> listener) {
-    return worker.getIncarnation() == incarnation
-        ? new LocalWrite(eventLoop, ioPool, blocks, worker, block, content, listener)
-        : client.createRemoteWrite(worker, block, content, listener);
+  private WriteOperation.TransferFactory includeLocalWrites(
+      WriteOperation.TransferFactory remoteWrites) {
+    return (worker, block, content, listener) ->
+        worker.getIncarnation() == incarnation
+            ? new LocalWrite(eventLoop, ioPool, blocks, worker, block, content, listener)
+            : remoteWrites.createWrite(worker, block, content, listener);
   }
 
   private void handleRequest(TransferChannel channel, StorageMessage message, ByteBuffer payload) {
@@ -169,7 +200,7 @@ public final class ReplicatedBlockStore implements BlockStore {
       case FETCH ->
           chunkServer.handleFetch(channel, message.getBlock().getId(), message.getOffset());
       case PING -> channel.sendSignal(StorageMessage.Kind.PONG);
-      case STORED, PONG, KIND_UNSPECIFIED, UNRECOGNIZED -> {}
+      case STORED, PONG, BUSY, IDLE, KIND_UNSPECIFIED, UNRECOGNIZED -> {}
     }
   }
 }

@@ -16,6 +16,7 @@ abstract class Transfer<R> {
   final WorkerInfo worker;
   final Listener<R> listener;
   long startNanos;
+  long pausedNanos;
   long length;
   long progressBytes;
 
@@ -48,6 +49,15 @@ abstract class Transfer<R> {
   /** Returns whether the worker has stopped answering. */
   boolean isPeerSilent() {
     return false;
+  }
+
+  /** Returns whether this side withholds the content, which stops the transfer's timeouts. */
+  boolean isPaused() {
+    return false;
+  }
+
+  final long measureRunningNanos(long nowNanos) {
+    return nowNanos - startNanos - pausedNanos;
   }
 
   final void recordProgress(long bytes) {

@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 
 /** Sends the messages of one side of one transfer. */
 record TransferChannel(Network network, Peer peer, long transferId, boolean isClient) {
-  static final int CHUNK_BYTES = 1 << 20;
+  static final int CHUNK_BYTES = Integer.getInteger("chunk", 1024) << 10;
 
   void sendSignal(Kind kind) {
     sendMessage(createMessage(kind), ByteBuffer.allocate(0));
@@ -21,6 +21,13 @@ record TransferChannel(Network network, Peer peer, long transferId, boolean isCl
 
   void sendAbort(String reason) {
     sendMessage(createMessage(Kind.ABORT).setReason(reason), ByteBuffer.allocate(0));
+  }
+
+  /** Offers {@code block} without its first chunk. */
+  void sendOffer(BlockRef block, boolean isBackground) {
+    sendMessage(
+        createMessage(Kind.OFFER).setBlock(block).setIsBackground(isBackground),
+        ByteBuffer.allocate(0));
   }
 
   void sendFetch(BlockId id, long offset) {

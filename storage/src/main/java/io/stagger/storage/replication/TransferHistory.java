@@ -36,7 +36,7 @@ final class TransferHistory {
     if (samples.size() == CAPACITY) {
       samples.remove();
     }
-    long durationNanos = nowNanos - transfer.startNanos;
+    long durationNanos = transfer.measureRunningNanos(nowNanos);
     samples.add(
         new Sample(
             transfer.startNanos, durationNanos, transfer.length, transfer.hasCrossedNetwork()));
@@ -49,7 +49,7 @@ final class TransferHistory {
    *     may have nothing that could overtake it.
    */
   boolean isSlow(Transfer<?> transfer, boolean hasSibling, long nowNanos) {
-    long elapsedNanos = nowNanos - transfer.startNanos;
+    long elapsedNanos = transfer.measureRunningNanos(nowNanos);
     if (elapsedNanos < MIN_ELAPSED_NANOS) {
       return false;
     }

@@ -66,6 +66,20 @@ final class StorageCluster {
     return result;
   }
 
+  CompletableFuture<BlockRef> startBackgroundWrite(int length, int... candidates) {
+    BlockId id = createBlockId(length);
+    var result = new CompletableFuture<BlockRef>();
+    getNode(candidates[0])
+        .store
+        .writeInBackground(
+            id,
+            generateContent(id),
+            listWorkers(candidates),
+            result::complete,
+            result::completeExceptionally);
+    return result;
+  }
+
   /** Returns whether {@code reader} gets the right content. A failed read throws. */
   boolean verifyRead(BlockId id, int reader, int... holders) {
     var result = new CompletableFuture<MemorySegment>();

@@ -26,6 +26,7 @@ final class StorageNode {
   Duration taskDuration = Duration.ofMillis(1);
 
   int taskCount;
+  boolean isComputing;
   private boolean ready;
 
   StorageNode(
@@ -54,6 +55,7 @@ final class StorageNode {
     store =
         new ReplicatedBlockStore(
             process, ioPool, network.attach(process, Peer.of(info)), disk, random);
+    store.setComputeProbe(() -> isComputing);
     store.start(
         () -> ready = true,
         lostBlocks::add,

@@ -26,6 +26,15 @@ final class AttemptBlocks implements StageBlocks {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final int SPARE_CANDIDATE_COUNT = 5;
 
+  private interface WriteMethod {
+    Cancellable write(
+        BlockId id,
+        MemorySegment content,
+        List<WorkerInfo> candidates,
+        Consumer<BlockRef> onDurable,
+        Consumer<Throwable> onFailure);
+  }
+
   private final StageContext context;
   private final AttemptLoop loop;
   private final AttemptHost host;
@@ -78,14 +87,35 @@ final class AttemptBlocks implements StageBlocks {
   @Override
   public Cancellable write(
       BlockId id, MemorySegment content, int[] preferredWorkers, Consumer<BlockRef> onDurable) {
+    return startWrite(store::write, id, content, preferredWorkers, onDurable);
+  }
+
+  @Override
+  public Cancellable writeInBackground(
+      BlockId id, MemorySegment content, int[] preferredWorkers, Consumer<BlockRef> onDurable) {
+    return startWrite(store::writeInBackground, id, content, preferredWorkers, onDurable);
+  }
+
+  @Override
+  public boolean isAwaitingReplica(BlockId id) {
+    return !store.hasBlock(id) || store.isWritingInBackground(id);
+  }
+
+  private Cancellable startWrite(
+      WriteMethod method,
+      BlockId id,
+      MemorySegment content,
+      int[] preferredWorkers,
+      Consumer<BlockRef> onDurable) {
     // The store would reject the block too, but this class retries its failures.
     BlockClient.checkBlockLength(content.byteSize());
     AttemptLoop.Operation operation = loop.startOperation();
-    tryWrite(operation, id, content, preferredWorkers.clone(), onDurable);
+    tryWrite(method, operation, id, content, preferredWorkers.clone(), onDurable);
     return operation;
   }
 
   private void tryWrite(
+      WriteMethod method,
       AttemptLoop.Operation operation,
       BlockId id,
       MemorySegment content,
@@ -100,7 +130,7 @@ final class AttemptBlocks implements StageBlocks {
         IntStream.concat(
             Arrays.stream(preferredWorkers), IntStream.concat(IntStream.of(self), spares));
     operation.setStep(
-        store.write(
+        method.write(
             id,
             content,
             listLiveWorkers(candidates.distinct()),
@@ -114,7 +144,7 @@ final class AttemptBlocks implements StageBlocks {
                 retryLater(
                     operation,
                     cause,
-                    () -> tryWrite(operation, id, content, preferredWorkers, onDurable))));
+                    () -> tryWrite(method, operation, id, content, preferredWorkers, onDurable))));
   }
 
   @Override

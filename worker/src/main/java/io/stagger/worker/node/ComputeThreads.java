@@ -35,6 +35,10 @@ final class ComputeThreads {
     return threadCount;
   }
 
+  boolean isSaturated() {
+    return busyThreads.cardinality() == threadCount;
+  }
+
   Task addTask(String name) {
     Task task = new Task(name);
     queuedTasks.add(task);

@@ -69,6 +69,8 @@ public final class PointImportStage extends RuntimeStage {
 
   public PointImportStage(StageContext context) {
     super(context);
+    System.getProperties().keySet().removeIf(key -> key.toString().startsWith("bg.")); // TRIAL
+    System.getProperties().putAll(context.getAssignment().getSpec().getTuningMap()); // TRIAL
     spec = context.getAssignment().getSpec().getInput();
     input =
         new StageInput(

@@ -179,11 +179,16 @@ final class ReplicationQueue {
 
   private void startWrite(Write write, int holder) {
     runningCount++;
-    blocks.write(
-        write.partition().getBlock().getId(),
-        write.content(),
-        new int[] {topology.getLocalWorker(), holder},
-        written -> onWritten(write, written));
+    BlockId id = write.partition().getBlock().getId();
+    int[] workers = {topology.getLocalWorker(), holder};
+    // Beside several compute threads, the one thread that sends takes a small share of the CPU.
+    if (isStreaming
+        || topology.getWorker(topology.getLocalWorker()).getThreadCount() > 1
+        || Boolean.getBoolean("bg.off")) {
+      blocks.write(id, write.content(), workers, written -> onWritten(write, written));
+    } else {
+      blocks.writeInBackground(id, write.content(), workers, written -> onWritten(write, written));
+    }
     write.onStarted().run();
   }
 

@@ -27,6 +27,13 @@ public interface StageBlocks {
   Cancellable write(
       BlockId id, MemorySegment content, int[] preferredWorkers, Consumer<BlockRef> onDurable);
 
+  /** As {@link #write}, but in the time in which the workers have nothing to compute. */
+  Cancellable writeInBackground(
+      BlockId id, MemorySegment content, int[] preferredWorkers, Consumer<BlockRef> onDurable);
+
+  /** Returns whether a block that this worker has in the job cache has no other holder yet. */
+  boolean isAwaitingReplica(BlockId id);
+
   /** Reads a verified block from the local disk, as a mapping, or else from a current holder. */
   Cancellable read(BlockRef block, Consumer<MemorySegment> onContent);
 

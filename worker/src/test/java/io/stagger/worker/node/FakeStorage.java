@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -85,6 +86,24 @@ final class FakeStorage {
         }
       });
     }
+
+    @Override
+    public Cancellable writeInBackground(
+        BlockId id,
+        MemorySegment content,
+        List<WorkerInfo> candidates,
+        Consumer<BlockRef> onDurable,
+        Consumer<Throwable> onFailure) {
+      return write(id, content, candidates, onDurable, onFailure);
+    }
+
+    @Override
+    public boolean isWritingInBackground(BlockId id) {
+      return false;
+    }
+
+    @Override
+    public void setComputeProbe(BooleanSupplier isComputing) {}
 
     @Override
     public Cancellable read(
