@@ -27,7 +27,7 @@ final class BackgroundTransfers {
   /** A task that only one poll sees is shorter than the chunks that are in the network. */
   private static final int MIN_BUSY_POLLS = 2;
 
-  private static final int MAX_LAG_POLLS = Integer.getInteger("bg.lag", 20);
+  private static final int MAX_LAG_POLLS = 5000;
 
   /** Bounds the time for which a block has one copy, however busy the workers are. */
   private static final int MAX_DEFERRAL_POLLS = Integer.getInteger("bg.max", 20) * POLLS_PER_SECOND;
@@ -108,13 +108,10 @@ final class BackgroundTransfers {
     pollCount++;
     boolean hasTransfers = !outgoing.isEmpty() || !incoming.isEmpty();
     busyPolls = hasTransfers && isComputing.getAsBoolean() ? busyPolls + 1 : 0;
-    long idleReceiverCount = outgoing.keySet().stream().filter(this::isReceiverIdle).count();
-    lagPolls = isBusy() && 2 * idleReceiverCount > outgoing.size() ? lagPolls + 1 : 0;
     deferralPolls = outgoing.isEmpty() ? 0 : deferralPolls + 1;
-    isExpedited =
-        !outgoing.isEmpty()
-            && (isExpedited || lagPolls > Integer.getInteger("bg.lag", MAX_LAG_POLLS) || deferralPolls > MAX_DEFERRAL_POLLS);
-    notifySenders(isBusy() || isExpedited);
+    double forcedShare = (double) (deferralPolls - Integer.getInteger("bg.start", 8) * POLLS_PER_SECOND) / (Integer.getInteger("bg.ramp", 10) * POLLS_PER_SECOND);
+    isExpedited = deferralPolls % 20 + 1 <= forcedShare * 20;
+    notifySenders(isBusy());
     selectRunningWrites();
     if (hasTransfers) {
       schedulePoll();
@@ -131,7 +128,7 @@ final class BackgroundTransfers {
   private void selectRunningWrites() {
     int runningCount = 0;
     for (BackgroundWrite write : outgoing.keySet()) {
-      boolean mayRun = isExpedited || (!isBusy() && isReceiverIdle(write));
+      boolean mayRun = (isExpedited && runningCount == 0) || (!isBusy() && isReceiverIdle(write));
       boolean runs = mayRun && runningCount < Integer.getInteger("bg.running", MAX_RUNNING_COUNT);
       write.setPaused(!runs);
       // A write that waits for a slow or silent receiver uses no time of this worker.

@@ -177,6 +177,7 @@ public final class ReplicatedBlockStore implements BlockStore {
     }
   }
 
+  public static void setChunk(int kib) { TransferChannel.CHUNK_BYTES = kib << 10; } // TRIAL
   private List<WorkerInfo> listPeers(List<WorkerInfo> workers) {
     return workers.stream().filter(worker -> worker.getIncarnation() != incarnation).toList();
   }

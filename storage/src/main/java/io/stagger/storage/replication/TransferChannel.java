@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 
 /** Sends the messages of one side of one transfer. */
 record TransferChannel(Network network, Peer peer, long transferId, boolean isClient) {
-  static final int CHUNK_BYTES = Integer.getInteger("chunk", 1024) << 10;
+  static int CHUNK_BYTES = Integer.getInteger("chunk", 1024) << 10;
 
   void sendSignal(Kind kind) {
     sendMessage(createMessage(kind), ByteBuffer.allocate(0));

@@ -71,6 +71,7 @@ public final class PointImportStage extends RuntimeStage {
     super(context);
     System.getProperties().keySet().removeIf(key -> key.toString().startsWith("bg.")); // TRIAL
     System.getProperties().putAll(context.getAssignment().getSpec().getTuningMap()); // TRIAL
+    io.stagger.storage.replication.ReplicatedBlockStore.setChunk(Integer.getInteger("bg.chunk", 1024)); // TRIAL
     spec = context.getAssignment().getSpec().getInput();
     input =
         new StageInput(
