@@ -39,7 +39,7 @@ public interface BlockStore extends BlockClient {
    * unless the receivers wait for this worker or its writes have been deferred for too long.
    */
   Cancellable writeInBackground(
-      BlockId id,
+      BlockRef block,
       MemorySegment content,
       List<WorkerInfo> candidates,
       Consumer<BlockRef> onDurable,

@@ -1,11 +1,13 @@
 package io.stagger.storage.replication;
 
-import io.stagger.storage.proto.StorageMessage.Kind;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.runtime.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -13,44 +15,55 @@ import java.util.function.BooleanSupplier;
 /**
  * Runs each background write only while its sender and its receiver have nothing to compute.
  *
- * <p>A sender that computes while its receivers wait is <em>expedited</em>: it sends all of its
- * blocks without pauses, because only their holders can take over its work, and it receives none
- * until then. See journal/background-replication.md.
+ * <p>Other workers can take over only the work whose blocks they hold, so a worker that is behind in
+ * sending receives nothing, and local copies come last. Each receiver reports its <em>backlog</em>
+ * for that: the number of its own unfinished writes. See journal/background-replication.md.
  */
 final class BackgroundTransfers {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-  private static final int POLLS_PER_SECOND = 50;
+  /** The backlog of a worker that computes. */
+  private static final int BUSY = Integer.MAX_VALUE;
+
+  /** A receiver's backlog may exceed its sender's by this many writes. */
+  private static final int MAX_BACKLOG_EXCESS = 2;
 
   /** More chunks in the network would delay the messages of iteration. */
-  private static final int MAX_RUNNING_COUNT = Integer.getInteger("bg.running", 3);
+  private static final int MAX_RUNNING_COUNT = 4;
 
-  /** A task that only one poll sees is shorter than the chunks that are in the network. */
+  private static final int POLLS_PER_SECOND = 50;
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1).dividedBy(POLLS_PER_SECOND);
+
+  /** A task that only one poll sees ends before the chunks in the network would. */
   private static final int MIN_BUSY_POLLS = 2;
 
-  private static final int MAX_LAG_POLLS = 5000;
+  /** A backlog is repeated each second and expires, so no lost message or receiver stops a write. */
+  private static final int BACKLOG_EXPIRY_POLLS = POLLS_PER_SECOND * 3 / 2;
 
-  /** Bounds the time for which a block has one copy, however busy the workers are. */
-  private static final int MAX_DEFERRAL_POLLS = Integer.getInteger("bg.max", 20) * POLLS_PER_SECOND;
+  /**
+   * After this deferral, one write runs beside the tasks for a share of each period that rises to 1,
+   * which bounds the time for which a block has one copy.
+   */
+  private static final int FORCING_START_POLLS = 8 * POLLS_PER_SECOND;
 
-  /** A receiver repeats BUSY, which expires, so a lost IDLE or a dead receiver stops no write. */
-  private static final int BUSY_REPEAT_POLLS = POLLS_PER_SECOND;
+  private static final int FORCING_RAMP_POLLS = 10 * POLLS_PER_SECOND;
+  private static final int FORCING_PERIOD_POLLS = 20;
 
-  private static final int BUSY_EXPIRY_POLLS = BUSY_REPEAT_POLLS * 3 / 2;
+  private record Backlog(int writeCount, long expiryPoll) {}
 
   private final EventLoop eventLoop;
 
-  /** In the order of their start. A value is the poll until which the receiver is busy. */
-  private final Map<BackgroundWrite, Long> outgoing = new LinkedHashMap<>();
+  /** The writes in the order of their start, with their receivers' backlogs. */
+  private final Map<BackgroundWrite, Backlog> outgoing = new LinkedHashMap<>();
 
+  private final Queue<LocalWrite> localWrites = new ArrayDeque<>();
   private final Set<TransferChannel> incoming = new LinkedHashSet<>();
   private BooleanSupplier isComputing = () -> false;
   private boolean isPolling;
   private long pollCount;
   private int busyPolls;
-  private int lagPolls;
-  private int deferralPolls;
-  private int refusalPolls;
-  private boolean isExpedited;
+  private long deferralPolls;
+  private int reportedBacklog;
+  private long reportPoll;
+  private final int[] stats = new int[20]; // TRIAL
 
   BackgroundTransfers(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
@@ -60,12 +73,9 @@ final class BackgroundTransfers {
     this.isComputing = isComputing;
   }
 
-  long nanoTime() {
-    return eventLoop.nanoTime();
-  }
-
+  /** The write stays paused until its receiver has reported a backlog, or has failed to. */
   void addOutgoing(BackgroundWrite write) {
-    outgoing.put(write, 0L);
+    outgoing.put(write, new Backlog(BUSY, pollCount + BACKLOG_EXPIRY_POLLS));
     selectRunningWrites();
     schedulePoll();
   }
@@ -75,20 +85,28 @@ final class BackgroundTransfers {
     selectRunningWrites();
   }
 
+  void addLocalWrite(LocalWrite write) {
+    write.setPaused(true, eventLoop.nanoTime());
+    localWrites.add(write);
+    schedulePoll();
+  }
+
   boolean isSending(BlockId id) {
     return outgoing.keySet().stream().anyMatch(write -> write.block.getId().equals(id));
   }
 
-  void setReceiverBusy(BackgroundWrite write, boolean isBusy) {
-    outgoing.replace(write, isBusy ? pollCount + BUSY_EXPIRY_POLLS : 0);
+  void recordBacklog(BackgroundWrite write, int writeCount) {
+    outgoing.replace(write, new Backlog(writeCount, pollCount + BACKLOG_EXPIRY_POLLS));
     selectRunningWrites();
   }
 
   void addIncoming(TransferChannel channel) {
     incoming.add(channel);
-    if (refusalPolls > 0) {
-      channel.sendSignal(Kind.BUSY);
+    if (!isPolling) {
+      busyPolls = isComputing.getAsBoolean() ? MIN_BUSY_POLLS : 0;
+      reportedBacklog = getOwnBacklog();
     }
+    channel.sendBacklog(reportedBacklog);
     schedulePoll();
   }
 
@@ -106,43 +124,67 @@ final class BackgroundTransfers {
   private void pollCompute() {
     isPolling = false;
     pollCount++;
-    boolean hasTransfers = !outgoing.isEmpty() || !incoming.isEmpty();
+    boolean hasWrites = !outgoing.isEmpty() || !localWrites.isEmpty();
+    boolean hasTransfers = hasWrites || !incoming.isEmpty();
     busyPolls = hasTransfers && isComputing.getAsBoolean() ? busyPolls + 1 : 0;
-    deferralPolls = outgoing.isEmpty() ? 0 : deferralPolls + 1;
-    double forcedShare = (double) (deferralPolls - Integer.getInteger("bg.start", 8) * POLLS_PER_SECOND) / (Integer.getInteger("bg.ramp", 10) * POLLS_PER_SECOND);
-    isExpedited = deferralPolls % 20 + 1 <= forcedShare * 20;
-    notifySenders(isBusy());
-    selectRunningWrites();
+    if (!hasWrites && deferralPolls > 0) { System.err.println("BGSTAT " + System.currentTimeMillis() + " " + deferralPolls + " " + java.util.Arrays.toString(java.util.Arrays.copyOf(stats, 7))); java.util.Arrays.fill(stats, 0); } // TRIAL
+    deferralPolls = hasWrites ? deferralPolls + 1 : 0;
+    reportBacklog();
+    int runningCount = selectRunningWrites();
+    if (!isBusy() && !outgoing.isEmpty()) { stats[runningCount]++; } // TRIAL
+    if (pollCount % 10 == 0 && hasTransfers) { System.err.println("BGP " + System.currentTimeMillis() + " " + outgoing.size() + " " + incoming.size() + " " + localWrites.size() + " " + runningCount); } // TRIAL
+    if (runningCount == 0 && !isBusy()) {
+      outgoing.keySet().forEach(write -> write.recordBlockedTime(POLL_INTERVAL));
+    }
+    boolean hasSpareTime = isBusy() ? isForced() && runningCount == 0 : runningCount < MAX_RUNNING_COUNT / 2;
+    if (hasSpareTime && !localWrites.isEmpty()) {
+      localWrites.element().setPaused(false, eventLoop.nanoTime());
+    }
+    localWrites.removeIf(LocalWrite::isClosed);
     if (hasTransfers) {
       schedulePoll();
     }
   }
 
-  private void notifySenders(boolean refusesChunks) {
-    if (refusesChunks ? refusalPolls % BUSY_REPEAT_POLLS == 0 : refusalPolls > 0) {
-      incoming.forEach(channel -> channel.sendSignal(refusesChunks ? Kind.BUSY : Kind.IDLE));
+  private void reportBacklog() {
+    if (getOwnBacklog() != reportedBacklog || pollCount >= reportPoll + POLLS_PER_SECOND) {
+      reportedBacklog = getOwnBacklog();
+      reportPoll = pollCount;
+      incoming.forEach(channel -> channel.sendBacklog(reportedBacklog));
     }
-    refusalPolls = refusesChunks ? refusalPolls + 1 : 0;
   }
 
-  private void selectRunningWrites() {
-    int runningCount = 0;
-    for (BackgroundWrite write : outgoing.keySet()) {
-      boolean mayRun = (isExpedited && runningCount == 0) || (!isBusy() && isReceiverIdle(write));
-      boolean runs = mayRun && runningCount < Integer.getInteger("bg.running", MAX_RUNNING_COUNT);
-      write.setPaused(!runs);
+  /** Pauses or resumes each write, and returns the number of those that make progress. */
+  private int selectRunningWrites() {
+    Set<BlockId> runningBlocks = new HashSet<>();
+    long nowNanos = eventLoop.nanoTime();
+    outgoing.forEach((write, backlog) -> {
+      boolean isReceiverReady =
+          backlog.expiryPoll() <= pollCount
+              || backlog.writeCount() <= outgoing.size() + Integer.getInteger("bg.excess", MAX_BACKLOG_EXCESS);
+      boolean hasSlot = !isBusy() && runningBlocks.size() < Integer.getInteger("bg.running", MAX_RUNNING_COUNT);
+      boolean runs =
+          !runningBlocks.contains(write.block.getId())
+              && ((hasSlot && isReceiverReady) || (isForced() && runningBlocks.isEmpty()));
+      write.setPaused(!runs, nowNanos);
       // A write that waits for a slow or silent receiver uses no time of this worker.
       if (runs && !write.isStalled()) {
-        runningCount++;
+        runningBlocks.add(write.block.getId());
       }
-    }
+    });
+    return runningBlocks.size();
+  }
+
+  private boolean isForced() {
+    long forcedPolls = FORCING_PERIOD_POLLS * (deferralPolls - Integer.getInteger("bg.start", FORCING_START_POLLS)) / Integer.getInteger("bg.ramp", FORCING_RAMP_POLLS);
+    return deferralPolls % FORCING_PERIOD_POLLS < forcedPolls;
   }
 
   private boolean isBusy() {
     return busyPolls >= MIN_BUSY_POLLS;
   }
 
-  private boolean isReceiverIdle(BackgroundWrite write) {
-    return outgoing.getOrDefault(write, 0L) <= pollCount;
+  private int getOwnBacklog() {
+    return isBusy() ? BUSY : outgoing.size();
   }
 }

@@ -1,5 +1,6 @@
 package io.stagger.storage.replication;
 
+import java.time.Duration;
 import io.stagger.storage.proto.StorageMessage;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.WorkerInfo;
@@ -13,12 +14,12 @@ import java.util.Set;
  */
 final class BackgroundWrite extends RemoteWrite {
   private static final int MIN_STALL_TICKS = 3;
+private static final Duration MAX_BLOCKED_TIME = Duration.ofMillis(400);
 
   private final ClientEndpoint endpoint;
   private final BackgroundTransfers scheduler;
   private final Set<Long> requestedOffsets = new LinkedHashSet<>();
-  private boolean isPaused;
-  private long pauseStartNanos;
+private Duration blockedTime = Duration.ZERO;
 
   BackgroundWrite(
       ClientEndpoint endpoint,
@@ -46,16 +47,16 @@ final class BackgroundWrite extends RemoteWrite {
 
   @Override
   void handleMessage(StorageMessage message, ByteBuffer payload) {
-    switch (message.getKind()) {
-      case BUSY -> scheduler.setReceiverBusy(this, true);
-      case IDLE -> scheduler.setReceiverBusy(this, false);
-      default -> super.handleMessage(message, payload);
-    }
-  }
+if (message.getKind() == StorageMessage.Kind.BACKLOG) {
+scheduler.recordBacklog(this, message.getBacklog());
+} else {
+super.handleMessage(message, payload);
+}
+}
 
   @Override
   void serveChunk(long offset) {
-    if (isPaused) {
+    if (isPaused()) {
       requestedOffsets.add(offset);
     } else {
       super.serveChunk(offset);
@@ -63,24 +64,22 @@ final class BackgroundWrite extends RemoteWrite {
   }
 
   @Override
-  boolean isPaused() {
-    return isPaused;
-  }
+boolean isBlocked() {
+return blockedTime.compareTo(MAX_BLOCKED_TIME) >= 0 && 2 * progressBytes < length;
+}
+
+void recordBlockedTime(Duration duration) {
+blockedTime = blockedTime.plus(duration);
+}
 
   boolean isStalled() {
     return idleTicks >= MIN_STALL_TICKS;
   }
 
-  void setPaused(boolean pauses) {
-    if (pauses == isPaused) {
-      return;
-    }
-    isPaused = pauses;
-    endpoint.setWatched(channel.peer(), !pauses);
-    if (pauses) {
-      pauseStartNanos = scheduler.nanoTime();
-    } else {
-      pausedNanos += scheduler.nanoTime() - pauseStartNanos;
+@Override
+void handlePauseChange() {
+endpoint.setWatched(channel.peer(), !isPaused());
+if (!isPaused()) {
       requestedOffsets.forEach(super::serveChunk);
       requestedOffsets.clear();
     }
@@ -88,8 +87,9 @@ final class BackgroundWrite extends RemoteWrite {
 
   @Override
   void close() {
-    requestedOffsets.clear();
-    setPaused(false);
+if (isPaused()) {
+endpoint.setWatched(channel.peer(), true);
+}
     super.close();
     scheduler.removeOutgoing(this);
   }

@@ -37,7 +37,16 @@ final class LocalWrite extends Transfer<BlockRef> {
   }
 
   @Override
+  void handlePauseChange() {
+start();
+}
+
+  /** Only a write that has not started can be paused. */
+@Override
   void start() {
+if (isPaused() || closed) {
+return;
+}
     BlockRef storedBlock = blocks.findBlock(file.block().getId());
     if (storedBlock == null) {
       writeStep(0);
@@ -52,6 +61,10 @@ final class LocalWrite extends Transfer<BlockRef> {
   void close() {
     closed = true;
   }
+
+boolean isClosed() {
+return closed;
+}
 
   private void writeStep(long offset) {
     MemorySegment part = content.asSlice(offset, Math.min(STEP_BYTES, length - offset));

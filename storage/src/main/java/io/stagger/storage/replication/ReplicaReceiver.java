@@ -130,8 +130,8 @@ final class ReplicaReceiver {
               channel,
               block,
               new FileSink(blocks, block),
-              ReplicaReceiver.this::getWindowChunks,
-              ReplicaReceiver.this::getInFlightChunks,
+              isBackground ? () -> Download.MAX_WINDOW_CHUNKS : ReplicaReceiver.this::getWindowChunks,
+              isBackground ? () -> Integer.getInteger("bg.flight", 1) : ReplicaReceiver.this::getInFlightChunks,
               _ -> {
                 removeTransfer(this);
                 channel.sendSignal(Kind.STORED);

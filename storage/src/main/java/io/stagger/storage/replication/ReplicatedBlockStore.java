@@ -30,6 +30,7 @@ public final class ReplicatedBlockStore implements BlockStore {
   private final ChunkServer chunkServer;
   private final RemoteBlockClient client;
   private final OperationQueue repairs;
+private final OperationQueue backgroundWrites;
   private boolean serving;
 
   /** Takes over the STORAGE service of {@code network}. */
@@ -42,6 +43,7 @@ public final class ReplicatedBlockStore implements BlockStore {
     background = new BackgroundTransfers(eventLoop);
     replicaReceiver = new ReplicaReceiver(eventLoop, ioPool, blocks, background);
     chunkServer = new ChunkServer(eventLoop, blocks);
+backgroundWrites = new OperationQueue(eventLoop, /* concurrencyLimit= */ 64);
     repairs = new OperationQueue(eventLoop, /* concurrencyLimit= */ 4);
     endpoint = new ClientEndpoint(eventLoop, network, this::handleRequest);
     client = new RemoteBlockClient(eventLoop, ioPool, endpoint);
@@ -92,7 +94,7 @@ public final class ReplicatedBlockStore implements BlockStore {
       Consumer<BlockRef> onDurable,
       Consumer<Throwable> onFailure) {
     return client.writeCopies(
-        includeLocalWrites(client::createRemoteWrite),
+        this::createWrite,
         id,
         content,
         candidates,
@@ -102,17 +104,16 @@ public final class ReplicatedBlockStore implements BlockStore {
 
   @Override
   public Cancellable writeInBackground(
-      BlockId id,
+      BlockRef block,
       MemorySegment content,
       List<WorkerInfo> candidates,
       Consumer<BlockRef> onDurable,
       Consumer<Throwable> onFailure) {
-    WriteOperation.TransferFactory remoteWrites =
-        (worker, block, _, listener) ->
-            new BackgroundWrite(endpoint, background, worker, block, content, listener);
-    return client.writeCopies(
-        includeLocalWrites(remoteWrites), id, content, candidates, onDurable, onFailure);
-  }
+var operation = new WriteOperation(backgroundWrites, ioPool, this::createBackgroundWrite, block.getId(), content, candidates, onDurable, onFailure);
+operation.setDescription(block);
+backgroundWrites.addOperation(operation);
+return operation;
+}
 
   @Override
   public boolean isWritingInBackground(BlockId id) {
@@ -182,13 +183,20 @@ public final class ReplicatedBlockStore implements BlockStore {
     return workers.stream().filter(worker -> worker.getIncarnation() != incarnation).toList();
   }
 
-  private WriteOperation.TransferFactory includeLocalWrites(
-      WriteOperation.TransferFactory remoteWrites) {
-    return (worker, block, content, listener) ->
-        worker.getIncarnation() == incarnation
-            ? new LocalWrite(eventLoop, ioPool, blocks, worker, block, content, listener)
-            : remoteWrites.createWrite(worker, block, content, listener);
-  }
+private Transfer<BlockRef> createWrite(WorkerInfo worker, BlockRef block, MemorySegment content, Transfer.Listener<BlockRef> listener) {
+return worker.getIncarnation() == incarnation
+        ? new LocalWrite(eventLoop, ioPool, blocks, worker, block, content, listener)
+        : client.createRemoteWrite(worker, block, content, listener);
+}
+
+private Transfer<BlockRef> createBackgroundWrite(WorkerInfo worker, BlockRef block, MemorySegment content, Transfer.Listener<BlockRef> listener) {
+if (worker.getIncarnation() != incarnation) {
+return new BackgroundWrite(endpoint, background, worker, block, content, listener);
+}
+var write = new LocalWrite(eventLoop, ioPool, blocks, worker, block, content, listener);
+background.addLocalWrite(write);
+return write;
+}
 
   private void handleRequest(TransferChannel channel, StorageMessage message, ByteBuffer payload) {
     if (!serving) {
@@ -201,7 +209,7 @@ public final class ReplicatedBlockStore implements BlockStore {
       case FETCH ->
           chunkServer.handleFetch(channel, message.getBlock().getId(), message.getOffset());
       case PING -> channel.sendSignal(StorageMessage.Kind.PONG);
-      case STORED, PONG, BUSY, IDLE, KIND_UNSPECIFIED, UNRECOGNIZED -> {}
+      case STORED, PONG, BACKLOG, KIND_UNSPECIFIED, UNRECOGNIZED -> {}
     }
   }
 }

@@ -16,7 +16,6 @@ abstract class Transfer<R> {
   final WorkerInfo worker;
   final Listener<R> listener;
   long startNanos;
-  long pausedNanos;
   long length;
   long progressBytes;
 
@@ -25,6 +24,10 @@ abstract class Transfer<R> {
 
   /** Whether another transfer should replace it. It may still succeed. */
   boolean late;
+
+private boolean isPaused;
+private long pauseChangeNanos;
+private long pausedNanos;
 
   Transfer(WorkerInfo worker, long length, Listener<R> listener) {
     this.worker = worker;
@@ -51,10 +54,26 @@ abstract class Transfer<R> {
     return false;
   }
 
-  /** Returns whether this side withholds the content, which stops the transfer's timeouts. */
-  boolean isPaused() {
+  /** Returns whether the transfer is paused because its peer has no time, while this side has. */
+  boolean isBlocked() {
     return false;
   }
+
+  /** Returns whether this side withholds the content, which stops the transfer's timeouts. */
+  final boolean isPaused() {
+    return isPaused;
+  }
+
+  final void setPaused(boolean pauses, long nowNanos) {
+    if (pauses != isPaused) {
+      pausedNanos += isPaused ? nowNanos - pauseChangeNanos : 0;
+      pauseChangeNanos = nowNanos;
+      isPaused = pauses;
+      handlePauseChange();
+    }
+  }
+
+  void handlePauseChange() {}
 
   final long measureRunningNanos(long nowNanos) {
     return nowNanos - startNanos - pausedNanos;

@@ -30,6 +30,10 @@ record TransferChannel(Network network, Peer peer, long transferId, boolean isCl
         ByteBuffer.allocate(0));
   }
 
+void sendBacklog(int writeCount) {
+sendMessage(createMessage(Kind.BACKLOG).setBacklog(writeCount), ByteBuffer.allocate(0));
+}
+
   void sendFetch(BlockId id, long offset) {
     sendMessage(
         createMessage(Kind.FETCH).setBlock(BlockRef.newBuilder().setId(id)).setOffset(offset),

@@ -45,8 +45,17 @@ final class WriteOperation extends HedgedOperation<BlockRef> {
     this.onWritten = onWritten;
   }
 
+  /** Saves the pass over the content that computes its checksum. */
+void setDescription(BlockRef description) {
+block = description.toBuilder().clearHolders().build();
+}
+
   @Override
   void start() {
+if (block.hasId()) {
+startTransfers();
+return;
+}
     ioPool.submit(
         () -> {
           BlockClient.checkBlockLength(content.byteSize());

@@ -92,13 +92,13 @@ final class AttemptBlocks implements StageBlocks {
 
   @Override
   public Cancellable writeInBackground(
-      BlockId id, MemorySegment content, int[] preferredWorkers, Consumer<BlockRef> onDurable) {
-    return startWrite(store::writeInBackground, id, content, preferredWorkers, onDurable);
+      BlockRef block, MemorySegment content, int[] preferredWorkers, Consumer<BlockRef> onDurable) {
+    return startWrite((_, _, candidates, onWritten, onFailure) -> store.writeInBackground(block, content, candidates, onWritten, onFailure), block.getId(), content, preferredWorkers, onDurable);
   }
 
   @Override
   public boolean isAwaitingReplica(BlockId id) {
-    return !store.hasBlock(id) || store.isWritingInBackground(id);
+    return store.isWritingInBackground(id);
   }
 
   private Cancellable startWrite(

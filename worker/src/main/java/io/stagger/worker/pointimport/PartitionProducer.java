@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  * owners.
  */
 final class PartitionProducer {
-  private static final int PARTITIONS_PER_WORKER = 16;
+  static final int PARTITIONS_PER_WORKER = 16;
   private static final long MAX_PARTITION_BYTES = 48 << 20;
 
   /**

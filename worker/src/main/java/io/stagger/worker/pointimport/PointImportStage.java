@@ -62,7 +62,6 @@ public final class PointImportStage extends RuntimeStage {
   private @Nullable PartitionProducer producer;
   private @Nullable LayoutAssembler assembler;
   private int undeliveredDescriptionCount;
-  private boolean isReady;
   private boolean isInputExhausted;
   private boolean isLayoutCommitted;
   private boolean hasReportedDurability;
@@ -158,11 +157,7 @@ public final class PointImportStage extends RuntimeStage {
       case EXPECT_REPLICA -> {
         int owner = context.getBlocks().listHolderWorkers(message.getExpectReplica().getBlock())[0];
         recovery.addPartition(owner, message.getExpectReplica());
-        if (isReady) {
-          reportProgress(owner);
-        }
-      }
-      case DURABLE_COUNT -> replication.onHolderProgress(sender, message.getDurableCount());
+}
       case REDIRECTED_REPLICA -> recovery.addRedirectedBlock(message.getRedirectedReplica());
       case CACHED -> cachedReports.addValue(LAYOUT_SEQUENCE, message.getCached());
       case DURABLE -> {
@@ -225,19 +220,10 @@ public final class PointImportStage extends RuntimeStage {
 
     @Override
     public void onIdle(boolean isExhausted) {
-      if (!isReady) {
-        isReady = true;
-        recovery.listOwners().forEach(PointImportStage.this::reportProgress);
-        replication.onInputRead();
-      }
+replication.onInputRead();
       isInputExhausted = isExhausted;
       reportIfCached();
     }
-  }
-
-  private void reportProgress(int owner) {
-    channel.send(
-        owner, PointImportMessage.newBuilder().setDurableCount(replication.getProgress()).build());
   }
 
   private void onDurable(ImportedPartition partition, BlockRef written) {
@@ -245,10 +231,6 @@ public final class PointImportStage extends RuntimeStage {
     if (!written.getHoldersList().equals(partition.getBlock().getHoldersList())) {
       channel.send(
           intendedHolder, PointImportMessage.newBuilder().setRedirectedReplica(written).build());
-    }
-    // Every second partition is precise enough.
-    if (isReady && replication.getProgress() % 2 == 1) {
-      recovery.listOwners().forEach(this::reportProgress);
     }
     reportIfDurable();
   }
@@ -263,7 +245,6 @@ public final class PointImportStage extends RuntimeStage {
   /** No further partition can arrive, other than by recovery. */
   private void onLayoutCommitted() {
     isLayoutCommitted = true;
-    replication.onLayoutCommitted();
     reportIfDurable();
   }
 

@@ -20,13 +20,14 @@ import java.util.stream.IntStream;
  * Writes the partitions that this worker owns to two failure domains, and keeps them in the job
  * cache while they fit in memory.
  *
- * <p>All workers wait for the slowest, so it gets no replica: not while it reads its input, and not
- * while it lags in sending its own. A partition whose holder still lags when nothing else is left
- * to send goes to another. See journal/point-replication.md.
+ * <p>Cached partitions are written in the background once the input is read, in the time in which
+ * iteration waits. See journal/background-replication.md.
  */
 final class ReplicationQueue {
   /** With fewer transfers, one slow holder leaves this worker idle. */
-  private static final int MAX_RUNNING_COUNT = 6;
+  private static final int MAX_STREAMING_COUNT = 6;
+
+private static final int SPARE_COUNT = 2;
 
   /** Streaming retains this fraction of the bytes that could be cached without it. */
   private static final int RETAINED_DIVISOR = 3;
@@ -43,9 +44,7 @@ final class ReplicationQueue {
   private final BiConsumer<ImportedPartition, BlockRef> onDurable;
   private final List<Write> pendingWrites = new ArrayList<>();
   private final Map<BlockId, ImportedPartition> durablePartitions = new LinkedHashMap<>();
-  private final HolderProgress holders = new HolderProgress();
   private boolean hasReadInput;
-  private boolean isLayoutCommitted;
   private int runningCount;
   private int partitionCount;
   private long addedBytes;
@@ -111,21 +110,6 @@ final class ReplicationQueue {
     startWrites();
   }
 
-  void onLayoutCommitted() {
-    isLayoutCommitted = true;
-    startWrites();
-  }
-
-  void onHolderProgress(int holder, int durableCount) {
-    holders.recordCount(holder, durableCount);
-    startWrites();
-  }
-
-  /** Returns this worker's count for the {@link HolderProgress} of others. */
-  int getProgress() {
-    return isDurable() ? HolderProgress.FINISHED : durablePartitions.size();
-  }
-
   /** Writes the partitions again of which a lost worker held a copy. */
   void replaceLostCopies() {
     for (ImportedPartition partition : List.copyOf(durablePartitions.values())) {
@@ -151,49 +135,31 @@ final class ReplicationQueue {
   }
 
   private void startWrites() {
-    if (pendingWrites.isEmpty() || !(hasReadInput || isStreaming)) {
-      return;
-    }
-    List<Integer> timelyHolders = holders.listTimelyHolders();
-    while (runningCount < MAX_RUNNING_COUNT && !pendingWrites.isEmpty()) {
-      OptionalInt timelyIndex =
-          IntStream.range(0, pendingWrites.size())
-              .filter(index ->
-                  isStreaming || timelyHolders.contains(getHolder(pendingWrites.get(index))))
-              .findFirst();
-      if (timelyIndex.isPresent()) {
-        Write write = pendingWrites.remove(timelyIndex.getAsInt());
-        startWrite(write, getHolder(write));
-      } else if (isLayoutCommitted && runningCount < MAX_RUNNING_COUNT / 2) {
-        Write write = pendingWrites.removeFirst();
-        int ordinal = topology.getLocalWorker() + pendingWrites.size();
-        boolean isLagging = holders.hasReported(getHolder(write));
-        startWrite(
-            write,
-            isLagging ? timelyHolders.get(ordinal % timelyHolders.size()) : getHolder(write));
-      } else {
-        return;
-      }
+    while (!pendingWrites.isEmpty() && (isStreaming ? runningCount < MAX_STREAMING_COUNT : hasReadInput)) {
+      startWrite(pendingWrites.removeFirst());
     }
   }
 
-  private void startWrite(Write write, int holder) {
+  private void startWrite(Write write) {
     runningCount++;
-    BlockId id = write.partition().getBlock().getId();
-    int[] workers = {topology.getLocalWorker(), holder};
-    // Beside several compute threads, the one thread that sends takes a small share of the CPU.
-    if (isStreaming
-        || topology.getWorker(topology.getLocalWorker()).getThreadCount() > 1
-        || Boolean.getBoolean("bg.off")) {
-      blocks.write(id, write.content(), workers, written -> onWritten(write, written));
+    BlockRef block = write.partition().getBlock();
+    int[] workers = listCandidates(block);
+    if (isStreaming) {
+      blocks.write(block.getId(), write.content(), workers, written -> onWritten(write, written));
     } else {
-      blocks.writeInBackground(id, write.content(), workers, written -> onWritten(write, written));
+      blocks.writeInBackground(block, write.content(), workers, written -> onWritten(write, written));
     }
     write.onStarted().run();
   }
 
-  private int getHolder(Write write) {
-    return blocks.listHolderWorkers(write.partition().getBlock())[1];
+  /** A hedge prefers the holders of other partitions, to which connections are open. */
+  private int[] listCandidates(BlockRef block) {
+    int localWorker = topology.getLocalWorker();
+    IntStream spares =
+        IntStream.range(0, SPARE_COUNT)
+            .map(spare -> (localWorker + block.getId().getIndex() + spare) % PartitionProducer.PARTITIONS_PER_WORKER)
+            .map(ordinal -> blocks.chooseReplicaWorker(localWorker, ordinal));
+    return IntStream.concat(IntStream.of(localWorker, blocks.listHolderWorkers(block)[1]), spares).toArray();
   }
 
   private void onWritten(Write write, BlockRef written) {

@@ -56,6 +56,11 @@ public final class PartitionLoader<T> {
     return type.isInstance(cached) ? type.cast(cached) : null;
   }
 
+  /** Returns whether no other worker holds {@code partition} yet. */
+  public boolean isAwaitingReplica(int partition) {
+    return blocks.isAwaitingReplica(getBlockId(partition));
+  }
+
   public boolean isLoading(int partition) {
     return waitersByPartition.containsKey(partition);
   }

@@ -29,7 +29,7 @@ public interface StageBlocks {
 
   /** As {@link #write}, but in the time in which the workers have nothing to compute. */
   Cancellable writeInBackground(
-      BlockId id, MemorySegment content, int[] preferredWorkers, Consumer<BlockRef> onDurable);
+      BlockRef block, MemorySegment content, int[] preferredWorkers, Consumer<BlockRef> onDurable);
 
   /** Returns whether a block that this worker has in the job cache has no other holder yet. */
   boolean isAwaitingReplica(BlockId id);

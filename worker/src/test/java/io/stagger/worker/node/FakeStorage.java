@@ -89,12 +89,12 @@ final class FakeStorage {
 
     @Override
     public Cancellable writeInBackground(
-        BlockId id,
+        BlockRef block,
         MemorySegment content,
         List<WorkerInfo> candidates,
         Consumer<BlockRef> onDurable,
         Consumer<Throwable> onFailure) {
-      return write(id, content, candidates, onDurable, onFailure);
+      return write(block.getId(), content, candidates, onDurable, onFailure);
     }
 
     @Override

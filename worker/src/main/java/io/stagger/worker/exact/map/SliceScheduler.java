@@ -217,7 +217,11 @@ public final class SliceScheduler<M> {
       double endNanos =
           (double) listener.findRemainingNanos(store.getPeer(entry.getKey())).orElse(remainingNanos)
               + pending.size() * times.getRebuildNanos();
-      if (endNanos > latestNanos
+      if (store.isAwaitingReplica(entry.getKey())) {
+        // Replicas are sent in the order of their partitions, so the last of these wins.
+        endNanos = Double.POSITIVE_INFINITY;
+      }
+      if ((endNanos > latestNanos || Double.isInfinite(endNanos))
           && !pending.getFirst().isBusy
           && store.requestPoints(entry.getKey(), listener::onProgress)) {
         latest = pending;

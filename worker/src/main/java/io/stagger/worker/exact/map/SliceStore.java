@@ -76,6 +76,10 @@ public final class SliceStore<M> {
     }
   }
 
+  boolean isAwaitingReplica(int partition) {
+    return loader.isAwaitingReplica(partition);
+  }
+
   Slice<M> getSlice(int id) {
     return slices.computeIfAbsent(id, Slice::new);
   }
