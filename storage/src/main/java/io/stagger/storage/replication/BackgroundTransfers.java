@@ -20,9 +20,6 @@ import java.util.function.BooleanSupplier;
  * for that: the number of its own unfinished writes. See journal/background-replication.md.
  */
 final class BackgroundTransfers {
-  /** The backlog of a worker that computes. */
-  private static final int BUSY = Integer.MAX_VALUE;
-
   /** A receiver's backlog may exceed its sender's by this many writes. */
   private static final int MAX_BACKLOG_EXCESS = 2;
 
@@ -38,16 +35,16 @@ final class BackgroundTransfers {
   /** A backlog is repeated each second and expires, so no lost message or receiver stops a write. */
   private static final int BACKLOG_EXPIRY_POLLS = POLLS_PER_SECOND * 3 / 2;
 
-  /**
-   * After this deferral, one write runs beside the tasks for a share of each period that rises to 1,
-   * which bounds the time for which a block has one copy.
-   */
-  private static final int FORCING_START_POLLS = 8 * POLLS_PER_SECOND;
+  /** Rounds are long once most workers have computed for this long without a break. */
+  private static final int LONG_ROUND_POLLS = POLLS_PER_SECOND * 4 / 5;
 
-  private static final int FORCING_RAMP_POLLS = 10 * POLLS_PER_SECOND;
-  private static final int FORCING_PERIOD_POLLS = 20;
+  /** A straggler can compute this many of its blocks in time, so they need no other holder yet. */
+  private static final int DEFERRABLE_WRITE_COUNT = 4;
 
-  private record Backlog(int writeCount, long expiryPoll) {}
+  /** Bounds the time for which a block has one copy. */
+  private static final int MAX_DEFERRAL_POLLS = 14 * POLLS_PER_SECOND;
+
+  private record Backlog(int writeCount, boolean isBusy, long expiryPoll) {}
 
   private final EventLoop eventLoop;
 
@@ -61,7 +58,10 @@ final class BackgroundTransfers {
   private long pollCount;
   private int busyPolls;
   private long deferralPolls;
-  private int reportedBacklog;
+  private int reportedWriteCount;
+  private boolean hasReportedBusy;
+  private int commonBusyPolls;
+  private boolean hasLongRounds;
   private long reportPoll;
   private final int[] stats = new int[20]; // TRIAL
 
@@ -75,7 +75,7 @@ final class BackgroundTransfers {
 
   /** The write stays paused until its receiver has reported a backlog, or has failed to. */
   void addOutgoing(BackgroundWrite write) {
-    outgoing.put(write, new Backlog(BUSY, pollCount + BACKLOG_EXPIRY_POLLS));
+    outgoing.put(write, new Backlog(Integer.MAX_VALUE, true, pollCount + BACKLOG_EXPIRY_POLLS));
     selectRunningWrites();
     schedulePoll();
   }
@@ -95,18 +95,18 @@ final class BackgroundTransfers {
     return outgoing.keySet().stream().anyMatch(write -> write.block.getId().equals(id));
   }
 
-  void recordBacklog(BackgroundWrite write, int writeCount) {
-    outgoing.replace(write, new Backlog(writeCount, pollCount + BACKLOG_EXPIRY_POLLS));
+  void recordBacklog(BackgroundWrite write, int writeCount, boolean isBusy) {
+    outgoing.replace(write, new Backlog(writeCount, isBusy, pollCount + BACKLOG_EXPIRY_POLLS));
     selectRunningWrites();
   }
 
   void addIncoming(TransferChannel channel) {
-    incoming.add(channel);
     if (!isPolling) {
       busyPolls = isComputing.getAsBoolean() ? MIN_BUSY_POLLS : 0;
-      reportedBacklog = getOwnBacklog();
+      reportBacklog();
     }
-    channel.sendBacklog(reportedBacklog);
+    incoming.add(channel);
+    channel.sendBacklog(reportedWriteCount, hasReportedBusy);
     schedulePoll();
   }
 
@@ -129,14 +129,17 @@ final class BackgroundTransfers {
     busyPolls = hasTransfers && isComputing.getAsBoolean() ? busyPolls + 1 : 0;
     if (!hasWrites && deferralPolls > 0) { System.err.println("BGSTAT " + System.currentTimeMillis() + " " + deferralPolls + " " + java.util.Arrays.toString(java.util.Arrays.copyOf(stats, 7))); java.util.Arrays.fill(stats, 0); } // TRIAL
     deferralPolls = hasWrites ? deferralPolls + 1 : 0;
+    long busyReceiverCount = outgoing.values().stream().filter(Backlog::isBusy).count();
+    commonBusyPolls = 2 * busyReceiverCount > outgoing.size() ? commonBusyPolls + 1 : 0;
+    hasLongRounds = hasWrites && (hasLongRounds || commonBusyPolls >= LONG_ROUND_POLLS);
     reportBacklog();
     int runningCount = selectRunningWrites();
     if (!isBusy() && !outgoing.isEmpty()) { stats[runningCount]++; } // TRIAL
     if (pollCount % 10 == 0 && hasTransfers) { System.err.println("BGP " + System.currentTimeMillis() + " " + outgoing.size() + " " + incoming.size() + " " + localWrites.size() + " " + runningCount); } // TRIAL
-    if (runningCount == 0 && !isBusy()) {
+    if (runningCount == 0 && (!isBusy() || isForced())) {
       outgoing.keySet().forEach(write -> write.recordBlockedTime(POLL_INTERVAL));
     }
-    boolean hasSpareTime = isBusy() ? isForced() && runningCount == 0 : runningCount < MAX_RUNNING_COUNT / 2;
+    boolean hasSpareTime = runningCount < MAX_RUNNING_COUNT / 2 && (!isBusy() || isOverdue());
     if (hasSpareTime && !localWrites.isEmpty()) {
       localWrites.element().setPaused(false, eventLoop.nanoTime());
     }
@@ -147,10 +150,11 @@ final class BackgroundTransfers {
   }
 
   private void reportBacklog() {
-    if (getOwnBacklog() != reportedBacklog || pollCount >= reportPoll + POLLS_PER_SECOND) {
-      reportedBacklog = getOwnBacklog();
+    if (outgoing.size() != reportedWriteCount || isBusy() != hasReportedBusy || pollCount >= reportPoll + POLLS_PER_SECOND) {
+      reportedWriteCount = outgoing.size();
+      hasReportedBusy = isBusy();
       reportPoll = pollCount;
-      incoming.forEach(channel -> channel.sendBacklog(reportedBacklog));
+      incoming.forEach(channel -> channel.sendBacklog(reportedWriteCount, hasReportedBusy));
     }
   }
 
@@ -161,11 +165,8 @@ final class BackgroundTransfers {
     outgoing.forEach((write, backlog) -> {
       boolean isReceiverReady =
           backlog.expiryPoll() <= pollCount
-              || backlog.writeCount() <= outgoing.size() + Integer.getInteger("bg.excess", MAX_BACKLOG_EXCESS);
-      boolean hasSlot = !isBusy() && runningBlocks.size() < Integer.getInteger("bg.running", MAX_RUNNING_COUNT);
-      boolean runs =
-          !runningBlocks.contains(write.block.getId())
-              && ((hasSlot && isReceiverReady) || (isForced() && runningBlocks.isEmpty()));
+              || ((isForced() || !backlog.isBusy()) && backlog.writeCount() <= outgoing.size() + Integer.getInteger("bg.excess", MAX_BACKLOG_EXCESS));
+      boolean runs = isReceiverReady && (isForced() || !isBusy()) && runningBlocks.size() < Integer.getInteger("bg.running", MAX_RUNNING_COUNT) && !runningBlocks.contains(write.block.getId());
       write.setPaused(!runs, nowNanos);
       // A write that waits for a slow or silent receiver uses no time of this worker.
       if (runs && !write.isStalled()) {
@@ -175,16 +176,16 @@ final class BackgroundTransfers {
     return runningBlocks.size();
   }
 
+  private boolean isOverdue() {
+    return deferralPolls > Integer.getInteger("bg.max", MAX_DEFERRAL_POLLS);
+  }
+
   private boolean isForced() {
-    long forcedPolls = FORCING_PERIOD_POLLS * (deferralPolls - Integer.getInteger("bg.start", FORCING_START_POLLS)) / Integer.getInteger("bg.ramp", FORCING_RAMP_POLLS);
-    return deferralPolls % FORCING_PERIOD_POLLS < forcedPolls;
+    return isOverdue() || (hasLongRounds && outgoing.size() > Integer.getInteger("bg.keep", DEFERRABLE_WRITE_COUNT));
   }
 
   private boolean isBusy() {
     return busyPolls >= MIN_BUSY_POLLS;
   }
 
-  private int getOwnBacklog() {
-    return isBusy() ? BUSY : outgoing.size();
-  }
 }

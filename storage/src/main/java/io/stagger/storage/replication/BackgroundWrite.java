@@ -48,7 +48,7 @@ private Duration blockedTime = Duration.ZERO;
   @Override
   void handleMessage(StorageMessage message, ByteBuffer payload) {
 if (message.getKind() == StorageMessage.Kind.BACKLOG) {
-scheduler.recordBacklog(this, message.getBacklog());
+scheduler.recordBacklog(this, message.getBacklog(), message.getIsBusy());
 } else {
 super.handleMessage(message, payload);
 }

@@ -30,8 +30,8 @@ record TransferChannel(Network network, Peer peer, long transferId, boolean isCl
         ByteBuffer.allocate(0));
   }
 
-void sendBacklog(int writeCount) {
-sendMessage(createMessage(Kind.BACKLOG).setBacklog(writeCount), ByteBuffer.allocate(0));
+void sendBacklog(int writeCount, boolean isBusy) {
+sendMessage(createMessage(Kind.BACKLOG).setBacklog(writeCount).setIsBusy(isBusy), ByteBuffer.allocate(0));
 }
 
   void sendFetch(BlockId id, long offset) {
