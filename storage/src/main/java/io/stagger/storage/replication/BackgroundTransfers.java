@@ -42,7 +42,7 @@ final class BackgroundTransfers {
   private static final int DEFERRABLE_WRITE_COUNT = 4;
 
   /** Bounds the time for which a block has one copy. */
-  private static final int MAX_DEFERRAL_POLLS = 14 * POLLS_PER_SECOND;
+  private static final int MAX_DEFERRAL_POLLS = 12 * POLLS_PER_SECOND;
 
   private record Backlog(int writeCount, boolean isBusy, long expiryPoll) {}
 
@@ -136,12 +136,12 @@ final class BackgroundTransfers {
     int runningCount = selectRunningWrites();
     if (!isBusy() && !outgoing.isEmpty()) { stats[runningCount]++; } // TRIAL
     if (pollCount % 10 == 0 && hasTransfers) { System.err.println("BGP " + System.currentTimeMillis() + " " + outgoing.size() + " " + incoming.size() + " " + localWrites.size() + " " + runningCount); } // TRIAL
-    if (runningCount == 0 && (!isBusy() || isForced())) {
+    if (runningCount == 0 && (!isBusy() || isForced()) && outgoing.size() <= 2 * DEFERRABLE_WRITE_COUNT) {
       outgoing.keySet().forEach(write -> write.recordBlockedTime(POLL_INTERVAL));
     }
     boolean hasSpareTime = runningCount < MAX_RUNNING_COUNT / 2 && (!isBusy() || isOverdue());
     if (hasSpareTime && !localWrites.isEmpty()) {
-      localWrites.element().setPaused(false, eventLoop.nanoTime());
+      localWrites.stream().limit(MAX_RUNNING_COUNT / 2).forEach(write -> write.setPaused(false, eventLoop.nanoTime()));
     }
     localWrites.removeIf(LocalWrite::isClosed);
     if (hasTransfers) {

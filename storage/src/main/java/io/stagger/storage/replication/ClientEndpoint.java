@@ -63,7 +63,7 @@ final class ClientEndpoint {
     return silenceDetector.isSilent(peer);
   }
 
-  private void routeMessage(Peer sender, byte[] header, ByteBuffer payload) {
+  private void routeMessage(Peer sender, byte[] header, ByteBuffer received) {
     StorageMessage message;
     try {
       message = StorageMessage.parseFrom(header);
@@ -71,6 +71,7 @@ final class ClientEndpoint {
       LOG.warn("Dropping a malformed storage message from {}: {}", sender, e.toString());
       return;
     }
+ByteBuffer payload = message.getUnpackedLength() == 0 ? received : FloatPacker.unpackBytes(received, message.getUnpackedLength());
     var channel =
         new TransferChannel(network, sender, message.getTransferId(), !message.getFromClient());
     if (message.getFromClient()) {

@@ -48,12 +48,16 @@ sendMessage(createMessage(Kind.BACKLOG).setBacklog(writeCount).setIsBusy(isBusy)
     MemorySegment chunk =
         content.asSlice(offset, Math.min(CHUNK_BYTES, content.byteSize() - offset));
     boolean hasBufferView = chunk.isNative() || chunk.heapBase().orElse(null) instanceof byte[];
-    sendMessage(
-        createMessage(kind).setBlock(block).setOffset(offset),
-        hasBufferView
-            ? chunk.asByteBuffer()
-            : ByteBuffer.wrap(chunk.toArray(ValueLayout.JAVA_BYTE)));
-  }
+ByteBuffer payload = hasBufferView ? chunk.asByteBuffer() : ByteBuffer.wrap(chunk.toArray(ValueLayout.JAVA_BYTE));
+StorageMessage.Builder message = createMessage(kind).setBlock(block).setOffset(offset);
+// Within a host, sending a byte costs less than packing it.
+ByteBuffer packed = Boolean.getBoolean("bg.raw") || peer.host().equals(network.getLocalPeer().host()) ? null : FloatPacker.packBytes(payload);
+if (packed == null) {
+sendMessage(message, payload);
+} else {
+sendMessage(message.setUnpackedLength(payload.remaining()), packed);
+}
+}
 
   private StorageMessage.Builder createMessage(Kind kind) {
     return StorageMessage.newBuilder()
