@@ -35,8 +35,8 @@ public interface BlockStore extends BlockClient {
   void setComputeProbe(BooleanSupplier isComputing);
 
   /**
-   * As {@link #write}, but sends the content while neither this worker nor the receiver computes,
-   * unless the receivers wait for this worker or its writes have been deferred for too long.
+   * As {@link #write}, but prefers the time in which neither this worker nor the receiver computes.
+   * {@code block} has the length and checksum of {@code content}.
    */
   Cancellable writeInBackground(
       BlockRef block,

@@ -3,21 +3,23 @@ package io.stagger.storage.replication;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.runtime.EventLoop;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.Queue;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
- * Runs each background write only while its sender and its receiver have nothing to compute.
+ * Pauses background writes while their sender or their receiver computes, so that they use the time
+ * in which workers wait for each other.
  *
- * <p>Other workers can take over only the work whose blocks they hold, so a worker that is behind in
- * sending receives nothing, and local copies come last. Each receiver reports its <em>backlog</em>
- * for that: the number of its own unfinished writes. See journal/background-replication.md.
+ * <p>A worker can take over only the work whose blocks it holds. So once rounds are long enough for
+ * that to matter, most writes are <em>forced</em> to run beside the tasks. For the same reason, a
+ * worker with a large <em>backlog</em> of unsent blocks receives none, and local copies come last.
+ * See journal/background-replication.md.
  */
 final class BackgroundTransfers {
   /** A receiver's backlog may exceed its sender's by this many writes. */
@@ -26,13 +28,18 @@ final class BackgroundTransfers {
   /** More chunks in the network would delay the messages of iteration. */
   private static final int MAX_RUNNING_COUNT = 4;
 
+  /** This many local copies are written at once, while fewer remote writes run. */
+  private static final int MAX_LOCAL_COUNT = 2;
+
   private static final int POLLS_PER_SECOND = 50;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1).dividedBy(POLLS_PER_SECOND);
 
   /** A task that only one poll sees ends before the chunks in the network would. */
   private static final int MIN_BUSY_POLLS = 2;
 
-  /** A backlog is repeated each second and expires, so no lost message or receiver stops a write. */
+  /**
+   * A backlog is repeated each second and expires, so no lost message or receiver stops a write.
+   */
   private static final int BACKLOG_EXPIRY_POLLS = POLLS_PER_SECOND * 3 / 2;
 
   /** Rounds are long once most workers have computed for this long without a break. */
@@ -43,6 +50,12 @@ final class BackgroundTransfers {
 
   /** Bounds the time for which a block has one copy. */
   private static final int MAX_DEFERRAL_POLLS = 12 * POLLS_PER_SECOND;
+
+  /** Few bytes cost the tasks little, so they are overdue sooner: 25 MB after one second. */
+  private static final int BYTES_PER_DEFERRAL_POLL = 25_000_000 / POLLS_PER_SECOND;
+
+  /** Keeps the receiver of a paused write from its idle timeout. */
+  private static final int KEEPALIVE_POLLS = 10 * POLLS_PER_SECOND;
 
   private record Backlog(int writeCount, boolean isBusy, long expiryPoll) {}
 
@@ -58,12 +71,12 @@ final class BackgroundTransfers {
   private long pollCount;
   private int busyPolls;
   private long deferralPolls;
+  private long deferredBytes;
   private int reportedWriteCount;
   private boolean hasReportedBusy;
   private int commonBusyPolls;
   private boolean hasLongRounds;
   private long reportPoll;
-  private final int[] stats = new int[20]; // TRIAL
 
   BackgroundTransfers(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
@@ -88,7 +101,13 @@ final class BackgroundTransfers {
   void addLocalWrite(LocalWrite write) {
     write.setPaused(true, eventLoop.nanoTime());
     localWrites.add(write);
+    deferredBytes += write.length;
     schedulePoll();
+  }
+
+  void removeLocalWrite(LocalWrite write) {
+    localWrites.remove(write);
+    selectRunningWrites();
   }
 
   boolean isSending(BlockId id) {
@@ -127,30 +146,27 @@ final class BackgroundTransfers {
     boolean hasWrites = !outgoing.isEmpty() || !localWrites.isEmpty();
     boolean hasTransfers = hasWrites || !incoming.isEmpty();
     busyPolls = hasTransfers && isComputing.getAsBoolean() ? busyPolls + 1 : 0;
-    if (!hasWrites && deferralPolls > 0) { System.err.println("BGSTAT " + System.currentTimeMillis() + " " + deferralPolls + " " + java.util.Arrays.toString(java.util.Arrays.copyOf(stats, 7))); java.util.Arrays.fill(stats, 0); } // TRIAL
     deferralPolls = hasWrites ? deferralPolls + 1 : 0;
+    deferredBytes = hasWrites ? deferredBytes : 0;
     long busyReceiverCount = outgoing.values().stream().filter(Backlog::isBusy).count();
     commonBusyPolls = 2 * busyReceiverCount > outgoing.size() ? commonBusyPolls + 1 : 0;
     hasLongRounds = hasWrites && (hasLongRounds || commonBusyPolls >= LONG_ROUND_POLLS);
     reportBacklog();
-    int runningCount = selectRunningWrites();
-    if (!isBusy() && !outgoing.isEmpty()) { stats[runningCount]++; } // TRIAL
-    if (pollCount % 10 == 0 && hasTransfers) { System.err.println("BGP " + System.currentTimeMillis() + " " + outgoing.size() + " " + incoming.size() + " " + localWrites.size() + " " + runningCount); } // TRIAL
-    if (runningCount == 0 && (!isBusy() || isForced()) && outgoing.size() <= 2 * DEFERRABLE_WRITE_COUNT) {
+    if (selectRunningWrites() == 0 && maySend() && outgoing.size() <= 2 * DEFERRABLE_WRITE_COUNT) {
       outgoing.keySet().forEach(write -> write.recordBlockedTime(POLL_INTERVAL));
     }
-    boolean hasSpareTime = runningCount < MAX_RUNNING_COUNT / 2 && (!isBusy() || isOverdue());
-    if (hasSpareTime && !localWrites.isEmpty()) {
-      localWrites.stream().limit(MAX_RUNNING_COUNT / 2).forEach(write -> write.setPaused(false, eventLoop.nanoTime()));
+    if (pollCount % KEEPALIVE_POLLS == 0) {
+      outgoing.keySet().stream().filter(Transfer::isPaused).forEach(Transfer::retransmit);
     }
-    localWrites.removeIf(LocalWrite::isClosed);
     if (hasTransfers) {
       schedulePoll();
     }
   }
 
   private void reportBacklog() {
-    if (outgoing.size() != reportedWriteCount || isBusy() != hasReportedBusy || pollCount >= reportPoll + POLLS_PER_SECOND) {
+    if (outgoing.size() != reportedWriteCount
+        || isBusy() != hasReportedBusy
+        || pollCount >= reportPoll + POLLS_PER_SECOND) {
       reportedWriteCount = outgoing.size();
       hasReportedBusy = isBusy();
       reportPoll = pollCount;
@@ -163,29 +179,44 @@ final class BackgroundTransfers {
     Set<BlockId> runningBlocks = new HashSet<>();
     long nowNanos = eventLoop.nanoTime();
     outgoing.forEach((write, backlog) -> {
-      boolean isReceiverReady =
-          backlog.expiryPoll() <= pollCount
-              || ((isForced() || !backlog.isBusy()) && backlog.writeCount() <= outgoing.size() + Integer.getInteger("bg.excess", MAX_BACKLOG_EXCESS));
-      boolean runs = isReceiverReady && (isForced() || !isBusy()) && runningBlocks.size() < Integer.getInteger("bg.running", MAX_RUNNING_COUNT) && !runningBlocks.contains(write.block.getId());
+      boolean runs =
+          maySend()
+              && isReceiverReady(backlog)
+              && runningBlocks.size() < MAX_RUNNING_COUNT
+              && !runningBlocks.contains(write.block.getId());
       write.setPaused(!runs, nowNanos);
       // A write that waits for a slow or silent receiver uses no time of this worker.
       if (runs && !write.isStalled()) {
         runningBlocks.add(write.block.getId());
       }
     });
+    if (runningBlocks.size() < MAX_LOCAL_COUNT && (!isBusy() || isOverdue())) {
+      localWrites.stream()
+          .limit(MAX_LOCAL_COUNT)
+          .forEach(write -> write.setPaused(false, nowNanos));
+    }
     return runningBlocks.size();
   }
 
+  private boolean isReceiverReady(Backlog backlog) {
+    return backlog.expiryPoll() <= pollCount
+        || ((isForced() || !backlog.isBusy())
+            && backlog.writeCount() <= outgoing.size() + MAX_BACKLOG_EXCESS);
+  }
+
+  private boolean maySend() {
+    return !isBusy() || isForced();
+  }
+
   private boolean isOverdue() {
-    return deferralPolls > Integer.getInteger("bg.max", MAX_DEFERRAL_POLLS);
+    return deferralPolls >= Math.min(MAX_DEFERRAL_POLLS, deferredBytes / BYTES_PER_DEFERRAL_POLL);
   }
 
   private boolean isForced() {
-    return isOverdue() || (hasLongRounds && outgoing.size() > Integer.getInteger("bg.keep", DEFERRABLE_WRITE_COUNT));
+    return isOverdue() || (hasLongRounds && outgoing.size() > DEFERRABLE_WRITE_COUNT);
   }
 
   private boolean isBusy() {
     return busyPolls >= MIN_BUSY_POLLS;
   }
-
 }

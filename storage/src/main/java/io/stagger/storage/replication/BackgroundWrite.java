@@ -1,11 +1,11 @@
 package io.stagger.storage.replication;
 
-import java.time.Duration;
 import io.stagger.storage.proto.StorageMessage;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.WorkerInfo;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -14,12 +14,12 @@ import java.util.Set;
  */
 final class BackgroundWrite extends RemoteWrite {
   private static final int MIN_STALL_TICKS = 3;
-private static final Duration MAX_BLOCKED_TIME = Duration.ofMillis(400);
+  private static final Duration MAX_BLOCKED_TIME = Duration.ofMillis(400);
 
   private final ClientEndpoint endpoint;
   private final BackgroundTransfers scheduler;
   private final Set<Long> requestedOffsets = new LinkedHashSet<>();
-private Duration blockedTime = Duration.ZERO;
+  private Duration blockedTime = Duration.ZERO;
 
   BackgroundWrite(
       ClientEndpoint endpoint,
@@ -47,12 +47,12 @@ private Duration blockedTime = Duration.ZERO;
 
   @Override
   void handleMessage(StorageMessage message, ByteBuffer payload) {
-if (message.getKind() == StorageMessage.Kind.BACKLOG) {
-scheduler.recordBacklog(this, message.getBacklog(), message.getIsBusy());
-} else {
-super.handleMessage(message, payload);
-}
-}
+    if (message.getKind() == StorageMessage.Kind.BACKLOG) {
+      scheduler.recordBacklog(this, message.getBacklog(), message.getIsBusy());
+    } else {
+      super.handleMessage(message, payload);
+    }
+  }
 
   @Override
   void serveChunk(long offset) {
@@ -64,22 +64,22 @@ super.handleMessage(message, payload);
   }
 
   @Override
-boolean isBlocked() {
-return blockedTime.compareTo(MAX_BLOCKED_TIME) >= 0 && 2 * progressBytes < length;
-}
+  boolean isBlocked() {
+    return blockedTime.compareTo(MAX_BLOCKED_TIME) >= 0 && 2 * progressBytes < length;
+  }
 
-void recordBlockedTime(Duration duration) {
-blockedTime = blockedTime.plus(duration);
-}
+  void recordBlockedTime(Duration duration) {
+    blockedTime = blockedTime.plus(duration);
+  }
 
   boolean isStalled() {
     return idleTicks >= MIN_STALL_TICKS;
   }
 
-@Override
-void handlePauseChange() {
-endpoint.setWatched(channel.peer(), !isPaused());
-if (!isPaused()) {
+  @Override
+  void handlePauseChange() {
+    endpoint.setWatched(channel.peer(), !isPaused());
+    if (!isPaused()) {
       requestedOffsets.forEach(super::serveChunk);
       requestedOffsets.clear();
     }
@@ -87,9 +87,9 @@ if (!isPaused()) {
 
   @Override
   void close() {
-if (isPaused()) {
-endpoint.setWatched(channel.peer(), true);
-}
+    if (isPaused()) {
+      endpoint.setWatched(channel.peer(), true);
+    }
     super.close();
     scheduler.removeOutgoing(this);
   }

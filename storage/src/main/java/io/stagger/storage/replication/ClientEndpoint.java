@@ -71,7 +71,10 @@ final class ClientEndpoint {
       LOG.warn("Dropping a malformed storage message from {}: {}", sender, e.toString());
       return;
     }
-ByteBuffer payload = message.getUnpackedLength() == 0 ? received : FloatPacker.unpackBytes(received, message.getUnpackedLength());
+    ByteBuffer payload =
+        message.getUnpackedLength() == 0
+            ? received
+            : FloatPacker.unpackBytes(received, message.getUnpackedLength());
     var channel =
         new TransferChannel(network, sender, message.getTransferId(), !message.getFromClient());
     if (message.getFromClient()) {

@@ -65,6 +65,10 @@ final class Download<R> {
     chunkCount = (int) Math.max(1, Math.ceilDiv(block.getLength(), CHUNK_BYTES));
   }
 
+  boolean isWriting() {
+    return writing;
+  }
+
   long getReceivedBytes() {
     return Math.min(block.getLength(), receivedCount * CHUNK_BYTES);
   }

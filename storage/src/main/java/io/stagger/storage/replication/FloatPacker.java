@@ -6,13 +6,13 @@ import java.nio.IntBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves an eighth of little-endian float32 values without loss, if nearly all of their exponents lie
- * among 16 consecutive ones.
+ * Saves an eighth of little-endian float32 values without loss, if nearly all of their exponents
+ * lie among 16 consecutive ones.
  *
  * <p>A word's <em>code</em> is its bits, with the sign rotated to the end, minus a base, and has 28
  * bits. A group is 8 runs of words, and the codes of its first run are spread over the free 4 bits
- * of the others, in loops that C2 vectorizes. The packed form is the base, the groups, and the index
- * and bits of each word whose code is too large.
+ * of the others, in loops that C2 vectorizes. The packed form is the base, the groups, and the
+ * index and bits of each word whose code is too large.
  */
 final class FloatPacker {
   private static final int CODE_BITS = 28;

@@ -153,11 +153,11 @@ abstract class HedgedOperation<R> implements Cancellable, Transfer.Listener<R> {
   final void checkTransfers() {
     for (Transfer<R> transfer : List.copyOf(transfers)) {
       if (transfer.isPaused()) {
-if (!hedgedForSlowness && transfer.isBlocked()) {
-hedgedForSlowness = true;
-transfer.late = true;
-startTransfers();
-}
+        if (!hedgedForSlowness && transfer.isBlocked()) {
+          hedgedForSlowness = true;
+          transfer.late = true;
+          startTransfers();
+        }
         continue;
       }
       boolean isSilent = transfer.isPeerSilent();

@@ -8,6 +8,7 @@ import io.stagger.transport.runtime.EventLoop;
 import io.stagger.transport.runtime.TaskPool;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Writes a block to this worker's disk, in steps so that no I/O thread is held for long. */
 final class LocalWrite extends Transfer<BlockRef> {
@@ -18,6 +19,7 @@ final class LocalWrite extends Transfer<BlockRef> {
   private final LocalBlocks blocks;
   private final BlockFile file;
   private final MemorySegment content;
+  private final Consumer<LocalWrite> onClosed;
   private boolean closed;
 
   LocalWrite(
@@ -27,26 +29,28 @@ final class LocalWrite extends Transfer<BlockRef> {
       WorkerInfo worker,
       BlockRef block,
       MemorySegment content,
-      Listener<BlockRef> listener) {
+      Listener<BlockRef> listener,
+      Consumer<LocalWrite> onClosed) {
     super(worker, block.getLength(), listener);
     this.eventLoop = eventLoop;
     this.ioPool = ioPool;
     this.blocks = blocks;
     this.content = content;
+    this.onClosed = onClosed;
     file = blocks.createFile(block);
   }
 
   @Override
   void handlePauseChange() {
-start();
-}
+    start();
+  }
 
   /** Only a write that has not started can be paused. */
-@Override
+  @Override
   void start() {
-if (isPaused() || closed) {
-return;
-}
+    if (isPaused()) {
+      return;
+    }
     BlockRef storedBlock = blocks.findBlock(file.block().getId());
     if (storedBlock == null) {
       writeStep(0);
@@ -60,11 +64,8 @@ return;
   @Override
   void close() {
     closed = true;
+    onClosed.accept(this);
   }
-
-boolean isClosed() {
-return closed;
-}
 
   private void writeStep(long offset) {
     MemorySegment part = content.asSlice(offset, Math.min(STEP_BYTES, length - offset));

@@ -46,6 +46,7 @@ final class ReplicaReceiver {
     IncomingBlock running = transfers.get(channel);
     if (running != null) {
       if (running.isBackground) {
+        running.idleTicks = 0;
         running.download.repeatRequests();
       }
       return;
@@ -94,13 +95,22 @@ final class ReplicaReceiver {
     }
   }
 
+  /** Most background transfers are paused, and hold no chunk. */
+  private int countActiveTransfers() {
+    int count = 0;
+    for (IncomingBlock transfer : transfers.values()) {
+      count += !transfer.isBackground || transfer.download.isWriting() ? 1 : 0;
+    }
+    return count;
+  }
+
   private int getInFlightChunks() {
-    return Math.max(1, SHARED_IN_FLIGHT_CHUNKS / Math.max(1, transfers.size()));
+    return Math.max(1, SHARED_IN_FLIGHT_CHUNKS / Math.max(1, countActiveTransfers()));
   }
 
   private int getWindowChunks() {
     return Math.clamp(
-        SHARED_WINDOW_CHUNKS / Math.max(1, transfers.size()), 1, Download.MAX_WINDOW_CHUNKS);
+        SHARED_WINDOW_CHUNKS / Math.max(1, countActiveTransfers()), 1, Download.MAX_WINDOW_CHUNKS);
   }
 
   private boolean checkTransfers() {
@@ -130,8 +140,8 @@ final class ReplicaReceiver {
               channel,
               block,
               new FileSink(blocks, block),
-              isBackground ? () -> Download.MAX_WINDOW_CHUNKS : ReplicaReceiver.this::getWindowChunks,
-              isBackground ? () -> Integer.getInteger("bg.flight", 1) : ReplicaReceiver.this::getInFlightChunks,
+              ReplicaReceiver.this::getWindowChunks,
+              isBackground ? () -> 1 : ReplicaReceiver.this::getInFlightChunks,
               _ -> {
                 removeTransfer(this);
                 channel.sendSignal(Kind.STORED);

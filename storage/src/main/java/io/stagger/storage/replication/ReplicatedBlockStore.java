@@ -30,7 +30,7 @@ public final class ReplicatedBlockStore implements BlockStore {
   private final ChunkServer chunkServer;
   private final RemoteBlockClient client;
   private final OperationQueue repairs;
-private final OperationQueue backgroundWrites;
+  private final OperationQueue backgroundWrites;
   private boolean serving;
 
   /** Takes over the STORAGE service of {@code network}. */
@@ -43,7 +43,7 @@ private final OperationQueue backgroundWrites;
     background = new BackgroundTransfers(eventLoop);
     replicaReceiver = new ReplicaReceiver(eventLoop, ioPool, blocks, background);
     chunkServer = new ChunkServer(eventLoop, blocks);
-backgroundWrites = new OperationQueue(eventLoop, /* concurrencyLimit= */ 64);
+    backgroundWrites = new OperationQueue(eventLoop, /* concurrencyLimit= */ 64);
     repairs = new OperationQueue(eventLoop, /* concurrencyLimit= */ 4);
     endpoint = new ClientEndpoint(eventLoop, network, this::handleRequest);
     client = new RemoteBlockClient(eventLoop, ioPool, endpoint);
@@ -93,13 +93,7 @@ backgroundWrites = new OperationQueue(eventLoop, /* concurrencyLimit= */ 64);
       List<WorkerInfo> candidates,
       Consumer<BlockRef> onDurable,
       Consumer<Throwable> onFailure) {
-    return client.writeCopies(
-        this::createWrite,
-        id,
-        content,
-        candidates,
-        onDurable,
-        onFailure);
+    return client.writeCopies(this::createWrite, id, content, candidates, onDurable, onFailure);
   }
 
   @Override
@@ -109,11 +103,20 @@ backgroundWrites = new OperationQueue(eventLoop, /* concurrencyLimit= */ 64);
       List<WorkerInfo> candidates,
       Consumer<BlockRef> onDurable,
       Consumer<Throwable> onFailure) {
-var operation = new WriteOperation(backgroundWrites, ioPool, this::createBackgroundWrite, block.getId(), content, candidates, onDurable, onFailure);
-operation.setDescription(block);
-backgroundWrites.addOperation(operation);
-return operation;
-}
+    var operation =
+        new WriteOperation(
+            backgroundWrites,
+            ioPool,
+            this::createBackgroundWrite,
+            block.getId(),
+            content,
+            candidates,
+            onDurable,
+            onFailure);
+    operation.setDescription(block);
+    backgroundWrites.addOperation(operation);
+    return operation;
+  }
 
   @Override
   public boolean isWritingInBackground(BlockId id) {
@@ -178,25 +181,41 @@ return operation;
     }
   }
 
-  public static void setChunk(int kib) { TransferChannel.CHUNK_BYTES = kib << 10; } // TRIAL
   private List<WorkerInfo> listPeers(List<WorkerInfo> workers) {
     return workers.stream().filter(worker -> worker.getIncarnation() != incarnation).toList();
   }
 
-private Transfer<BlockRef> createWrite(WorkerInfo worker, BlockRef block, MemorySegment content, Transfer.Listener<BlockRef> listener) {
-return worker.getIncarnation() == incarnation
-        ? new LocalWrite(eventLoop, ioPool, blocks, worker, block, content, listener)
+  private Transfer<BlockRef> createWrite(
+      WorkerInfo worker,
+      BlockRef block,
+      MemorySegment content,
+      Transfer.Listener<BlockRef> listener) {
+    return worker.getIncarnation() == incarnation
+        ? new LocalWrite(eventLoop, ioPool, blocks, worker, block, content, listener, _ -> {})
         : client.createRemoteWrite(worker, block, content, listener);
-}
+  }
 
-private Transfer<BlockRef> createBackgroundWrite(WorkerInfo worker, BlockRef block, MemorySegment content, Transfer.Listener<BlockRef> listener) {
-if (worker.getIncarnation() != incarnation) {
-return new BackgroundWrite(endpoint, background, worker, block, content, listener);
-}
-var write = new LocalWrite(eventLoop, ioPool, blocks, worker, block, content, listener);
-background.addLocalWrite(write);
-return write;
-}
+  private Transfer<BlockRef> createBackgroundWrite(
+      WorkerInfo worker,
+      BlockRef block,
+      MemorySegment content,
+      Transfer.Listener<BlockRef> listener) {
+    if (worker.getIncarnation() != incarnation) {
+      return new BackgroundWrite(endpoint, background, worker, block, content, listener);
+    }
+    var write =
+        new LocalWrite(
+            eventLoop,
+            ioPool,
+            blocks,
+            worker,
+            block,
+            content,
+            listener,
+            background::removeLocalWrite);
+    background.addLocalWrite(write);
+    return write;
+  }
 
   private void handleRequest(TransferChannel channel, StorageMessage message, ByteBuffer payload) {
     if (!serving) {

@@ -25,9 +25,9 @@ abstract class Transfer<R> {
   /** Whether another transfer should replace it. It may still succeed. */
   boolean late;
 
-private boolean isPaused;
-private long pauseChangeNanos;
-private long pausedNanos;
+  private boolean isPaused;
+  private long pauseChangeNanos;
+  private long pausedNanos;
 
   Transfer(WorkerInfo worker, long length, Listener<R> listener) {
     this.worker = worker;

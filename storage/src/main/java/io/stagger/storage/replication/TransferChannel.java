@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 
 /** Sends the messages of one side of one transfer. */
 record TransferChannel(Network network, Peer peer, long transferId, boolean isClient) {
-  static int CHUNK_BYTES = Integer.getInteger("chunk", 1024) << 10;
+  static final int CHUNK_BYTES = 1 << 20;
 
   void sendSignal(Kind kind) {
     sendMessage(createMessage(kind), ByteBuffer.allocate(0));
@@ -30,9 +30,11 @@ record TransferChannel(Network network, Peer peer, long transferId, boolean isCl
         ByteBuffer.allocate(0));
   }
 
-void sendBacklog(int writeCount, boolean isBusy) {
-sendMessage(createMessage(Kind.BACKLOG).setBacklog(writeCount).setIsBusy(isBusy), ByteBuffer.allocate(0));
-}
+  void sendBacklog(int writeCount, boolean isBusy) {
+    sendMessage(
+        createMessage(Kind.BACKLOG).setBacklog(writeCount).setIsBusy(isBusy),
+        ByteBuffer.allocate(0));
+  }
 
   void sendFetch(BlockId id, long offset) {
     sendMessage(
@@ -48,16 +50,20 @@ sendMessage(createMessage(Kind.BACKLOG).setBacklog(writeCount).setIsBusy(isBusy)
     MemorySegment chunk =
         content.asSlice(offset, Math.min(CHUNK_BYTES, content.byteSize() - offset));
     boolean hasBufferView = chunk.isNative() || chunk.heapBase().orElse(null) instanceof byte[];
-ByteBuffer payload = hasBufferView ? chunk.asByteBuffer() : ByteBuffer.wrap(chunk.toArray(ValueLayout.JAVA_BYTE));
-StorageMessage.Builder message = createMessage(kind).setBlock(block).setOffset(offset);
-// Within a host, sending a byte costs less than packing it.
-ByteBuffer packed = Boolean.getBoolean("bg.raw") || peer.host().equals(network.getLocalPeer().host()) ? null : FloatPacker.packBytes(payload);
-if (packed == null) {
-sendMessage(message, payload);
-} else {
-sendMessage(message.setUnpackedLength(payload.remaining()), packed);
-}
-}
+    ByteBuffer payload =
+        hasBufferView
+            ? chunk.asByteBuffer()
+            : ByteBuffer.wrap(chunk.toArray(ValueLayout.JAVA_BYTE));
+    StorageMessage.Builder message = createMessage(kind).setBlock(block).setOffset(offset);
+    // Within a host, sending a byte costs less than packing it.
+    ByteBuffer packed =
+        peer.host().equals(network.getLocalPeer().host()) ? null : FloatPacker.packBytes(payload);
+    if (packed == null) {
+      sendMessage(message, payload);
+    } else {
+      sendMessage(message.setUnpackedLength(payload.remaining()), packed);
+    }
+  }
 
   private StorageMessage.Builder createMessage(Kind kind) {
     return StorageMessage.newBuilder()

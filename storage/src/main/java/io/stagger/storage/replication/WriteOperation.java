@@ -46,16 +46,16 @@ final class WriteOperation extends HedgedOperation<BlockRef> {
   }
 
   /** Saves the pass over the content that computes its checksum. */
-void setDescription(BlockRef description) {
-block = description.toBuilder().clearHolders().build();
-}
+  void setDescription(BlockRef description) {
+    block = description.toBuilder().clearHolders().build();
+  }
 
   @Override
   void start() {
-if (block.hasId()) {
-startTransfers();
-return;
-}
+    if (block.hasId()) {
+      startTransfers();
+      return;
+    }
     ioPool.submit(
         () -> {
           BlockClient.checkBlockLength(content.byteSize());

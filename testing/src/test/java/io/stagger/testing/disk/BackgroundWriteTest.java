@@ -20,39 +20,56 @@ class BackgroundWriteTest {
   private final StorageCluster cluster = new StorageCluster(1, "abcde");
 
   @Test
-  void writeWaitsWithoutAHedgeUntilItsReceiverIsIdle() {
-    CompletableFuture<BlockRef> write = startPausedWrite();
+  void writesPauseWhileTheirSenderComputes() {
+    List<CompletableFuture<BlockRef>> writes = startPausedWrites(0);
 
-    cluster.getNode(1).isComputing = false;
+    cluster.getNode(0).isComputing = false;
 
-    assertHoldersWithin(Duration.ofMillis(500), write, 0, 1);
+    assertDurableWithin(Duration.ofMillis(400), writes);
     assertThat(cluster.getNode(SPARE).taskCount).isZero();
   }
 
   @Test
-  void busyWorkersDeferAWriteForABoundedTime() {
-    cluster.getNode(0).isComputing = true;
+  void writesPauseWhileTheirReceiversCompute() {
+    List<CompletableFuture<BlockRef>> writes = startPausedWrites(1, 2, 3);
 
-    assertHoldersWithin(Duration.ofSeconds(16), startPausedWrite(), 0, 1);
+    cluster.getNode(2).isComputing = false;
+
+    assertHoldersWithin(Duration.ofMillis(200), writes.get(1), 0, 2);
   }
 
   @Test
-  void senderForWhichTheReceiversWaitSendsWhileItComputes() {
-    cluster.getNode(0).isComputing = true;
-    CompletableFuture<BlockRef> write = startPausedWrite();
+  void longRoundsForceMostWritesAndTheDeadlineForcesTheRest() {
+    IntStream.rangeClosed(0, SPARE).forEach(node -> cluster.getNode(node).isComputing = true);
+    List<CompletableFuture<BlockRef>> writes = startScatteredWrites(12);
 
-    cluster.getNode(1).isComputing = false;
+    cluster.simulator.runFor(Duration.ofMillis(500));
+    assertThat(countReplicas()).isZero();
+    cluster.simulator.runFor(Duration.ofMillis(1500));
+    assertThat(countReplicas()).isBetween(8, 11);
 
-    assertHoldersWithin(Duration.ofSeconds(1), write, 0, 1);
+    assertDurableWithin(Duration.ofSeconds(1), writes);
+  }
+
+  @Test
+  void workerWithALargeBacklogReceivesNoBlock() {
+    cluster.network.setDelay(Duration.ofMillis(50), Duration.ofMillis(51));
+    startScatteredWrites(12);
+    cluster.simulator.runFor(Duration.ofMillis(50));
+
+    assertHoldersWithin(
+        Duration.ofSeconds(2), cluster.startBackgroundWrite(LENGTH, 1, 0, SPARE), 1, SPARE);
   }
 
   @Test
   void receiverThatFallsSilentWhileBusyIsReplaced() {
-    CompletableFuture<BlockRef> write = startPausedWrite();
+    cluster.getNode(1).isComputing = true;
+    List<CompletableFuture<BlockRef>> writes = startScatteredWrites(6);
+    cluster.simulator.runFor(Duration.ofMillis(100));
 
     cluster.getNode(1).process.pause();
 
-    assertHoldersWithin(Duration.ofSeconds(3), write, 0, SPARE);
+    assertHoldersWithin(Duration.ofSeconds(3), writes.getFirst(), 0, SPARE);
   }
 
   @Test
@@ -60,7 +77,7 @@ class BackgroundWriteTest {
     IntStream.range(1, SPARE)
         .forEach(node -> cluster.getNode(node).taskDuration = Duration.ofHours(1));
 
-    startScatteredWrites()
+    startScatteredWrites(6)
         .forEach(write -> assertHoldersWithin(Duration.ofSeconds(3), write, 0, SPARE));
   }
 
@@ -70,7 +87,7 @@ class BackgroundWriteTest {
     cluster.network.setLossProbability(lossProbability);
     cluster.network.setDelay(Duration.ofMillis(5), Duration.ofMillis(50));
     RandomGenerator random = cluster.simulator.createRandom();
-    List<CompletableFuture<BlockRef>> writes = startScatteredWrites();
+    List<CompletableFuture<BlockRef>> writes = startScatteredWrites(6);
 
     for (int step = 0; step < 100; step++) {
       cluster.getNode(random.nextInt(SPARE + 1)).isComputing = random.nextBoolean();
@@ -83,17 +100,28 @@ class BackgroundWriteTest {
     }
   }
 
-  private CompletableFuture<BlockRef> startPausedWrite() {
-    cluster.network.setDelay(Duration.ofMillis(20), Duration.ofMillis(21));
-    cluster.getNode(1).isComputing = true;
-    CompletableFuture<BlockRef> write = cluster.startBackgroundWrite(LENGTH, 0, 1, SPARE);
-    cluster.simulator.runFor(Duration.ofSeconds(5));
-    assertThat(write).isNotDone();
-    return write;
+  private List<CompletableFuture<BlockRef>> startPausedWrites(int... computingNodes) {
+    cluster.network.setDelay(Duration.ofMillis(10), Duration.ofMillis(11));
+    IntStream.of(computingNodes).forEach(node -> cluster.getNode(node).isComputing = true);
+    List<CompletableFuture<BlockRef>> writes = startScatteredWrites(6);
+    cluster.simulator.runFor(Duration.ofMillis(300));
+    assertThat(countReplicas()).isZero();
+    return writes;
   }
 
-  private List<CompletableFuture<BlockRef>> startScatteredWrites() {
-    return IntStream.range(0, 6)
+  private int countReplicas() {
+    return IntStream.rangeClosed(1, SPARE)
+        .map(node -> cluster.getNode(node).store.listBlocks().size())
+        .sum();
+  }
+
+  private void assertDurableWithin(Duration timeout, List<CompletableFuture<BlockRef>> writes) {
+    cluster.simulator.runUntil(() -> writes.stream().allMatch(CompletableFuture::isDone), timeout);
+    assertThat(writes).allSatisfy(write -> assertThat(cluster.awaitHolders(write)).hasSize(2));
+  }
+
+  private List<CompletableFuture<BlockRef>> startScatteredWrites(int count) {
+    return IntStream.range(0, count)
         .mapToObj(index -> cluster.startBackgroundWrite(LENGTH, 0, 1 + index % 3, SPARE))
         .toList();
   }

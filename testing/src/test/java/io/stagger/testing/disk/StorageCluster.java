@@ -2,6 +2,7 @@ package io.stagger.testing.disk;
 
 import io.stagger.simulation.SimulatedNetwork;
 import io.stagger.simulation.Simulator;
+import io.stagger.storage.local.BlockFormat;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.WorkerInfo;
@@ -33,6 +34,12 @@ final class StorageCluster {
   static MemorySegment generateContent(BlockId id) {
     byte[] content = new byte[id.getIndex()];
     new SplittableRandom(id.getScope()).nextBytes(content);
+    // Every second block is floats of similar magnitude, whose chunks are packed.
+    for (int index = Float.BYTES - 1;
+        id.getScope() % 2 == 0 && index < content.length;
+        index += Float.BYTES) {
+      content[index] = (byte) ((content[index] & 0x83) | 0x3C);
+    }
     return MemorySegment.ofArray(content);
   }
 
@@ -72,7 +79,7 @@ final class StorageCluster {
     getNode(candidates[0])
         .store
         .writeInBackground(
-            id,
+            BlockFormat.describeBlock(id, generateContent(id)),
             generateContent(id),
             listWorkers(candidates),
             result::complete,

@@ -93,7 +93,13 @@ final class AttemptBlocks implements StageBlocks {
   @Override
   public Cancellable writeInBackground(
       BlockRef block, MemorySegment content, int[] preferredWorkers, Consumer<BlockRef> onDurable) {
-    return startWrite((_, _, candidates, onWritten, onFailure) -> store.writeInBackground(block, content, candidates, onWritten, onFailure), block.getId(), content, preferredWorkers, onDurable);
+    return startWrite(
+        (_, _, candidates, onWritten, onFailure) ->
+            store.writeInBackground(block, content, candidates, onWritten, onFailure),
+        block.getId(),
+        content,
+        preferredWorkers,
+        onDurable);
   }
 
   @Override

@@ -50,7 +50,7 @@ final class AttemptTable {
     this.host = host;
     computeThreads =
         new ComputeThreads(environment.loop(), environment.computePool().getThreadCount());
-    environment.store().setComputeProbe(computeThreads::isSaturated);
+    environment.store().setComputeProbe(computeThreads::isOnlyThreadBusy);
   }
 
   /** Applies the newest directive, and returns whether it ended an attempt. */

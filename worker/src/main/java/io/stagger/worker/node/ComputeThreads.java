@@ -35,8 +35,11 @@ final class ComputeThreads {
     return threadCount;
   }
 
-  boolean isSaturated() {
-    return busyThreads.cardinality() == threadCount;
+  /**
+   * Beside several compute threads, the event loop takes too small a share of the CPU to matter.
+   */
+  boolean isOnlyThreadBusy() {
+    return threadCount == 1 && busyThreads.get(0);
   }
 
   Task addTask(String name) {

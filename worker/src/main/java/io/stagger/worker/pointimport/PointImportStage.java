@@ -68,9 +68,6 @@ public final class PointImportStage extends RuntimeStage {
 
   public PointImportStage(StageContext context) {
     super(context);
-    System.getProperties().keySet().removeIf(key -> key.toString().startsWith("bg.")); // TRIAL
-    System.getProperties().putAll(context.getAssignment().getSpec().getTuningMap()); // TRIAL
-    io.stagger.storage.replication.ReplicatedBlockStore.setChunk(Integer.getInteger("bg.chunk", 1024)); // TRIAL
     spec = context.getAssignment().getSpec().getInput();
     input =
         new StageInput(
@@ -157,7 +154,7 @@ public final class PointImportStage extends RuntimeStage {
       case EXPECT_REPLICA -> {
         int owner = context.getBlocks().listHolderWorkers(message.getExpectReplica().getBlock())[0];
         recovery.addPartition(owner, message.getExpectReplica());
-}
+      }
       case REDIRECTED_REPLICA -> recovery.addRedirectedBlock(message.getRedirectedReplica());
       case CACHED -> cachedReports.addValue(LAYOUT_SEQUENCE, message.getCached());
       case DURABLE -> {
@@ -220,7 +217,7 @@ public final class PointImportStage extends RuntimeStage {
 
     @Override
     public void onIdle(boolean isExhausted) {
-replication.onInputRead();
+      replication.onInputRead();
       isInputExhausted = isExhausted;
       reportIfCached();
     }

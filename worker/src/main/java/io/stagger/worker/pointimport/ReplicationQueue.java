@@ -12,7 +12,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
@@ -27,7 +26,7 @@ final class ReplicationQueue {
   /** With fewer transfers, one slow holder leaves this worker idle. */
   private static final int MAX_STREAMING_COUNT = 6;
 
-private static final int SPARE_COUNT = 2;
+  private static final int SPARE_COUNT = 2;
 
   /** Streaming retains this fraction of the bytes that could be cached without it. */
   private static final int RETAINED_DIVISOR = 3;
@@ -135,7 +134,8 @@ private static final int SPARE_COUNT = 2;
   }
 
   private void startWrites() {
-    while (!pendingWrites.isEmpty() && (isStreaming ? runningCount < MAX_STREAMING_COUNT : hasReadInput)) {
+    while (!pendingWrites.isEmpty()
+        && (isStreaming ? runningCount < MAX_STREAMING_COUNT : hasReadInput)) {
       startWrite(pendingWrites.removeFirst());
     }
   }
@@ -147,7 +147,8 @@ private static final int SPARE_COUNT = 2;
     if (isStreaming) {
       blocks.write(block.getId(), write.content(), workers, written -> onWritten(write, written));
     } else {
-      blocks.writeInBackground(block, write.content(), workers, written -> onWritten(write, written));
+      blocks.writeInBackground(
+          block, write.content(), workers, written -> onWritten(write, written));
     }
     write.onStarted().run();
   }
@@ -157,9 +158,12 @@ private static final int SPARE_COUNT = 2;
     int localWorker = topology.getLocalWorker();
     IntStream spares =
         IntStream.range(0, SPARE_COUNT)
-            .map(spare -> (localWorker + block.getId().getIndex() + spare) % PartitionProducer.PARTITIONS_PER_WORKER)
+            .map(spare ->
+                (localWorker + block.getId().getIndex() + spare)
+                    % PartitionProducer.PARTITIONS_PER_WORKER)
             .map(ordinal -> blocks.chooseReplicaWorker(localWorker, ordinal));
-    return IntStream.concat(IntStream.of(localWorker, blocks.listHolderWorkers(block)[1]), spares).toArray();
+    return IntStream.concat(IntStream.of(localWorker, blocks.listHolderWorkers(block)[1]), spares)
+        .toArray();
   }
 
   private void onWritten(Write write, BlockRef written) {

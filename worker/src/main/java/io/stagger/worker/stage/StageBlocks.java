@@ -31,7 +31,7 @@ public interface StageBlocks {
   Cancellable writeInBackground(
       BlockRef block, MemorySegment content, int[] preferredWorkers, Consumer<BlockRef> onDurable);
 
-  /** Returns whether a block that this worker has in the job cache has no other holder yet. */
+  /** Returns whether this worker has yet to send a block of {@link #writeInBackground}. */
   boolean isAwaitingReplica(BlockId id);
 
   /** Reads a verified block from the local disk, as a mapping, or else from a current holder. */

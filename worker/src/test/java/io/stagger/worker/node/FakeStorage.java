@@ -9,6 +9,7 @@ import io.stagger.transport.runtime.Cancellable;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ final class FakeStorage {
   private record Block(MemorySegment content, List<WorkerInfo> holders) {}
 
   private final RandomGenerator random;
+  private final Map<WorkerInfo, BooleanSupplier> computeProbes = new LinkedHashMap<>();
   private final Map<BlockId, Block> blocks = new LinkedHashMap<>();
 
   private final Map<WorkerInfo, SimulatedProcess> processes = new HashMap<>();
@@ -61,6 +63,9 @@ final class FakeStorage {
     private final WorkerInfo worker;
     private final SimulatedProcess process;
 
+    /** These are written one at a time, while neither holder computes. */
+    private final List<BlockId> backgroundBlocks = new ArrayList<>();
+
     Store(WorkerInfo worker, SimulatedProcess process) {
       this.worker = worker;
       this.process = process;
@@ -94,16 +99,47 @@ final class FakeStorage {
         List<WorkerInfo> candidates,
         Consumer<BlockRef> onDurable,
         Consumer<Throwable> onFailure) {
-      return write(block.getId(), content, candidates, onDurable, onFailure);
+      backgroundBlocks.add(block.getId());
+      var attempt =
+          new Runnable() {
+            Cancellable step = () -> {};
+
+            @Override
+            public void run() {
+              boolean isDeferred =
+                  !backgroundBlocks.getFirst().equals(block.getId())
+                      || candidates.stream()
+                          .limit(DURABLE_COPY_COUNT)
+                          .anyMatch(candidate ->
+                              isResponsive(candidate)
+                                  && computeProbes.get(candidate).getAsBoolean());
+              step =
+                  isDeferred
+                      ? runLater(this)
+                      : write(
+                          block.getId(),
+                          content,
+                          candidates,
+                          onDurable.andThen(_ -> backgroundBlocks.remove(block.getId())),
+                          onFailure.andThen(_ -> backgroundBlocks.remove(block.getId())));
+            }
+          };
+      attempt.run();
+      return () -> {
+        attempt.step.cancel();
+        backgroundBlocks.remove(block.getId());
+      };
     }
 
     @Override
     public boolean isWritingInBackground(BlockId id) {
-      return false;
+      return backgroundBlocks.contains(id);
     }
 
     @Override
-    public void setComputeProbe(BooleanSupplier isComputing) {}
+    public void setComputeProbe(BooleanSupplier isComputing) {
+      computeProbes.put(worker, isComputing);
+    }
 
     @Override
     public Cancellable read(

@@ -112,21 +112,6 @@ class PointImportStageTest {
   }
 
   @Test
-  void aHolderLagsOnlyFarBehindTheMedian() {
-    HolderProgress progress = new HolderProgress();
-    assertThat(progress.listTimelyHolders()).isEmpty();
-    progress.recordCount(0, 0);
-    progress.recordCount(1, 15);
-    assertThat(progress.listTimelyHolders()).containsExactly(0, 1);
-
-    progress.recordCount(1, HolderProgress.FINISHED);
-    progress.recordCount(2, HolderProgress.FINISHED);
-    progress.recordCount(3, HolderProgress.FINISHED);
-    progress.recordCount(4, 11);
-    assertThat(progress.listTimelyHolders()).containsExactly(1, 2, 3, 4);
-  }
-
-  @Test
   void failsIfARereadPartitionHasChanged() throws IOException {
     writeNpy("points.npy", 0, ROW_COUNT);
     harness.getProcess(1).setSlowdown(5);
