@@ -23,7 +23,10 @@ final class BitPacker {
   private static final VarHandle UNALIGNED_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private final long[] frame = new long[FRAME_VALUE_COUNT];
+  /** A frame of an odd number of ints repeats its last one. */
+  private final int[] ints = new int[FRAME_VALUE_COUNT + 1];
+
+  private final long[] pairs = new long[FRAME_VALUE_COUNT / 2];
   private final byte[] bytes = new byte[MAX_FRAME_BYTES];
   private long lastValue;
 
@@ -31,12 +34,36 @@ final class BitPacker {
     lastValue = 0;
   }
 
-  /** Packs the unsigned distance of each value from {@code origin}. */
+  /** Packs the unsigned distance of each value from {@code origin}, two values a step. */
   void packInts(int[] values, int from, int count, int origin, ByteBuffer output) {
-    for (int i = 0; i < count; i++) {
-      frame[i] = Integer.toUnsignedLong(values[from + i] - origin);
+    int firstPrevious = origin + (int) lastValue;
+    int valueBits = 0;
+    int gapBits = 0;
+    for (int i = from, previous = firstPrevious; i < from + count; previous = values[i++]) {
+      gapBits |= values[i] - previous;
+      valueBits |= values[i] - origin;
     }
-    packLongs(frame, 0, count, output);
+    boolean storesGaps = Integer.compareUnsigned(gapBits, valueBits) < 0;
+    int pairWidth =
+        roundWidth(
+            2 * (Integer.SIZE - Integer.numberOfLeadingZeros(storesGaps ? gapBits : valueBits)));
+    int pairCount = Math.ceilDiv(count, 2);
+    System.arraycopy(values, from, ints, 0, count);
+    ints[count] = ints[count - 1];
+    joinPairs(pairCount, pairWidth / 2, storesGaps ? firstPrevious : origin, storesGaps ? -1 : 0);
+    writeBits(pairs, 0, pairCount, pairWidth, 0);
+    writeFrame(pairCount, pairWidth, storesGaps, output);
+    lastValue = (long) ints[count] - origin;
+  }
+
+  private void joinPairs(int pairCount, int width, int firstBase, int gapMask) {
+    int base = firstBase;
+    for (int pair = 0; pair < pairCount; pair++) {
+      int low = ints[2 * pair] - base;
+      int high = ints[2 * pair + 1] - base - (low & gapMask);
+      pairs[pair] = Integer.toUnsignedLong(low) | (Integer.toUnsignedLong(high) << width);
+      base = firstBase + ((ints[2 * pair + 1] - firstBase) & gapMask);
+    }
   }
 
   void packLongs(long[] values, int from, int count, ByteBuffer output) {
@@ -49,12 +76,19 @@ final class BitPacker {
       previous = values[i];
     }
     boolean storesGaps = Long.compareUnsigned(gapBits, valueBits) < 0;
-    int usedWidth = Long.SIZE - Long.numberOfLeadingZeros(storesGaps ? gapBits : valueBits);
-    int width = usedWidth > MAX_PACKED_WIDTH ? Long.SIZE : usedWidth;
+    int width = roundWidth(Long.SIZE - Long.numberOfLeadingZeros(storesGaps ? gapBits : valueBits));
     writeBits(values, from, count, width, storesGaps ? -1 : 0);
+    writeFrame(count, width, storesGaps, output);
+    lastValue = previous;
+  }
+
+  private static int roundWidth(int usedWidth) {
+    return usedWidth > MAX_PACKED_WIDTH ? Long.SIZE : usedWidth;
+  }
+
+  private void writeFrame(int count, int width, boolean storesGaps, ByteBuffer output) {
     output.put((byte) (width | (storesGaps ? GAP_FLAG : 0)));
     output.put(bytes, 0, Math.ceilDiv(count * width, Byte.SIZE));
-    lastValue = previous;
   }
 
   private void writeBits(long[] values, int from, int count, int width, long gapMask) {
@@ -72,10 +106,23 @@ final class BitPacker {
   }
 
   void unpackInts(ByteBuffer input, int[] values, int from, int count, int origin) {
-    unpackLongs(input, frame, 0, count);
-    for (int i = 0; i < count; i++) {
-      values[from + i] = origin + (int) frame[i];
+    int header = input.get();
+    int pairWidth = header & (GAP_FLAG - 1);
+    int pairCount = Math.ceilDiv(count, 2);
+    input.get(bytes, 0, Math.ceilDiv(pairCount * pairWidth, Byte.SIZE));
+    int width = pairWidth / 2;
+    int mask = (int) ((1L << width) - 1);
+    int gapMask = (header & GAP_FLAG) == 0 ? 0 : -1;
+    int value = (int) lastValue;
+    for (int pair = 0, bit = 0; pair < pairCount; pair++, bit += pairWidth) {
+      long word = (long) UNALIGNED_LONG.get(bytes, bit >>> 3) >>> (bit & 7);
+      value = (value & gapMask) + ((int) word & mask);
+      ints[2 * pair] = origin + value;
+      value = (value & gapMask) + ((int) (word >>> width) & mask);
+      ints[2 * pair + 1] = origin + value;
     }
+    lastValue = value;
+    System.arraycopy(ints, 0, values, from, count);
   }
 
   void unpackLongs(ByteBuffer input, long[] values, int from, int count) {

@@ -19,14 +19,16 @@ record Night(
     boolean destroysMachine) {
   static final String BARRIER_OPTION = "--sync=barrier";
 
-  /** Parses a comma-separated list of a sync mode, a schedule, tuning switches and jobs. */
+  /** Parses a comma-separated list of a sync mode, a schedule, tunings, options and jobs. */
   static Night parseNight(String text) {
     StragglerSchedule schedule = StragglerSchedule.ROTATING;
     List<String> options = new ArrayList<>();
     List<PlannedJob> jobs = new ArrayList<>();
     List<String> items = List.of(text.split(",", -1));
     for (String item : items) {
-      if (item.contains("=")) {
+      if (item.startsWith("--")) {
+        options.add(item);
+      } else if (item.contains("=")) {
         options.add("--tuning=" + item);
       } else if (item.equals("barrier") || item.equals("partial")) {
         options.add("--sync=" + item);

@@ -59,7 +59,7 @@ final class Plan {
       description =
           "The nights of each new cluster: 'default' (partial, rotating), or a comma-separated"
               + " list of a sync mode, a schedule or 'destroy', tuning switches, and jobs that"
-              + " replace --jobs. Default: one night.")
+              + " replace --jobs; later items may be job options. Default: one night.")
   List<Night> nights = new ArrayList<>();
 
   @Option(names = "--repeats", description = "New clusters for each build. Default: 1.")

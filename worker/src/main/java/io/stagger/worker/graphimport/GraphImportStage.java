@@ -25,9 +25,11 @@ import io.stagger.worker.graphimport.layout.IndexedGraph;
 import io.stagger.worker.graphimport.layout.RangeCutter;
 import io.stagger.worker.graphimport.layout.ThreadPartitions;
 import io.stagger.worker.graphimport.layout.VertexShuffle;
+import io.stagger.worker.graphimport.rows.RowChunk;
 import io.stagger.worker.graphimport.rows.RowLoader.RowFormat;
 import io.stagger.worker.graphimport.rows.ThreadRows;
 import io.stagger.worker.input.InputListing;
+import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import io.stagger.worker.stage.StageContext;
 import java.util.ArrayList;
@@ -109,48 +111,91 @@ public final class GraphImportStage extends ShuffleStage {
     return loadRows(thread, listing, formats, IdDictionary.create(options.textIds()))
         .thenCompose(rows -> {
           checkImportMemory(rows);
-          CompletableFuture<IdSigns> signs = mergeSigns(thread, rows.idSigns());
-          return IndexedGraph.build(thread, rows, options.undirected())
-              .thenCompose(graph -> partitionGraph(graph, options, hints))
-              .thenCombine(signs, ThreadPartitions::applySigns)
+          long rowCount = rows.edgeRowCount();
+          long badRowCount = rows.badRowCount();
+          IdSigns signs = rows.idSigns();
+          ThreadPartitioning partitioning = new ThreadPartitioning(thread, rows, options, hints);
+          if (partitioning.prefersClusters) {
+            // Unlike parsing, indexing shows a slow memory system, which also limits clustering.
+            thread.fuseNextOperations(2);
+            thread.shareSpeed(RowChunk.countEdges(partitioning.edges), thread.getComputeNanos());
+          }
+          return IndexedGraph.build(thread, rows, options.undirected(), partitioning)
+              .thenCompose(partitioning::partitionGraph)
+              .thenApply(result -> result.applySigns(signs))
               .thenCompose(result -> {
                 GraphMetadata metadata = result.layout().metadata();
                 Objects.requireNonNull(listing.getReadOptions(0).schema())
                     .head()
                     .checkDeclaredSize(
-                        metadata.getVertexCount(),
-                        spec.hasVertexList(),
-                        metadata.edgeCount() + rows.badRowCount());
-                return commitPartitions(thread, result, listing.getEstimate(), rows.badRowCount());
+                        metadata.getVertexCount(), spec.hasVertexList(), rowCount + badRowCount);
+                return commitPartitions(
+                    thread, result, listing.getEstimate(), rowCount, badRowCount);
               });
         });
   }
 
-  private CompletableFuture<ThreadPartitions> partitionGraph(
-      IndexedGraph graph, GraphOptions options, OrderHints hints) {
-    if (graph.directory().getIdCount() == 0) {
-      throw StaggerException.invalidInput(
-          "input %s contains no edges".formatted(spec.getInput().getLocation()));
+  /** Chooses between clusters and id ranges for one thread, and builds its partitions. */
+  private final class ThreadPartitioning implements IndexedGraph.Listener {
+    private final ShuffleThread thread;
+    private final List<RowChunk> edges;
+    private final boolean prefersClusters;
+    private final GraphOptions options;
+    private final OrderHints hints;
+    private final EdgeCollector collector;
+
+    ThreadPartitioning(
+        ShuffleThread thread, ThreadRows rows, GraphOptions options, OrderHints hints) {
+      this.thread = thread;
+      this.options = options;
+      this.hints = hints;
+      edges = rows.chunksByInput().getFirst();
+      prefersClusters = partitioner.prefersClusters(rows.locality());
+      collector = new EdgeCollector(thread, options.weighted());
     }
-    graph.getThread().reportProgress(0.65);
-    checkOutDegrees(graph);
-    WorkerInfo worker = topology.getWorker(topology.getLocalWorker());
-    long ownedCount = (long) graph.directory().ownedIds().getCount() * worker.getThreadCount();
-    boolean canCluster =
-        PartitionLimits.estimateImportBytes(workerEdgeCount, workerIdCount, ownedCount)
-                <= worker.getMemoryBytes()
-            && graph.countEdges()
-                <= EdgeCollector.getMaxEdgeCount(graph.getThread().getShuffle().getThreadCount());
-    return partitioner
-        .needsClustering(graph, canCluster)
-        .thenCompose(clusters ->
-            clusters ? partitionByClusters(graph, options, hints) : partitionByIds(graph, options));
+
+    @Override
+    public void prepareEdges(List<RowChunk> chunks, int vertexCount) {
+      if (prefersClusters) {
+        collector.groupBySourceBlock(chunks, vertexCount);
+      }
+    }
+
+    @Override
+    public void onIdsDivided(CompletableFuture<int[]> degrees) {
+      if (prefersClusters) {
+        collector.startSorting(edges, degrees);
+      }
+    }
+
+    @Override
+    public boolean canCluster(int ownedCount) {
+      WorkerInfo worker = topology.getWorker(topology.getLocalWorker());
+      long vertexCount = (long) ownedCount * worker.getThreadCount();
+      return PartitionLimits.estimateImportBytes(workerEdgeCount, workerIdCount, vertexCount)
+              <= worker.getMemoryBytes()
+          && RowChunk.countEdges(edges)
+              <= EdgeCollector.getMaxEdgeCount(thread.getShuffle().getThreadCount());
+    }
+
+    CompletableFuture<ThreadPartitions> partitionGraph(IndexedGraph graph) {
+      int vertexCount = graph.directory().getIdCount();
+      if (vertexCount == 0) {
+        throw StaggerException.invalidInput(
+            "input %s contains no edges".formatted(spec.getInput().getLocation()));
+      }
+      thread.reportProgress(0.65);
+      checkOutDegrees(graph);
+      if (prefersClusters && partitioner.confirmsClusters(vertexCount, graph.allThreadsFit())) {
+        return Partitioner.clusterVertices(graph, collector.collectEdges(graph), hints, options)
+            .thenCompose(new VertexShuffle(graph.directory(), options)::buildPartitions);
+      }
+      return partitionByIds(graph, options);
+    }
   }
 
   private void checkImportMemory(ThreadRows rows) {
-    long edgeCount =
-        rows.chunksByInput().getFirst().stream().mapToLong(chunk -> chunk.targets().length).sum();
-    workerEdgeCount += edgeCount;
+    workerEdgeCount += RowChunk.countEdges(rows.chunksByInput().getFirst());
     workerIdCount += rows.ids().ids().getCount();
     PartitionLimits.checkImportMemory(
         workerEdgeCount,
@@ -161,13 +206,8 @@ public final class GraphImportStage extends ShuffleStage {
   private void checkOutDegrees(IndexedGraph graph) {
     Runnable check =
         () -> limits.checkOutDegrees(graph.directory().ownedIds(), graph.idOrder().rangeDegrees());
-    context.compute("check degrees", Executors.callable(check), _ -> {});
-  }
-
-  private static CompletableFuture<ThreadPartitions> partitionByClusters(
-      IndexedGraph graph, GraphOptions options, OrderHints hints) {
-    return Partitioner.clusterVertices(graph, hints, options)
-        .thenCompose(new VertexShuffle(graph.directory(), options)::buildPartitions);
+    executor.submitTask(
+        TaskExecutor.Priority.NORMAL, "check degrees", Executors.callable(check), _ -> {});
   }
 
   private CompletableFuture<ThreadPartitions> partitionByIds(
@@ -182,7 +222,11 @@ public final class GraphImportStage extends ShuffleStage {
   }
 
   private CompletableFuture<Void> commitPartitions(
-      ShuffleThread thread, ThreadPartitions result, ResourceEstimate estimate, long badRowCount) {
+      ShuffleThread thread,
+      ThreadPartitions result,
+      ResourceEstimate estimate,
+      long rowCount,
+      long badRowCount) {
     thread.reportProgress(0.95);
     GraphMetadata metadata = result.layout().metadata();
     Manifest template =
@@ -194,13 +238,11 @@ public final class GraphImportStage extends ShuffleStage {
                     .putAllMetrics(
                         badRowCount == 0 ? Map.of() : Map.of("badRowCount", (double) badRowCount))
                     .putMetrics("vertexCount", metadata.getVertexCount())
-                    .putMetrics(
-                        "inputRowCount", metadata.edgeCount() / (metadata.undirected() ? 2.0 : 1.0))
+                    .putMetrics("inputRowCount", (double) rowCount)
                     .putMetrics("edgeCount", (double) metadata.edgeCount()))
             .build();
     ManifestCommitter committer =
-        new ManifestCommitter(
-            context,
+        createCommitter(
             thread,
             metrics ->
                 template.toBuilder()

@@ -7,9 +7,12 @@ import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.Topology;
 import io.stagger.worker.runtime.shuffle.Packet;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
-import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.StageBlocks;
+import io.stagger.worker.stage.StageControl;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -34,18 +37,29 @@ final class ManifestCommitter {
 
   private record Block(ManifestEntry entry, int[] holders, Callable<MemorySegment> encoder) {}
 
-  private final StageContext context;
+  private final Topology topology;
+  private final TaskExecutor executor;
+  private final StageBlocks store;
+  private final Map<BlockId, Object> jobCache;
+  private final StageControl control;
   private final ShuffleThread thread;
   private final Function<Map<String, Double>, Manifest> template;
   private final List<Block> blocks = new ArrayList<>();
   private final JobSummary.Builder summary = JobSummary.newBuilder();
 
-  /** {@code template} gives a manifest's other fields from the merged metrics of all threads. */
   ManifestCommitter(
-      StageContext context,
       ShuffleThread thread,
+      Topology topology,
+      TaskExecutor executor,
+      StageBlocks store,
+      Map<BlockId, Object> jobCache,
+      StageControl control,
       Function<Map<String, Double>, Manifest> template) {
-    this.context = context;
+    this.topology = topology;
+    this.executor = executor;
+    this.store = store;
+    this.jobCache = jobCache;
+    this.control = control;
     this.thread = thread;
     this.template = template;
   }
@@ -57,17 +71,15 @@ final class ManifestCommitter {
    */
   void addBlock(
       String role, int partition, int ordinal, Object decoded, Callable<MemorySegment> encoder) {
-    int owner = context.getWorkerIndex();
-    int[] holders = {owner, context.getBlocks().chooseReplicaWorker(owner, ordinal)};
-    BlockId id = context.getBlocks().createBlockId(LAYOUT_SEQUENCE);
+    int owner = topology.getLocalWorker();
+    int[] holders = {owner, store.chooseReplicaWorker(owner, ordinal)};
+    BlockId id = store.createBlockId(LAYOUT_SEQUENCE);
     ManifestEntry.Builder entry = ManifestEntry.newBuilder().setRole(role).addPartitions(partition);
     entry.getBlockBuilder().setId(id);
     for (int holder : holders) {
-      entry
-          .getBlockBuilder()
-          .addHolders(context.getAssignment().getMembers(holder).getIncarnation());
+      entry.getBlockBuilder().addHolders(topology.getWorker(holder).getIncarnation());
     }
-    context.getJobCache().put(id, decoded);
+    jobCache.put(id, decoded);
     blocks.add(new Block(entry.build(), holders, encoder));
   }
 
@@ -102,7 +114,7 @@ final class ManifestCommitter {
     return encoded
         .thenCompose(content -> {
           CompletableFuture<BlockRef> durable = new CompletableFuture<>();
-          context.getBlocks().write(entry.getBlock().getId(), content, holders, durable::complete);
+          store.write(entry.getBlock().getId(), content, holders, durable::complete);
           return durable;
         })
         .thenApply(block -> entry.toBuilder().setBlock(block).build());
@@ -117,14 +129,14 @@ final class ManifestCommitter {
     }
     // On a compute thread, the merge would wait behind block encoding or iteration.
     return parts.thenAccept(packets ->
-        context.runBlocking(
+        executor.runBlocking(
             () -> mergeParts(sequence, packets),
-            manifest -> context.commit(kind, manifest, this::checkCommitted)));
+            manifest -> control.commit(kind, manifest, this::checkCommitted)));
   }
 
   private void checkCommitted(boolean committed) {
     if (!committed) {
-      context.restartStage("a block lost a holder before its manifest was committed");
+      control.restartStage("a block lost a holder before its manifest was committed");
     }
   }
 

@@ -1,9 +1,7 @@
 package io.stagger.worker.graphimport;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.stagger.formats.IdSigns;
 import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.graphimport.ids.IdDictionary;
 import io.stagger.worker.graphimport.rows.CancellableReader;
@@ -17,9 +15,11 @@ import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.runtime.shuffle.Shuffle;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import io.stagger.worker.stage.StageContext;
-import java.nio.ByteBuffer;
+import io.stagger.worker.stage.TuningSwitches;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** A stage that lists its input files and then runs the same program on every thread. */
 abstract class ShuffleStage extends RuntimeStage {
@@ -28,7 +28,13 @@ abstract class ShuffleStage extends RuntimeStage {
 
   ShuffleStage(StageContext context, List<InputSpec> inputs) {
     super(context);
-    threads = new Shuffle(context, topology, messenger, executor);
+    threads =
+        new Shuffle(
+            topology,
+            messenger,
+            executor,
+            context,
+            TuningSwitches.allowsReassignment(context.getAssignment().getSpec()));
     input =
         new StageInput(
             context,
@@ -67,14 +73,10 @@ abstract class ShuffleStage extends RuntimeStage {
     return new RowLoader(thread, input, listing, formats, dictionary, reader).loadRows();
   }
 
-  /** Merges the signs of all threads, which must not conflict. This is a collective operation. */
-  static CompletableFuture<IdSigns> mergeSigns(ShuffleThread thread, IdSigns signs) {
-    return thread
-        .allGather(ByteBuffer.wrap(signs.name().getBytes(UTF_8)))
-        .thenApply(packets ->
-            packets.stream()
-                .map(packet ->
-                    IdSigns.valueOf(UTF_8.decode(packet.content().duplicate()).toString()))
-                .reduce(IdSigns.NONE, IdSigns::merge));
+  /** {@code template} gives a manifest's other fields from the merged metrics of all threads. */
+  final ManifestCommitter createCommitter(
+      ShuffleThread thread, Function<Map<String, Double>, Manifest> template) {
+    return new ManifestCommitter(
+        thread, topology, executor, context.getBlocks(), context.getJobCache(), context, template);
   }
 }

@@ -1,5 +1,7 @@
 package io.stagger.worker.graphimport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stagger.api.graph.GraphBlockCodec;
 import io.stagger.api.graph.GraphMetadata;
 import io.stagger.api.graph.GraphPartition;
@@ -20,6 +22,7 @@ import io.stagger.worker.input.InputListing;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import io.stagger.worker.stage.StageContext;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -90,6 +93,17 @@ public final class VertexJoinStage extends ShuffleStage {
                 .thenCompose(directory -> joinInputs(directory, rows, vertexColumns)));
   }
 
+  /** Merges the signs of all threads, which must not conflict. This is a collective operation. */
+  private static CompletableFuture<IdSigns> mergeSigns(ShuffleThread thread, IdSigns signs) {
+    return thread
+        .allGather(ByteBuffer.wrap(signs.name().getBytes(UTF_8)))
+        .thenApply(packets ->
+            packets.stream()
+                .map(packet ->
+                    IdSigns.valueOf(UTF_8.decode(packet.content().duplicate()).toString()))
+                .reduce(IdSigns.NONE, IdSigns::merge));
+  }
+
   private static IdSigns findSigns(VertexIds ids) {
     if (ids instanceof VertexIds.Numeric numeric
         && LongStream.of(numeric.values()).anyMatch(id -> id < 0)) {
@@ -117,7 +131,7 @@ public final class VertexJoinStage extends ShuffleStage {
       IdDirectory directory, ThreadRows rows, SortedMap<Integer, int[]> vertexColumns) {
     Manifest template =
         Manifest.newBuilder().setPartitionCount(dataset.getPartitionCount()).build();
-    ManifestCommitter committer = new ManifestCommitter(context, directory.thread(), _ -> template);
+    ManifestCommitter committer = createCommitter(directory.thread(), _ -> template);
     List<Integer> ordinals = List.copyOf(vertexColumns.keySet());
     List<int[]> columns = List.copyOf(vertexColumns.values());
     CompletableFuture<Void> joined = CompletableFuture.completedFuture(null);

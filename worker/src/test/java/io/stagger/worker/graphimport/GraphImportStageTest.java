@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GraphImportStageTest {
   @TempDir Path directory;
@@ -61,10 +62,12 @@ class GraphImportStageTest {
             CommitKind.COMMIT_KIND_FINAL);
   }
 
-  @Test
-  void storesWeightedUndirectedEdgesInBothDirections() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"range", "cluster"})
+  void storesWeightedUndirectedEdgesInBothDirections(String partitioner) throws IOException {
     Path edges = writeLines("edges", List.of("1 2 0.5", "2 2 3.0", "1 2 0.25", "7 1 0.0"));
     ImportFixture fixture = new ImportFixture(edges, 5, 1);
+    fixture.spec.putTuning("partitioner", partitioner);
     fixture.spec.getInputBuilder().putOptions("weighted", "true").putOptions("undirected", "true");
     fixture.spec.putTuning("partitions-per-worker", "1");
 
@@ -73,14 +76,16 @@ class GraphImportStageTest {
             "1 2 0.25", "1 2 0.5", "1 7 0.0", "2 1 0.25", "2 1 0.5", "2 2 3.0", "7 1 0.0");
   }
 
-  @Test
-  void keepsEachWeightWithItsEdge() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"range", "cluster"})
+  void keepsEachWeightWithItsEdge(String partitioner) throws IOException {
     List<String> edges = createLines(Integer::toString);
     List<String> lines =
         IntStream.range(0, edges.size())
             .mapToObj(edge -> edges.get(edge) + " " + (double) edge)
             .toList();
-    ImportFixture fixture = new ImportFixture(writeLines("edges", lines), 2, 1);
+    ImportFixture fixture = new ImportFixture(writeLines("edges", lines), 2, 3);
+    fixture.spec.putTuning("partitioner", partitioner);
     fixture.spec.putTuning("partitions-per-worker", "2");
     fixture.spec.getInputBuilder().putOptions("weighted", "true");
 
@@ -88,9 +93,11 @@ class GraphImportStageTest {
         .isEqualTo(lines.stream().sorted().toList());
   }
 
-  @Test
-  void addsIsolatedVerticesOfVertexList() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"range", "cluster"})
+  void addsIsolatedVerticesOfVertexList(String partitioner) throws IOException {
     ImportFixture fixture = new ImportFixture(writeLines("edges", List.of("1 2")), 3, 1);
+    fixture.spec.putTuning("partitioner", partitioner);
     Path vertices = writeLines("vertices", List.of("2", "9223372036854775807", "0", "0"));
     fixture.spec.setVertexList(ImportFixture.createInput(vertices));
 
@@ -102,23 +109,27 @@ class GraphImportStageTest {
         .containsEntry("edgeCount", 1.0);
   }
 
-  @Test
-  void distributesRowsOfOneCompressedFile() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"range", "cluster"})
+  void distributesRowsOfOneCompressedFile(String partitioner) throws IOException {
     List<String> lines = createLines(Integer::toString);
     Path file = directory.resolve("edges.gz");
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
       output.write(String.join("\n", lines).getBytes(UTF_8));
     }
     ImportFixture fixture = new ImportFixture(file, 6, 2);
+    fixture.spec.putTuning("partitioner", partitioner);
 
     assertThat(fixture.readEdgeLines(fixture.importGraph()))
         .isEqualTo(lines.stream().sorted().toList());
   }
 
-  @Test
-  void spreadsInLinksOfHotPageOverAllPartitions() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"range", "cluster"})
+  void spreadsInLinksOfHotPageOverAllPartitions(String partitioner) throws IOException {
     List<String> lines = IntStream.range(0, 60_000).mapToObj(source -> source + " 0").toList();
     ImportFixture fixture = new ImportFixture(writeLines("edges", lines), 4, 1);
+    fixture.spec.putTuning("partitioner", partitioner);
 
     List<GraphPartition> partitions = fixture.readPartitions(fixture.importGraph());
 
@@ -141,6 +152,24 @@ class GraphImportStageTest {
 
     assertThat(partitions.getFirst().getEdgeCount())
         .isGreaterThan(3 * partitions.getLast().getEdgeCount());
+  }
+
+  @Test
+  void givesFewerPartitionsToWorkerThatSlowsDownDuringClustering() throws IOException {
+    ImportFixture fixture =
+        new ImportFixture(writeLines("edges", createLines(Integer::toString)), 4, 1);
+    fixture.spec.putTuning("partitions-per-worker", "15").putTuning("partitioner", "cluster");
+    fixture.harness.setTaskDuration(name -> {
+      if (name.equals("collect edges")) {
+        fixture.harness.getProcess(1).setSlowdown(3);
+      }
+      return Duration.ofMillis(150);
+    });
+    long slowWorker = fixture.harness.getWorker(1).getIncarnation();
+
+    assertThat(fixture.importGraph().getEntriesList())
+        .filteredOn(entry -> entry.getBlock().getHolders(0) == slowWorker)
+        .hasSizeBetween(4, 8);
   }
 
   @Test
@@ -180,6 +209,29 @@ class GraphImportStageTest {
     assertThat(startedTasks).contains("build");
     assertThat(fixture.harness.isFinished()).isFalse();
     assertThat(fixture.readEdgeLines(fixture.harness.awaitFinalCommit())).hasSize(40_000);
+  }
+
+  @Test
+  void countsEachUndirectedRowOnce() throws IOException {
+    ImportFixture fixture =
+        new ImportFixture(writeLines("edges", List.of("5 2", "2 2", "3 3")), 2, 1);
+    fixture.spec.getInputBuilder().putOptions("undirected", "true");
+
+    assertThat(fixture.importGraph().getSummary().getMetricsMap())
+        .containsEntry("inputRowCount", 3.0)
+        .containsEntry("edgeCount", 4.0);
+  }
+
+  @Test
+  void rejectsTruncatedSymmetricMatrix() throws IOException {
+    List<String> lines =
+        List.of("%%MatrixMarket matrix coordinate pattern symmetric", "4 4 4", "2 1", "4 3");
+    ImportFixture fixture = new ImportFixture(writeLines("edges.mtx", lines), 2, 1);
+    fixture.spec.getInputBuilder().putOptions("undirected", "true");
+
+    fixture.startImport();
+
+    assertThat(fixture.harness.awaitFailure().getMessage()).contains("4 entries");
   }
 
   @Test

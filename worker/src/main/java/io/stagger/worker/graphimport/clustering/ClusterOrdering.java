@@ -49,7 +49,8 @@ final class ClusterOrdering {
             _ -> new ClusterMerger(directory, vertexLabels).mergeClusters(neighbors, labels))
         .thenCompose(clusters -> {
           Arrays.setAll(clusters, vertex -> hashLabel(clusters[vertex], CLUSTER_BITS));
-          // The speeds from parsing are stale by now.
+          thread.fuseNextOperations(2);
+          // The speeds from indexing are stale by now.
           thread.shareSpeed(labels.length, thread.getComputeNanos() - startNanos);
           return thread.computeAfter(
               neighbors.sendBothWays(clusters).thenCompose(_ -> thread.awaitSpeeds()),

@@ -2,14 +2,11 @@ package io.stagger.worker.graphimport.clustering;
 
 import io.stagger.api.StaggerException;
 import io.stagger.worker.graphimport.ids.OrderHints;
-import io.stagger.worker.graphimport.layout.EdgeCollector;
 import io.stagger.worker.graphimport.layout.GraphOptions;
 import io.stagger.worker.graphimport.layout.IndexedGraph;
 import io.stagger.worker.graphimport.layout.OwnedEdges;
 import io.stagger.worker.graphimport.layout.RangeCutter;
 import io.stagger.worker.graphimport.layout.VertexKeys;
-import io.stagger.worker.graphimport.rows.RowChunk;
-import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import java.util.concurrent.CompletableFuture;
 
 /** Chooses the order of the vertices, whose ranges become the partitions. */
@@ -24,16 +21,8 @@ public enum Partitioner {
   /** A smaller graph iterates in less time than clustering takes. */
   private static final int MIN_CLUSTERED_VERTEX_COUNT = 2048;
 
-  /** An edge is short if it spans less than the vertex count divided by this. */
-  static final int SHORT_EDGE_DIVISOR = 64;
-
   /** Random ids give 0.03, and crawls in host order 0.7 to 0.9. */
   static final double MIN_SHORT_EDGE_FRACTION = 0.4;
-
-  private static final int SAMPLE_STRIDE = 509;
-
-  /** A sample of short edges that outweighs those of all other threads. */
-  private static final Fraction RANGE_OVERRIDE = new Fraction(1L << 40, 1L << 40);
 
   public static Partitioner parse(String name) {
     return switch (name) {
@@ -46,30 +35,22 @@ public enum Partitioner {
     };
   }
 
-  /**
-   * Returns whether to order {@code graph} by {@link #clusterVertices}. This is a collective
-   * operation.
-   *
-   * @param canCluster if false on any thread, {@link #AUTO} chooses {@link #RANGE}
-   */
-  public CompletableFuture<Boolean> needsClustering(IndexedGraph graph, boolean canCluster) {
-    if (this != AUTO || graph.directory().getIdCount() < MIN_CLUSTERED_VERTEX_COUNT) {
-      return CompletableFuture.completedFuture(this == CLUSTER);
-    }
-    ShuffleThread thread = graph.getThread();
-    return thread
-        .compute("sample locality", () -> canCluster ? sampleShortEdges(graph) : RANGE_OVERRIDE)
-        .thenCompose(sample -> sample.sumOverThreads(thread))
-        .thenApply(fraction -> fraction < MIN_SHORT_EDGE_FRACTION);
+  /** Returns whether to cluster a graph whose share of short edges is {@code locality}. */
+  public boolean prefersClusters(double locality) {
+    return this == AUTO ? locality < MIN_SHORT_EDGE_FRACTION : this == CLUSTER;
   }
 
-  /**
-   * Takes over the edges of {@code graph}, and orders its vertices. This is a collective operation.
-   */
+  /** Returns whether the choice of {@link #prefersClusters} stands once the ids are indexed. */
+  public boolean confirmsClusters(int vertexCount, boolean fitsInMemory) {
+    return this == CLUSTER || (fitsInMemory && vertexCount >= MIN_CLUSTERED_VERTEX_COUNT);
+  }
+
+  /** Orders the vertices of {@code graph} by its {@code collected} edges. Collective. */
   public static CompletableFuture<VertexKeys> clusterVertices(
-      IndexedGraph graph, OrderHints hints, GraphOptions options) {
-    CompletableFuture<OwnedEdges> collected =
-        new EdgeCollector(graph, options.weighted()).collectEdges();
+      IndexedGraph graph,
+      CompletableFuture<OwnedEdges> collected,
+      OrderHints hints,
+      GraphOptions options) {
     if (!hints.hasFiles()) {
       return collected.thenCompose(edges -> new ClusterOrdering(edges).orderVertices());
     }
@@ -80,20 +61,5 @@ public enum Partitioner {
             hints.findPositions(graph.directory()),
             (edges, positions) -> new HintOrdering(edges, positions, partitionCount))
         .thenCompose(HintOrdering::orderVertices);
-  }
-
-  private static Fraction sampleShortEdges(IndexedGraph graph) {
-    int[] indexes = graph.idOrder().threadIndexes();
-    int maxSpan = graph.directory().getIdCount() / SHORT_EDGE_DIVISOR;
-    long shortCount = 0;
-    long sampleCount = 0;
-    for (RowChunk chunk : graph.edges()) {
-      for (int i = 0; i < chunk.targets().length; i += SAMPLE_STRIDE) {
-        int span = Math.abs(indexes[chunk.findSource(i)] - indexes[chunk.targets()[i]]);
-        shortCount += span < maxSpan ? 1 : 0;
-        sampleCount++;
-      }
-    }
-    return new Fraction(shortCount, sampleCount);
   }
 }

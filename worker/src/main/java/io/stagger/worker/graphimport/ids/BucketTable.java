@@ -21,6 +21,8 @@ final class BucketTable {
   /** Open addressing. A slot holds an index into {@link #ids} plus one, or zero. */
   private int[] slots = new int[SLOTS_PER_ID * ids.length];
 
+  private final int[] candidates = new int[512];
+  private final int[] missedEntries = new int[candidates.length];
   private boolean hasUsedSlots;
   private int idCount;
 
@@ -44,8 +46,8 @@ final class BucketTable {
   void addEntries(long[] entries, int from, int to, boolean deduplicates) {
     if (deduplicates) {
       hasUsedSlots |= from < to;
-      for (int i = from; i < to; i++) {
-        entries[i] = addId(entries[i]);
+      for (int start = from; start < to; start += missedEntries.length) {
+        addBatch(entries, start, Math.min(to, start + missedEntries.length));
       }
       return;
     }
@@ -80,6 +82,26 @@ final class BucketTable {
   void storeIndexes(long[] entries, int from, int to) {
     for (int i = from; i < to; i++) {
       entries[i] = indexes[(int) entries[i]];
+    }
+  }
+
+  /** Tries the first slot of all entries without a branch, so that their cache misses overlap. */
+  private void addBatch(long[] entries, int from, int to) {
+    for (int i = from; i < to; i++) {
+      int number = slots[(int) HashCommon.mix(entries[i]) & (slots.length - 1)] - 1;
+      long difference = ids[number & ~(number >> 31)] ^ entries[i];
+      candidates[i - from] = number | (int) ((difference | -difference) >> 63);
+    }
+    int missCount = 0;
+    for (int i = from; i < to; i++) {
+      int number = candidates[i - from];
+      long missMask = number >> 31;
+      entries[i] = (entries[i] & missMask) | (number & ~missMask);
+      missedEntries[missCount] = i;
+      missCount += number >>> 31;
+    }
+    for (int miss = 0; miss < missCount; miss++) {
+      entries[missedEntries[miss]] = addId(entries[missedEntries[miss]]);
     }
   }
 

@@ -22,27 +22,42 @@ public record IdRange(ShuffleThread thread, VertexIds ownedIds, Subscription sub
 
   /** Sorts the ids in all threads' segments. This is a collective operation. */
   public static CompletableFuture<IdRange> sortIds(ShuffleThread thread, IdSegment segment) {
-    return findRunStarts(thread, segment.ids())
-        .thenCompose(runStarts ->
-            thread.computeAfter(
-                thread.computeAllToAll("route ids", () -> encodeRuns(segment.ids(), runStarts)),
-                "merge ids",
-                runs -> mergeRuns(thread, segment, runs, runStarts)));
+    return divideIds(thread, segment)
+        .thenCompose(subscription -> mergeIds(thread, segment, subscription));
   }
 
   /**
-   * Divides the union of all threads' {@code sortedIds} into one range for each thread, by its
-   * speed. This is a collective operation.
-   *
-   * @return the first index of {@code sortedIds} in each range, followed by their count
+   * The first half of {@link #sortIds}: gives each thread a range of ids in proportion to its
+   * speed. The result lacks the owner's side. This is a collective operation.
    */
-  public static CompletableFuture<int[]> findRunStarts(ShuffleThread thread, VertexIds sortedIds) {
+  public static CompletableFuture<Subscription> divideIds(ShuffleThread thread, IdSegment segment) {
     return thread.computeAfter(
         thread
-            .allGather(encodeSamples(thread, sortedIds))
+            .allGather(encodeSamples(thread, segment.ids()))
             .thenCombine(thread.awaitSpeeds(), (samples, _) -> samples),
         "choose splitters",
-        samples -> computeRunStarts(thread, sortedIds, samples));
+        samples ->
+            new Subscription(thread, segment, computeRunStarts(thread, segment.ids(), samples)));
+  }
+
+  /** The second half of {@link #sortIds}, which completes {@code subscription}. Collective. */
+  public static CompletableFuture<IdRange> mergeIds(
+      ShuffleThread thread, IdSegment segment, Subscription subscription) {
+    int threadCount = thread.getShuffle().getThreadCount();
+    RunMerger merger = new RunMerger(segment.ids() instanceof VertexIds.Text, threadCount);
+    return thread.computeAfter(
+        thread.consumeAllToAll(
+            thread.compute("route ids", () -> encodeRuns(segment, subscription, threadCount)),
+            "merge ids",
+            merger::addRun),
+        "merge ids",
+        _ -> {
+          VertexIds ownedIds = merger.sortIds();
+          return new IdRange(
+              thread,
+              ownedIds,
+              subscription.setSubscribers(merger.getIndexes(), ownedIds.getCount()));
+        });
   }
 
   private static ByteBuffer encodeSamples(ShuffleThread thread, VertexIds sortedIds) {
@@ -96,54 +111,18 @@ public record IdRange(ShuffleThread thread, VertexIds ownedIds, Subscription sub
     return runStarts;
   }
 
-  private static List<Packet> encodeRuns(VertexIds sortedIds, int[] runStarts) {
+  private static List<Packet> encodeRuns(
+      IdSegment segment, Subscription subscription, int threadCount) {
     ColumnWriter writer = new ColumnWriter();
     List<Packet> runs = new ArrayList<>();
-    for (int owner = 0; owner < runStarts.length - 1; owner++) {
-      int from = runStarts[owner];
-      int to = runStarts[owner + 1];
+    for (int owner = 0; owner < threadCount; owner++) {
+      int from = subscription.getFirstKey(owner) - segment.start();
+      int to = subscription.getFirstKey(owner + 1) - segment.start();
       if (from < to) {
-        SortedIdCodec.writeIds(sortedIds, from, to, writer);
+        SortedIdCodec.writeIds(segment.ids(), from, to, writer);
         runs.add(new Packet(owner, writer.drainBuffer()));
       }
     }
     return runs;
-  }
-
-  private static VertexIds mergeTextRuns(List<Packet> runs, int[][] subscribedIndexes) {
-    IdDictionary dictionary = new TextDictionary();
-    for (Packet run : runs) {
-      subscribedIndexes[run.thread()] =
-          dictionary.addIds(SortedIdCodec.readIds(new ColumnReader(run.content()), true));
-    }
-    return dictionary.sortIds();
-  }
-
-  /** Many runs repeat each id, so the distinct ids are few enough for one table. */
-  private static VertexIds mergeNumericRuns(List<Packet> runs, int[][] subscribedIndexes) {
-    BucketTable table = new BucketTable();
-    for (Packet run : runs) {
-      long[] entries = new ColumnReader(run.content()).readPackedLongs();
-      table.addEntries(entries, 0, entries.length, true);
-      subscribedIndexes[run.thread()] = IndexArrays.copyLowHalves(entries, entries.length);
-    }
-    long[] ids = table.sortIds(0);
-    for (int[] numbers : subscribedIndexes) {
-      IndexArrays.gatherValues(table.getIndexes(), numbers, numbers);
-    }
-    return new VertexIds.Numeric(ids);
-  }
-
-  private static IdRange mergeRuns(
-      ShuffleThread thread, IdSegment segment, List<Packet> runs, int[] runStarts) {
-    int[][] subscribedIndexes = new int[runStarts.length - 1][0];
-    VertexIds ownedIds =
-        segment.ids() instanceof VertexIds.Text
-            ? mergeTextRuns(runs, subscribedIndexes)
-            : mergeNumericRuns(runs, subscribedIndexes);
-    return new IdRange(
-        thread,
-        ownedIds,
-        new Subscription(thread, segment, runStarts, subscribedIndexes, ownedIds.getCount()));
   }
 }

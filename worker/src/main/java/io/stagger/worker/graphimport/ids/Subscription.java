@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -39,23 +38,24 @@ public final class Subscription {
   /** For each subscriber, the indexes of its keys among the keys that this thread owns. */
   private final int[][] subscribedIndexes;
 
-  private final int ownedCount;
+  private int ownedCount;
 
   /** The packet of each subscriber in the last {@link #pushSums}. */
   private final Map<Integer, ByteBuffer> pushedValues = new HashMap<>();
 
-  Subscription(
-      ShuffleThread thread,
-      IdSegment segment,
-      int[] runStarts,
-      int[][] subscribedIndexes,
-      int ownedCount) {
+  Subscription(ShuffleThread thread, IdSegment segment, int[] runStarts) {
     this.thread = thread;
     segmentStart = segment.start();
     keyCount = segment.tableSize();
     this.runStarts = runStarts;
-    this.subscribedIndexes = subscribedIndexes;
-    this.ownedCount = ownedCount;
+    subscribedIndexes = new int[runStarts.length - 1][0];
+  }
+
+  /** Sets the owner's side, which every exchange needs. */
+  Subscription setSubscribers(int[][] indexesBySubscriber, int ownedKeyCount) {
+    System.arraycopy(indexesBySubscriber, 0, subscribedIndexes, 0, subscribedIndexes.length);
+    ownedCount = ownedKeyCount;
+    return this;
   }
 
   /**
@@ -81,12 +81,8 @@ public final class Subscription {
                         firstIndexes, ((VertexIds.Numeric) segment.ids()).values(), runStarts))),
         "add subscribers",
         packets ->
-            new Subscription(
-                thread,
-                sorted.join(),
-                runStarts,
-                decodeKeys(packets, runStarts.length - 1),
-                ownedCount));
+            new Subscription(thread, sorted.join(), runStarts)
+                .setSubscribers(decodeKeys(packets, runStarts.length - 1), ownedCount));
   }
 
   private static List<Packet> encodeKeys(int[] firstIndexes, long[] distinctKeys, int[] runStarts) {
@@ -118,18 +114,21 @@ public final class Subscription {
   }
 
   /**
-   * Returns an array that starts with each owned key as many times as {@code subscriber} gave as
-   * its value in the last {@link #pushSums}.
-   *
-   * @param totalCount the sum of those values, which is positive
+   * Returns an array with each owned key as many times as {@code subscriber} gave as its value in
+   * the last {@link #pushSums}.
    */
-  public int[] expandPushedCounts(int subscriber, int totalCount) {
+  public int[] expandPushedCounts(int subscriber) {
+    ByteBuffer content = pushedValues.remove(subscriber);
     int[] counts =
-        new ColumnReader(Objects.requireNonNull(pushedValues.remove(subscriber))).readPackedInts();
+        content == null ? IntArrays.EMPTY_ARRAY : new ColumnReader(content).readPackedInts();
+    int totalCount = 0;
+    for (int count : counts) {
+      totalCount += count;
+    }
     int[] indexes = subscribedIndexes[subscriber];
-    int[] keys = new int[totalCount + 1];
+    int[] keys = new int[totalCount];
     // The keys ascend, so a running maximum repeats them without a branch on each count.
-    for (int i = 0, position = 0; i < counts.length; position += counts[i++]) {
+    for (int i = 0, position = 0; position < totalCount; position += counts[i++]) {
       keys[position] = indexes[i];
     }
     for (int i = 0, key = 0; i < totalCount; i++) {
@@ -184,12 +183,19 @@ public final class Subscription {
    * @param values this thread's value for each key
    */
   public CompletableFuture<int[]> pushSums(int[] values) {
-    CompletableFuture<List<int[]>> siblingValues =
-        thread.combineWithSiblings(CompletableFuture.completedFuture(values), Function.identity());
+    return pushSums(preparePush(values));
+  }
+
+  public CompletableFuture<int[]> pushSums(CompletableFuture<List<Packet>> preparedValues) {
+    return thread.computeAfter(thread.allToAll(preparedValues), "sum values", this::sumValues);
+  }
+
+  /** Encodes this thread's value for each key, which does not need the owner's side. */
+  public CompletableFuture<List<Packet>> preparePush(int[] values) {
     return thread.computeAfter(
-        thread.allToAll(thread.computeAfter(siblingValues, "push values", this::encodeSums)),
-        "sum values",
-        this::sumValues);
+        thread.combineWithSiblings(CompletableFuture.completedFuture(values), Function.identity()),
+        "push values",
+        this::encodeSums);
   }
 
   private List<Packet> encodeOwnedValues(int[] ownedValues) {

@@ -1,12 +1,12 @@
 package io.stagger.worker.graphimport.layout;
 
-import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
 import io.stagger.worker.graphimport.ids.IndexArrays;
 import io.stagger.worker.graphimport.ids.Subscription;
 import io.stagger.worker.graphimport.rows.RowChunk;
 import io.stagger.worker.runtime.shuffle.Packet;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,16 +29,15 @@ public final class EdgeCollector {
     }
   }
 
-  private final IndexedGraph graph;
-  private final ShuffleThread thread;
-  private final Subscription subscription;
-  private final boolean weighted;
+  private static final int BLOCK_COUNT_BITS = 7;
 
-  public EdgeCollector(IndexedGraph graph, boolean weighted) {
-    this.graph = graph;
+  private final ShuffleThread thread;
+  private final boolean weighted;
+  private CompletableFuture<SortedEdges> sorted = new CompletableFuture<>();
+
+  public EdgeCollector(ShuffleThread thread, boolean weighted) {
+    this.thread = thread;
     this.weighted = weighted;
-    thread = graph.getThread();
-    subscription = graph.directory().subscription();
   }
 
   /**
@@ -50,25 +49,62 @@ public final class EdgeCollector {
   }
 
   /**
-   * Removes the graph's edges, and overwrites its thread degrees. This is a collective operation.
+   * Regroups the rows of {@code edges} that have no runs by blocks of sources, so that counting and
+   * sorting them stay in the CPU cache.
    */
-  public CompletableFuture<OwnedEdges> collectEdges() {
+  public void groupBySourceBlock(List<RowChunk> edges, int vertexCount) {
+    int shift =
+        Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(vertexCount) - BLOCK_COUNT_BITS);
+    List<RowChunk> chunks = edges.stream().filter(chunk -> chunk.runEnds().length == 0).toList();
+    edges.removeIf(chunk -> chunk.runEnds().length == 0);
+    int[] counts = new int[1 << BLOCK_COUNT_BITS];
+    chunks.forEach(chunk -> countBlocks(chunk.sources(), shift, counts));
+    RowChunk[] blocks = new RowChunk[counts.length];
+    Arrays.setAll(blocks, block -> RowChunk.allocate(counts[block], weighted));
+    Arrays.fill(counts, 0);
+    chunks.forEach(chunk -> scatterRows(chunk, shift, counts, blocks));
+    edges.addAll(List.of(blocks));
+  }
+
+  private static void countBlocks(int[] sources, int shift, int[] counts) {
+    for (int source : sources) {
+      counts[source >>> shift]++;
+    }
+  }
+
+  private static void scatterRows(RowChunk chunk, int shift, int[] cursors, RowChunk[] blocks) {
+    for (int row = 0; row < chunk.sources().length; row++) {
+      int source = chunk.sources()[row];
+      blocks[source >>> shift].setRow(cursors[source >>> shift]++, source, chunk, row);
+    }
+  }
+
+  /** Starts to sort a copy of {@code edges}, and overwrites their {@code degrees}. Collective. */
+  public void startSorting(List<RowChunk> edges, CompletableFuture<int[]> degrees) {
+    CompletableFuture<SortedEdges> allocated =
+        thread.computeOnce(
+            thread.combineWithSiblings(degrees, Function.identity()),
+            "sort edges",
+            this::allocateRows);
+    sorted =
+        thread.combineWithSiblings(
+            thread.computeAfter(
+                allocated, "sort edges", rows -> storeEdges(edges, degrees.join(), rows)),
+            List::getFirst);
+  }
+
+  /** Follows {@link #startSorting}, and removes the edges from {@code graph}. Collective. */
+  public CompletableFuture<OwnedEdges> collectEdges(IndexedGraph graph) {
     thread.fuseNextOperations(2);
     CompletableFuture<long[]> edgeCounts = thread.computePrefixSums(graph.countEdges());
-    CompletableFuture<List<int[]>> degrees =
-        thread.combineWithSiblings(
-            CompletableFuture.completedFuture(graph.threadDegrees()), Function.identity());
-    CompletableFuture<SortedEdges> allocated =
-        thread.computeOnce(degrees, "sort edges", this::allocateRows);
-    CompletableFuture<SortedEdges> sorted =
-        thread.combineWithSiblings(
-            thread.computeAfter(allocated, "sort edges", this::storeEdges), List::getFirst);
-    return thread.computeAfter(
-        thread
-            .allToAll(thread.computeAfter(sorted, "send edges", this::encodeRuns))
-            .thenCombine(edgeCounts, (packets, _) -> packets),
-        "collect edges",
-        packets -> decodeRuns(packets, edgeCounts.join()[thread.getShuffle().getThreadCount()]));
+    CompletableFuture<List<Packet>> packets =
+        thread.computeAfter(sorted, "send edges", rows -> encodeRuns(graph, rows));
+    // The rows become garbage once they are encoded.
+    sorted = new CompletableFuture<>();
+    EdgeReceiver receiver = new EdgeReceiver(graph, weighted);
+    return thread
+        .consumeAllToAll(packets, "collect edges", receiver::addRun)
+        .thenCombine(edgeCounts, (_, sums) -> receiver.getEdges(sums[sums.length - 1]));
   }
 
   /** Replaces each sibling's degrees with the positions of its first edges. */
@@ -86,59 +122,36 @@ public final class EdgeCollector {
         siblingDegrees.getLast(), new int[edgeCount], new double[weighted ? edgeCount : 0]);
   }
 
-  private SortedEdges storeEdges(SortedEdges sorted) {
+  private static SortedEdges storeEdges(List<RowChunk> edges, int[] cursors, SortedEdges sorted) {
     int[] buffer = RowChunk.allocateSourceBuffer();
-    for (RowChunk chunk : graph.edges()) {
-      int[] targets =
-          IndexArrays.gatherValues(
-              graph.idOrder().threadIndexes(), chunk.targets(), chunk.targets());
-      appendEdges(
-          chunk.expandSources(buffer), targets, chunk.values(), graph.threadDegrees(), sorted);
+    for (RowChunk chunk : edges) {
+      buffer = IntArrays.grow(buffer, chunk.targets().length, 0);
+      System.arraycopy(chunk.expandSources(buffer), 0, buffer, 0, chunk.targets().length);
+      int[] positions = IndexArrays.claimPositions(buffer, chunk.targets().length, cursors);
+      IndexArrays.storeValues(chunk.targets(), positions, 0, sorted.targets);
+      IndexArrays.storeValues(chunk.values(), positions, sorted.weights);
     }
-    graph.edges().clear();
     return sorted;
   }
 
-  /** Overwrites {@code rows}. Each loop has one random access, so that its cache misses overlap. */
-  private static void appendEdges(
-      int[] rows, int[] targets, double[] weights, int[] cursors, SortedEdges result) {
-    int[] positions = IndexArrays.claimPositions(rows, targets.length, cursors);
-    IndexArrays.storeValues(targets, positions, 0, result.targets);
-    for (int i = 0; i < weights.length; i++) {
-      result.weights[positions[i]] = weights[i];
-    }
-  }
-
-  private List<Packet> encodeRuns(SortedEdges sorted) {
+  private List<Packet> encodeRuns(IndexedGraph graph, SortedEdges sorted) {
+    graph.edges().clear();
+    Subscription subscription = graph.directory().subscription();
+    int[] targets = IntArrays.EMPTY_ARRAY;
     ColumnWriter writer = new ColumnWriter();
     List<Packet> packets = new ArrayList<>();
     for (int owner = 0; owner < thread.getShuffle().getThreadCount(); owner++) {
       int from = sorted.getRowStart(subscription.getFirstKey(owner));
       int to = sorted.getRowStart(subscription.getFirstKey(owner + 1));
       if (from < to) {
-        writer.writePackedInts(sorted.targets, from, to);
+        targets = IntArrays.grow(targets, to - from, 0);
+        IndexArrays.gatherRange(graph.idOrder().threadIndexes(), sorted.targets, from, to, targets);
+        writer.writePackedInts(targets, 0, to - from);
         writer.writeDoubles(
             weighted ? Arrays.copyOfRange(sorted.weights, from, to) : sorted.weights);
         packets.add(new Packet(owner, writer.drainBuffer()));
       }
     }
     return packets;
-  }
-
-  private OwnedEdges decodeRuns(List<Packet> packets, long graphEdgeCount) {
-    int[] degrees = graph.idOrder().rangeDegrees();
-    int[] offsets = Arrays.copyOf(degrees, degrees.length + 1);
-    IndexArrays.convertCountsToOffsets(offsets);
-    int edgeCount = offsets[degrees.length];
-    SortedEdges result =
-        new SortedEdges(offsets.clone(), new int[edgeCount], new double[weighted ? edgeCount : 0]);
-    for (Packet packet : packets) {
-      ColumnReader reader = new ColumnReader(packet.content());
-      int[] targets = reader.readPackedInts();
-      int[] sources = subscription.expandPushedCounts(packet.thread(), targets.length);
-      appendEdges(sources, targets, reader.readDoubles(), result.rowEnds, result);
-    }
-    return new OwnedEdges(
-        graph.directory(), offsets, result.targets, result.weights, graphEdgeCount);
   }
 }

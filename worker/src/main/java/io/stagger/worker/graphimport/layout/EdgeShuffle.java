@@ -53,15 +53,16 @@ public final class EdgeShuffle {
               }
               return routed.remote();
             });
-    thread.streamAllToAll(
-        packets,
-        packet ->
-            addFragment(
-                thread,
-                layout,
-                packet.thread(),
-                PartitionFragment.decodeHeader(packet.content()),
-                () -> PartitionFragment.decode(packet.content())));
+    thread.failJobOnError(
+        thread.streamAllToAll(
+            packets,
+            packet ->
+                addFragment(
+                    thread,
+                    layout,
+                    packet.thread(),
+                    PartitionFragment.decodeHeader(packet.content()),
+                    () -> PartitionFragment.decode(packet.content()))));
     return awaitPartitions(thread, layout);
   }
 

@@ -70,8 +70,7 @@ final class GraphSplitter {
     for (int bucket = 0; bucket < buckets.length; bucket++) {
       int count = counts[bucket];
       if (count > 0) {
-        buckets[bucket] =
-            new RowChunk(new int[count], new int[count], new double[weighted ? count : 0]);
+        buckets[bucket] = RowChunk.allocate(count, weighted);
         edgesByPartition.get(bucket / 2).add(buckets[bucket]);
       }
     }
@@ -113,13 +112,7 @@ final class GraphSplitter {
     int[] sources = chunk.expandSources(sourceBuffer);
     for (int i = 0; i < chunk.targets().length; i++) {
       int bucketIndex = findBucket(sources[i], chunk.targets()[i]);
-      RowChunk bucket = buckets[bucketIndex];
-      int position = cursors[bucketIndex]++;
-      bucket.sources()[position] = sources[i];
-      bucket.targets()[position] = chunk.targets()[i];
-      if (weighted) {
-        bucket.values()[position] = chunk.values()[i];
-      }
+      buckets[bucketIndex].setRow(cursors[bucketIndex]++, sources[i], chunk, i);
     }
   }
 }

@@ -14,6 +14,9 @@ final class PartitionAssigner {
   /** The median source of a thread without edges. */
   static final int NO_SOURCE = -1;
 
+  /** A faster thread keeps its run, since a moved partition is far from its neighbors. */
+  private static final double MAX_SLOW_SPEED = 0.45;
+
   private final Shuffle shuffle;
   private final int threadCount;
 
@@ -38,13 +41,18 @@ final class PartitionAssigner {
       loads[owners[partition]] += countShares(partition);
     }
     for (int partition = owners.length - 1; partition >= 0; partition--) {
-      if (shuffle.getThreadSpeed(owners[partition]) < 1) {
+      if (getSpeed(owners[partition]) < 1) {
         loads[owners[partition]] -= countShares(partition);
         owners[partition] = findFastestThread(owners[partition], countShares(partition), loads);
         loads[owners[partition]] += countShares(partition);
       }
     }
     return owners;
+  }
+
+  private double getSpeed(int thread) {
+    double speed = shuffle.getThreadSpeed(thread);
+    return speed < MAX_SLOW_SPEED ? speed : 1;
   }
 
   private int countShares(int partition) {
@@ -82,7 +90,7 @@ final class PartitionAssigner {
     double bestTime = Double.POSITIVE_INFINITY;
     for (int distance = 0; distance < threadCount; distance++) {
       int thread = (preferredThread + distance) % threadCount;
-      double time = (loads[thread] + shareCount) / shuffle.getThreadSpeed(thread);
+      double time = (loads[thread] + shareCount) / getSpeed(thread);
       if (time < bestTime) {
         bestThread = thread;
         bestTime = time;

@@ -3,6 +3,8 @@ package io.stagger.worker.graphimport.layout;
 import io.stagger.worker.graphimport.ids.IdDirectory;
 import io.stagger.worker.graphimport.ids.IdRange;
 import io.stagger.worker.graphimport.ids.IndexArrays;
+import io.stagger.worker.runtime.shuffle.Packet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,9 +22,9 @@ public record VertexOrder(
   /** The numbering of ids by their value. */
   public record ById(IdDirectory directory, VertexOrder order) {}
 
-  /** Numbers the ids of all threads' ranges, in one exchange. This is a collective operation. */
-  public static CompletableFuture<ById> numberIds(IdRange range, int[] threadDegrees) {
-    range.thread().fuseNextOperations(3);
+  /** Numbers the ids of all threads' ranges. These are three collective operations. */
+  public static CompletableFuture<ById> numberIds(
+      IdRange range, CompletableFuture<List<Packet>> threadDegrees) {
     CompletableFuture<IdDirectory> directory = IdDirectory.build(range);
     CompletableFuture<int[]> threadIndexes =
         range.subscription().pullIndexes(directory.thenApply(IdDirectory::firstIndexes));

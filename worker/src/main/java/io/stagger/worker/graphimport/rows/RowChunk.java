@@ -4,6 +4,7 @@ import io.stagger.formats.edge.EdgeBatch;
 import io.stagger.worker.graphimport.ids.IndexArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Rows in columns. A column that the rows do not have is empty. A <em>run</em> of consecutive edges
@@ -17,6 +18,24 @@ public record RowChunk(int[] sources, int[] runEnds, int[] targets, double[] val
   /** Creates a chunk with one source for each row. */
   public RowChunk(int[] sources, int[] targets, double[] values) {
     this(sources, IntArrays.EMPTY_ARRAY, targets, values);
+  }
+
+  public static RowChunk allocate(int edgeCount, boolean weighted) {
+    return new RowChunk(
+        new int[edgeCount], new int[edgeCount], new double[weighted ? edgeCount : 0]);
+  }
+
+  /** Sets {@code row} to an edge from {@code source} with the target and weight of another row. */
+  public void setRow(int row, int source, RowChunk other, int otherRow) {
+    sources[row] = source;
+    targets[row] = other.targets[otherRow];
+    if (other.values.length > 0) {
+      values[row] = other.values[otherRow];
+    }
+  }
+
+  public static long countEdges(List<RowChunk> chunks) {
+    return chunks.stream().mapToLong(chunk -> chunk.targets.length).sum();
   }
 
   /** Returns a buffer for {@link #expandSources}. Only chunks of one batch have runs. */
@@ -33,11 +52,15 @@ public record RowChunk(int[] sources, int[] runEnds, int[] targets, double[] val
   }
 
   public int findSource(int row) {
+    return sources[findRun(runEnds, row)];
+  }
+
+  static int findRun(int[] runEnds, int row) {
     if (runEnds.length == 0) {
-      return sources[row];
+      return row;
     }
     int run = Arrays.binarySearch(runEnds, row + 1);
-    return sources[run >= 0 ? run : -run - 1];
+    return run >= 0 ? run : -run - 1;
   }
 
   /** Adds the number of rows of each source to {@code counts}. */

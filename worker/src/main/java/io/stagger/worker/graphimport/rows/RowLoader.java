@@ -1,11 +1,15 @@
 package io.stagger.worker.graphimport.rows;
 
+import io.stagger.api.graph.ColumnReader;
+import io.stagger.api.graph.ColumnWriter;
+import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.EdgeBatch;
 import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.worker.graphimport.ids.IdDictionary;
+import io.stagger.worker.graphimport.ids.IdSegment;
 import io.stagger.worker.graphimport.ids.OrderHints;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.InputSplit;
@@ -27,6 +31,7 @@ import java.util.function.Supplier;
 public final class RowLoader {
   private static final int MAX_TASK_ROW_COUNT = 1 << 18;
   private static final int MAX_SHARE_FACTOR = 2;
+  private static final List<IdSigns> SIGNS = List.of(IdSigns.values());
 
   /**
    * How to parse one of the stage's inputs.
@@ -55,6 +60,7 @@ public final class RowLoader {
   private final int[] runBuffer = new int[EdgeBatch.CAPACITY];
   private final CompletableFuture<Void> exhausted = new CompletableFuture<>();
   private final CancellableReader reader;
+  private final LocalitySample sample;
   private long claimedBytes;
   private long rowCount;
 
@@ -72,6 +78,7 @@ public final class RowLoader {
     this.formats = formats;
     this.dictionary = dictionary;
     this.reader = reader;
+    sample = new LocalitySample(thread, formats.getFirst().idType == IdType.STRING);
     shareBytes = Math.max(1, listing.getTotalBytes() / thread.getShuffle().getThreadCount());
     distributesRows = listing.computeMaxThreadBytes() > MAX_SHARE_FACTOR * shareBytes;
     formats.forEach(_ -> chunksByInput.add(new ArrayList<>()));
@@ -83,37 +90,46 @@ public final class RowLoader {
     long startNanos = thread.getComputeNanos();
     requestSplit();
     return exhausted.thenCompose(_ -> {
-      CompletableFuture<IdDictionary> filled =
+      long parseNanos = thread.getComputeNanos() - startNanos;
+      CompletableFuture<?> filled =
           distributesRows
               ? thread.computeAfter(
                   thread.allToAll(List.of()), "receive rows", this::addReceivedRows)
-              : CompletableFuture.completedFuture(dictionary);
-      thread.shareSpeed(rowCount, thread.getComputeNanos() - startNanos);
-      CompletableFuture<Long> badRowCount = sumBadRowCounts();
-      return filled
-          .thenCompose(ids -> ids.sortSharedIds(thread))
-          .thenCombine(
-              badRowCount,
-              (ids, count) -> new ThreadRows(ids, chunksByInput, batch.idSigns, count));
+              : exhausted;
+      return filled.thenCompose(_ -> indexRows(parseNanos));
     });
   }
 
-  /**
-   * Without {@code --max-bad-rows}, a reader throws at its first bad row, so no exchange is needed.
-   */
-  private CompletableFuture<Long> sumBadRowCounts() {
-    ReadOptions options = formats.getFirst().options();
-    if (options.maxBadRowCount() == 0) {
-      return CompletableFuture.completedFuture(0L);
+  private CompletableFuture<ThreadRows> indexRows(long parseNanos) {
+    thread.fuseNextOperations(3);
+    thread.shareSpeed(rowCount, parseNanos);
+    CompletableFuture<Double> locality = sample.measureLocality();
+    ByteBuffer summary =
+        new ColumnWriter()
+            .writeLong(RowChunk.countEdges(chunksByInput.getFirst()))
+            .writeLong(batch.badRowCount)
+            .writeInt(SIGNS.indexOf(batch.idSigns))
+            .toBuffer();
+    CompletableFuture<List<Packet>> summaries = thread.allGather(summary);
+    return dictionary
+        .sortSharedIds(thread)
+        .thenCombine(
+            CompletableFuture.allOf(summaries, locality),
+            (ids, _) -> mergeSummaries(summaries.join(), ids, locality.join()));
+  }
+
+  private ThreadRows mergeSummaries(List<Packet> summaries, IdSegment ids, double locality) {
+    long edgeRowCount = 0;
+    long badRowCount = 0;
+    IdSigns signs = IdSigns.NONE;
+    for (Packet summary : summaries) {
+      ColumnReader columns = new ColumnReader(summary.content());
+      edgeRowCount += columns.readLong();
+      badRowCount += columns.readLong();
+      signs = signs.merge(SIGNS.get(columns.readInt()));
     }
-    return thread
-        .allGather(ByteBuffer.allocate(Long.BYTES).putLong(0, batch.badRowCount))
-        .thenApply(packets -> {
-          long total =
-              packets.stream().mapToLong(packet -> packet.content().duplicate().getLong()).sum();
-          options.checkBadRowCount(total);
-          return total;
-        });
+    formats.getFirst().options().checkBadRowCount(badRowCount);
+    return new ThreadRows(ids, chunksByInput, signs, edgeRowCount, badRowCount, locality);
   }
 
   private void requestSplit() {
@@ -166,6 +182,7 @@ public final class RowLoader {
   }
 
   private void addRows(RowBatch rows) {
+    sample.addRows(rows);
     chunksByInput.get(rows.inputIndex()).add(rows.addTo(dictionary));
   }
 

@@ -9,8 +9,15 @@ import java.util.List;
  *
  * @param ids this thread's segment of the id table
  * @param chunksByInput the rows of each input, as indexes into the whole table
- * @param idSigns the signs of the integer ids that this thread has parsed
+ * @param idSigns the signs of the integer ids that all threads have parsed
+ * @param edgeRowCount the number of edges that all threads have parsed
  * @param badRowCount the number of rows that all threads have skipped
+ * @param locality the share of all threads' edges that are short in the order of the ids
  */
 public record ThreadRows(
-    IdSegment ids, List<List<RowChunk>> chunksByInput, IdSigns idSigns, long badRowCount) {}
+    IdSegment ids,
+    List<List<RowChunk>> chunksByInput,
+    IdSigns idSigns,
+    long edgeRowCount,
+    long badRowCount,
+    double locality) {}

@@ -4,10 +4,10 @@ import io.stagger.worker.runtime.proto.ExchangeHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's state of one exchange, which carries one or more collective operations. Fragments
@@ -15,14 +15,18 @@ import java.util.TreeMap;
  * column's workers to the inbox. Each of the three closes when all its senders have closed.
  *
  * <p>A relay sends each byte a second time. So packets bypass it on a direct link when that costs
- * less, and the thread announces the link over the grid.
+ * less, and the thread announces the link over the grid. Without a connection for that, such a link
+ * avoids a slow relay by passing through the column relay.
  */
 final class Exchange {
   /** Relaying fewer bytes costs less than one more message. */
-  private static final int MIN_DIRECT_MESSAGE_BYTES = 8 << 10;
+  private static final int MIN_DIRECT_MESSAGE_BYTES = 12 << 10;
 
   /** Fewer bytes do not pay for a new connection. */
   private static final int MIN_DIRECT_LINK_BYTES = 128 << 10;
+
+  /** A relay that is this much slower than the column relay is avoided. */
+  private static final double MAX_AVOIDED_SPEED_RATIO = 0.7;
 
   private final Shuffle shuffle;
   private final ExchangeHeader template;
@@ -79,22 +83,41 @@ final class Exchange {
         bytesByWorker[getTargetWorker(packet)] += packet.content().remaining();
       }
     }
-    BitSet connectedWorkers = shuffle.getConnectedWorkers();
+
     Map<Integer, FragmentSink> links = new TreeMap<>();
     for (int worker = 0; worker < bytesByWorker.length; worker++) {
-      int relay = shuffle.getGrid().getRelay(worker);
-      int minBytes =
-          connectedWorkers.get(worker) ? MIN_DIRECT_MESSAGE_BYTES : MIN_DIRECT_LINK_BYTES;
-      if (bytesByWorker[worker] >= minBytes
-          && relay != worker
-          && relay != shuffle.getWorkerIndex()) {
-        connectedWorkers.set(worker);
-        links.put(worker, openLink(worker, ExchangeHeader.Hop.HOP_DIRECT));
+      FragmentSink link = openDirectLink(worker, bytesByWorker[worker]);
+      if (link != null) {
+        links.put(worker, link);
         rowHop.addFragment(
             Fragment.announceDirectLink(sourceThread, shuffle.getFirstThread(worker)));
       }
     }
     return links;
+  }
+
+  /** Returns null if the grid is the best route to {@code worker}. */
+  private @Nullable FragmentSink openDirectLink(int worker, long byteCount) {
+    int relay = shuffle.getGrid().getRelay(worker);
+    if (byteCount < MIN_DIRECT_MESSAGE_BYTES
+        || relay == worker
+        || relay == shuffle.getWorkerIndex()) {
+      return null;
+    }
+    if (byteCount >= MIN_DIRECT_LINK_BYTES || shuffle.getConnectedWorkers().get(worker)) {
+      shuffle.getConnectedWorkers().set(worker);
+      return openLink(worker, ExchangeHeader.Hop.HOP_DIRECT);
+    }
+    int columnRelay = shuffle.getGrid().getColumnRelay(worker);
+    if (columnRelay == worker
+        || shuffle.getWorkerSpeed(relay)
+            > MAX_AVOIDED_SPEED_RATIO * shuffle.getWorkerSpeed(columnRelay)) {
+      return null;
+    }
+    return shuffle.getScheduler()
+    .new Link(
+        columnRelay,
+        template.toBuilder().setHop(ExchangeHeader.Hop.HOP_DIRECT).setFinalWorker(worker).build());
   }
 
   /** Returns -1 for a packet that all threads receive. */
@@ -112,7 +135,7 @@ final class Exchange {
     int length = content.remaining();
     int offset = 0;
     do {
-      int size = Math.min(LinkScheduler.MESSAGE_BYTES, length - offset);
+      int size = Math.min(LinkScheduler.MAX_FRAGMENT_BYTES, length - offset);
       ByteBuffer slice = content.slice(content.position() + offset, size);
       sink.addFragment(new Fragment(operation, sourceThread, packet.thread(), length, slice));
       offset += size;
@@ -130,8 +153,9 @@ final class Exchange {
 
   void receiveMessage(ExchangeHeader header, ByteBuffer payload) {
     FragmentSink sink = header.getHop() == ExchangeHeader.Hop.HOP_ROW ? columnHop : inbox;
-    while (payload.hasRemaining()) {
-      sink.addFragment(Fragment.readFrom(payload));
+    ByteBuffer headers = header.getFragments().asReadOnlyByteBuffer();
+    while (headers.hasRemaining()) {
+      sink.addFragment(Fragment.readFrom(headers, payload));
     }
     if (header.getLast() && header.getHop() == ExchangeHeader.Hop.HOP_DIRECT) {
       inbox.closeDirectLink();

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  */
 record Fragment(
     int operation, int sourceThread, int targetThread, int packetLength, ByteBuffer content) {
-  private static final int HEADER_BYTES = Byte.BYTES + 4 * Integer.BYTES;
+  static final int HEADER_BYTES = Byte.BYTES + 4 * Integer.BYTES;
 
   /** Returns a fragment of no packet, which makes its target wait for one more direct link. */
   static Fragment announceDirectLink(int sourceThread, int targetThread) {
@@ -20,20 +20,24 @@ record Fragment(
     return packetLength < 0;
   }
 
-  static Fragment readFrom(ByteBuffer payload) {
-    int operation = payload.get();
-    int sourceThread = payload.getInt();
-    int targetThread = payload.getInt();
-    int packetLength = payload.getInt();
-    int length = payload.getInt();
+  static Fragment readFrom(ByteBuffer headers, ByteBuffer payload) {
+    int operation = headers.get();
+    int sourceThread = headers.getInt();
+    int targetThread = headers.getInt();
+    int packetLength = headers.getInt();
+    int length = headers.getInt();
     ByteBuffer content = payload.slice(payload.position(), length);
     payload.position(payload.position() + length);
     return new Fragment(operation, sourceThread, targetThread, packetLength, content);
   }
 
-  void writeTo(ByteBuffer payload) {
-    payload.put((byte) operation).putInt(sourceThread).putInt(targetThread).putInt(packetLength);
-    payload.putInt(content.remaining()).put(content.duplicate());
+  void writeHeader(ByteBuffer headers) {
+    headers
+        .put((byte) operation)
+        .putInt(sourceThread)
+        .putInt(targetThread)
+        .putInt(packetLength)
+        .putInt(content.remaining());
   }
 
   int getEncodedLength() {

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
  * are the partition groups, so that iteration finds the same connections open.
  */
 final class Grid {
+  private final Topology topology;
   private final int[] rowWorkers;
   private final int rowCount;
 
@@ -18,6 +19,7 @@ final class Grid {
   private final int[] columnWorkers;
 
   Grid(Topology topology) {
+    this.topology = topology;
     int worker = topology.getLocalWorker();
     List<int[]> rows =
         IntStream.range(0, topology.getGroupCount()).mapToObj(topology::listGroupWorkers).toList();
@@ -39,6 +41,12 @@ final class Grid {
 
   int getRelay(int target) {
     return relays[target];
+  }
+
+  /** Returns the relay of the other two-hop route: along this column, then the target's row. */
+  int getColumnRelay(int target) {
+    return topology.getColumnWorker(
+        topology.getGroup(target), topology.getLocalWorker() - rowWorkers[0]);
   }
 
   /** Returns the number of rows, each of which has one relay for this worker. */

@@ -1,9 +1,10 @@
 package io.stagger.worker.runtime.shuffle;
 
+import com.google.protobuf.ByteString;
 import io.stagger.worker.runtime.Channel;
+import io.stagger.worker.runtime.Messenger;
 import io.stagger.worker.runtime.proto.ExchangeHeader;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** Packs fragments into messages and sends them round-robin, within windows of bytes in flight. */
 final class LinkScheduler {
-  static final int MESSAGE_BYTES = 256 << 10;
+  /** A longer packet is divided, and its receiver copies it again. */
+  static final int MAX_FRAGMENT_BYTES = 1 << 20;
+
+  private static final int MESSAGE_BYTES = 256 << 10;
   private static final int LINK_WINDOW_BYTES = 2 << 20;
   private static final int WORKER_WINDOW_BYTES = 8 << 20;
 
@@ -103,26 +107,32 @@ final class LinkScheduler {
         batch.add(fragments.remove());
         length += batch.getLast().getEncodedLength();
       }
-      ByteBuffer payload = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-      for (Fragment fragment : batch) {
-        fragment.writeTo(payload);
-      }
+      ByteBuffer headers = ByteBuffer.allocate(Fragment.HEADER_BYTES * batch.size());
+      batch.forEach(fragment -> fragment.writeHeader(headers));
+      // A message of one fragment is not copied.
+      ByteBuffer payload =
+          Messenger.concatenateBuffers(batch.stream().map(Fragment::content).toList());
       queuedBytes -= length;
 
       boolean last = closed && fragments.isEmpty();
       ready = closed ? !last : queuedBytes >= MESSAGE_BYTES;
-      ExchangeHeader message = header.toBuilder().setLast(last).build();
+      ExchangeHeader message =
+          header.toBuilder()
+              .setLast(last)
+              .setFragments(ByteString.copyFrom(headers.flip()))
+              .build();
       if (length <= SMALL_MESSAGE_BYTES) {
-        channel.send(worker, message, payload.flip());
+        channel.send(worker, message, payload);
         return;
       }
-      addBytesInFlight(length);
+      int byteCount = length;
+      addBytesInFlight(byteCount);
       channel.send(
           worker,
           message,
-          payload.flip(),
+          payload,
           () -> {
-            addBytesInFlight(-payload.capacity());
+            addBytesInFlight(-byteCount);
             sendMessages();
           });
     }

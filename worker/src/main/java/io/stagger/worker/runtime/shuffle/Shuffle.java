@@ -1,14 +1,12 @@
 package io.stagger.worker.runtime.shuffle;
 
-import io.stagger.transport.proto.JobSpec;
-import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.worker.runtime.Channel;
 import io.stagger.worker.runtime.Messenger;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.Topology;
 import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.runtime.proto.ExchangeHeader;
-import io.stagger.worker.stage.StageContext;
-import io.stagger.worker.stage.TuningSwitches;
+import io.stagger.worker.stage.StageControl;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -25,6 +23,7 @@ public final class Shuffle {
   private final BitSet connectedWorkers = new BitSet();
   private final int workerIndex;
   private final Grid grid;
+  private final Channel<ExchangeHeader> channel;
   private final LinkScheduler scheduler;
   private final List<ShuffleThread> localThreads = new ArrayList<>();
   private final Map<Integer, Exchange> exchanges = new HashMap<>();
@@ -36,19 +35,22 @@ public final class Shuffle {
   private double[] workerSpeeds;
 
   public Shuffle(
-      StageContext context, Topology topology, Messenger messenger, TaskExecutor executor) {
-    List<WorkerInfo> workers = context.getAssignment().getMembersList();
-    int workerCount = workers.size();
-    workerIndex = context.getWorkerIndex();
-    scheduler = new LinkScheduler(messenger.getChannel(Envelope.Channel.SHUFFLE));
-    JobSpec spec = context.getAssignment().getSpec();
-    reassignsWork = TuningSwitches.allowsReassignment(spec);
+      Topology topology,
+      Messenger messenger,
+      TaskExecutor executor,
+      StageControl control,
+      boolean reassignsWork) {
+    int workerCount = topology.getWorkerCount();
+    workerIndex = topology.getLocalWorker();
+    channel = messenger.getChannel(Envelope.Channel.SHUFFLE);
+    scheduler = new LinkScheduler(channel);
+    this.reassignsWork = reassignsWork;
     workerSpeeds = new double[workerCount];
     Arrays.fill(workerSpeeds, 1);
     grid = new Grid(topology);
     firstThreads = new int[workerCount + 1];
     for (int worker = 0; worker < workerCount; worker++) {
-      firstThreads[worker + 1] = firstThreads[worker] + workers.get(worker).getThreadCount();
+      firstThreads[worker + 1] = firstThreads[worker] + topology.getWorker(worker).getThreadCount();
     }
     int endThread = firstThreads[workerIndex + 1];
     for (int from = firstThreads[workerIndex];
@@ -57,7 +59,7 @@ public final class Shuffle {
       int to = Math.min(endThread, from + Siblings.MAX_THREAD_COUNT);
       Siblings siblings = new Siblings(from, to - from);
       for (int thread = from; thread < to; thread++) {
-        localThreads.add(new ShuffleThread(context, executor, this, siblings, thread));
+        localThreads.add(new ShuffleThread(control, executor, this, siblings, thread));
       }
     }
     messenger.setReceiver(
@@ -67,6 +69,10 @@ public final class Shuffle {
   }
 
   private void onMessage(ExchangeHeader header, ByteBuffer payload) {
+    if (header.hasFinalWorker()) {
+      channel.send(header.getFinalWorker(), header.toBuilder().clearFinalWorker().build(), payload);
+      return;
+    }
     getExchange(header.getExchange(), header.getGather())
         .receiveMessage(header, payload.slice().order(ByteOrder.LITTLE_ENDIAN));
   }
@@ -99,6 +105,10 @@ public final class Shuffle {
   /** Returns the share of work that {@code thread} should get, relative to a healthy thread. */
   public double getThreadSpeed(int thread) {
     return workerSpeeds[getWorker(thread)];
+  }
+
+  double getWorkerSpeed(int worker) {
+    return workerSpeeds[worker];
   }
 
   void updateSpeeds(List<Packet> measurements) {

@@ -2,7 +2,7 @@ package io.stagger.worker.runtime.shuffle;
 
 import io.stagger.transport.proto.StageProgress;
 import io.stagger.worker.runtime.TaskExecutor;
-import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.StageControl;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -37,7 +37,7 @@ public final class ShuffleThread {
 
   private record Operation(Batch batch, int index) {}
 
-  private final StageContext context;
+  private final StageControl control;
   private final TaskExecutor executor;
   private final Shuffle shuffle;
   private final int index;
@@ -49,10 +49,10 @@ public final class ShuffleThread {
   private int siblingOperationNumber;
 
   ShuffleThread(
-      StageContext context, TaskExecutor executor, Shuffle shuffle, Siblings siblings, int index) {
+      StageControl control, TaskExecutor executor, Shuffle shuffle, Siblings siblings, int index) {
     this.executor = executor;
     this.siblings = siblings;
-    this.context = context;
+    this.control = control;
     this.shuffle = shuffle;
     this.index = index;
   }
@@ -80,22 +80,18 @@ public final class ShuffleThread {
     var _ =
         future.exceptionally(error -> {
           Throwable cause = error instanceof CompletionException ? error.getCause() : null;
-          context.failJob(cause == null ? error : cause);
+          control.failJob(cause == null ? error : cause);
           return null;
         });
   }
 
   /** Publishes the completed {@code fraction} of the stage as this worker's progress. */
   public void reportProgress(double fraction) {
-    context.reportProgress(StageProgress.newBuilder().setFraction(fraction).build());
+    control.reportProgress(StageProgress.newBuilder().setFraction(fraction).build());
   }
 
-  /**
-   * Contributes this thread's throughput to {@link Shuffle#getThreadSpeed}, in the exchange of the
-   * next operation. Collective.
-   */
+  /** Contributes this thread's throughput to {@link Shuffle#getThreadSpeed}. Collective. */
   public void shareSpeed(long itemCount, long nanos) {
-    fuseNextOperations(2);
     speedsShared =
         allGather(WorkerSpeeds.encodeMeasurement(itemCount, nanos))
             .thenAccept(shuffle::updateSpeeds);
@@ -171,10 +167,21 @@ public final class ShuffleThread {
   }
 
   /** Like {@link #allToAll}, but passes each packet to {@code consumer} as it arrives. */
-  public void streamAllToAll(CompletableFuture<List<Packet>> packets, Consumer<Packet> consumer) {
+  public CompletableFuture<?> streamAllToAll(
+      CompletableFuture<List<Packet>> packets, Consumer<Packet> consumer) {
     Operation operation = startOperation();
     operation.batch.exchange.getInbox().streamPackets(operation.index, index, consumer);
-    failJobOnError(packets.thenCompose(result -> exchangePackets(operation, result)));
+    return packets.thenCompose(result -> exchangePackets(operation, result));
+  }
+
+  /**
+   * Like {@link #allToAll}, but {@code consumer} gets each packet soon after it arrives, in one
+   * compute task at a time.
+   */
+  public CompletableFuture<Void> consumeAllToAll(
+      CompletableFuture<List<Packet>> packets, String name, Consumer<Packet> consumer) {
+    PacketQueue queue = new PacketQueue(this, name, consumer);
+    return streamAllToAll(packets, queue::addPacket).thenCompose(_ -> queue.awaitEmpty());
   }
 
   /**

@@ -12,11 +12,13 @@ final class WorkerSpeeds {
   /** A shorter measurement is mostly class loading and scheduling noise. */
   private static final long MIN_MEASURED_NANOS = Duration.ofMillis(25).toNanos();
 
-  /** Healthy workers differ by less than this, and all count as 1. */
-  private static final double SLOW_THRESHOLD = 0.45;
+  /** Measurements of equal workers differ by this much, so all faster ones get a whole share. */
+  private static final double WHOLE_SHARE_RATE = 0.8;
 
-  /** A slow worker also handles as many messages as any other, which leaves less for its share. */
-  private static final double SLOW_SHARE_FACTOR = 0.75;
+  /**
+   * A worker at this rate is occupied by the messages and rows that it handles without any share.
+   */
+  private static final double NO_SHARE_RATE = 0.18;
 
   private static final double MIN_SPEED = 0.05;
 
@@ -49,13 +51,12 @@ final class WorkerSpeeds {
         worker ->
             rates[worker] > 0
                 ? computeShare(rates[worker] / median)
-                : shuffle.getThreadSpeed(shuffle.getFirstThread(worker)));
+                : shuffle.getWorkerSpeed(worker));
     return speeds;
   }
 
   private static double computeShare(double relativeRate) {
-    return relativeRate < SLOW_THRESHOLD
-        ? Math.max(MIN_SPEED, SLOW_SHARE_FACTOR * relativeRate)
-        : 1;
+    return Math.clamp(
+        (relativeRate - NO_SHARE_RATE) / (WHOLE_SHARE_RATE - NO_SHARE_RATE), MIN_SPEED, 1);
   }
 }

@@ -23,7 +23,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ExchangeTest {
-  private static final int LARGE_PACKET_BYTES = 300_000;
+  private int largePacketBytes = 1_200_000;
+  private int slowWorker = -1;
+  private long slowWorkerBytes;
 
   private final Map<ExchangeHeader.Hop, Long> bytesByHop = new EnumMap<>(ExchangeHeader.Hop.class);
   private final SortedMap<Integer, List<Packet>> packetsByThread = new TreeMap<>();
@@ -31,6 +33,27 @@ class ExchangeTest {
   @ParameterizedTest
   @CsvSource({"9, 1, 1", "11, 2, 1", "23, 1, 3"})
   void sendsLargePacketsPastRelays(int workerCount, int threadsPerWorker, int workersPerDomain) {
+    exchangePackets(workerCount, threadsPerWorker, workersPerDomain);
+
+    assertThat(bytesByHop).containsKey(ExchangeHeader.Hop.HOP_DIRECT);
+    assertThat(bytesByHop.values().stream().mapToLong(Long::longValue).sum())
+        .isLessThan((workerCount * (long) threadsPerWorker + 1) * largePacketBytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 4", "11, 1", "23, 7"})
+  void routesMediumPacketsAroundSlowRelay(int workerCount, int slowRelay) {
+    largePacketBytes = 40_000;
+    slowWorker = slowRelay;
+
+    exchangePackets(workerCount, 1, 1);
+
+    assertThat(bytesByHop).containsKey(ExchangeHeader.Hop.HOP_DIRECT);
+    assertThat(slowWorkerBytes).isBetween(40_000L, 42_000L);
+  }
+
+  /** Each thread sends a large packet to one other, and a small one to the rest. */
+  private void exchangePackets(int workerCount, int threadsPerWorker, int workersPerDomain) {
     int threadCount = workerCount * threadsPerWorker;
     StageHarness harness =
         new StageHarness(workerCount, workerCount, threadsPerWorker, workersPerDomain);
@@ -46,14 +69,11 @@ class ExchangeTest {
                     .mapToObj(
                         source -> new Packet(source, createContent(source, target, threadCount)))
                     .toList()));
-    assertThat(bytesByHop).containsKey(ExchangeHeader.Hop.HOP_DIRECT);
-    assertThat(bytesByHop.values().stream().mapToLong(Long::longValue).sum())
-        .isLessThan((threadCount + 1L) * LARGE_PACKET_BYTES);
   }
 
-  private static ByteBuffer createContent(int source, int target, int threadCount) {
+  private ByteBuffer createContent(int source, int target, int threadCount) {
     byte[] bytes =
-        new byte[target == (source + threadCount / 2) % threadCount ? LARGE_PACKET_BYTES : 9];
+        new byte[target == (source + threadCount / 2) % threadCount ? largePacketBytes : 9];
     new SplittableRandom((long) source * threadCount + target).nextBytes(bytes);
     return ByteBuffer.wrap(bytes);
   }
@@ -63,7 +83,7 @@ class ExchangeTest {
 
     AllToAllStage(StageContext context) {
       super(context);
-      shuffle = new Shuffle(context, topology, messenger, executor);
+      shuffle = new Shuffle(topology, messenger, executor, context, true);
     }
 
     @Override
@@ -75,9 +95,11 @@ class ExchangeTest {
                 .mapToObj(target ->
                     new Packet(target, createContent(thread.getIndex(), target, threadCount)))
                 .toList();
+        thread.shareSpeed(shuffle.getWorkerIndex() == slowWorker ? 1 : 3, 1_000_000_000);
         thread.failJobOnError(
             thread
-                .allToAll(packets)
+                .awaitSpeeds()
+                .thenCompose(_ -> thread.allToAll(packets))
                 .thenAccept(received -> packetsByThread.put(thread.getIndex(), received)));
       }
     }
@@ -85,9 +107,11 @@ class ExchangeTest {
 
   private final class CountingStage implements Stage {
     private final Stage stage;
+    private final int worker;
 
     CountingStage(StageContext context) {
       stage = new AllToAllStage(context);
+      worker = context.getWorkerIndex();
     }
 
     @Override
@@ -100,6 +124,7 @@ class ExchangeTest {
         throws InvalidProtocolBufferException {
       ExchangeHeader parsed = ExchangeHeader.parseFrom(Envelope.parseFrom(header).getBody());
       bytesByHop.merge(parsed.getHop(), (long) payload.remaining(), Long::sum);
+      slowWorkerBytes += worker == slowWorker ? payload.remaining() : 0;
       stage.onMessage(sender, header, payload);
     }
   }
