@@ -29,3 +29,16 @@ and rose from 59 to 78 ms at 3.
 
 In a cold one-thread worker, the replay mostly waits for C2, which needs about 1.3 s for the kernel and its callers. A compilation for on-stack replacement
 is 0.3 s of that. A warm-up with 27 dimensions instead of 43 (commit e7cdb38) avoided it, but the compiled code then mapped 2 to 5% slower.
+
+## Two rounds instead of three
+
+On 300 machines the three rounds took 3.4, 4.7 and 0.8 s beside replication, for about 0.2 s of work a worker. Each waits for the slowest machine.
+The third existed only because the horizon depends on the total inertia.
+
+| Option | Outcome |
+|---|---|
+| Estimate the inertia from a sample in the first round | Not built. If the sample misses distant points, all of them become candidates. |
+| **Each slice assumes 0.85 times the inertia that its own points imply** (ac81c934) | At most a fifth more candidates are expected, whatever the data. The seeds are unchanged. If one slice's mean is 18% above the overall mean, the third round still runs. |
+| One round, with weights bounded by norms | Not built. It needs about 5k candidates, and works only for data around the origin. |
+
+The gain in wall time was not measured by itself. Well-separated data took three rounds instead of five.
