@@ -110,7 +110,7 @@ final class IntegerPairParser {
         >>> 3;
   }
 
-  /** Returns the number in the first {@code length} bytes, by merging neighbours three times. */
+  /** Returns the number in the first {@code length} bytes, by merging neighbors three times. */
   private static long convertDigits(long word, int length) {
     int halfShift = 32 - 4 * length;
     long digits = word << halfShift << halfShift;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.location.InputManifest;
+import io.stagger.formats.location.ShardNames;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.LostDisk;
 import io.stagger.transport.proto.Manifest;
@@ -42,6 +43,10 @@ record InputCompleteness(
       checkManifest();
     } else {
       checkHosts();
+      if (!spec.containsOptions(ACCEPT_LOST_SHARDS) && !assignment.getSpec().getListingOnly()) {
+        ShardNames.checkNoMissingShard(
+            spec.getLocation(), input.getFilesList().stream().map(ListedFile::getName).toList());
+      }
     }
     if (input.getFilesCount() == 0) {
       throw StaggerException.invalidInput(

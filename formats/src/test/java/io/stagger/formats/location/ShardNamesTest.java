@@ -1,0 +1,34 @@
+package io.stagger.formats.location;
+
+import static io.stagger.formats.location.ShardNames.checkNoMissingShard;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ShardNamesTest {
+  @ParameterizedTest
+  @CsvSource({
+    "/in, /in/part-00000-of-00002.csv /in/other.csv",
+    "s3://b/in/, s3://b/in/day=1/0-of-2 s3://b/in/day=1/1-of-2 s3://b/in/day=2/1-of-2"
+  })
+  void refusesADirectoryThatLacksAStatedShard(String location, String names) {
+    assertThatThrownBy(() -> checkNoMissingShard(location, List.of(names.split(" ", -1))))
+        .hasMessageContaining("state 2 shards, but only 1 exist");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/in, /in/train-00001-of-00002-9f.parquet /in/train-00002-of-00002-c4.parquet",
+    "/in, /in/part-00000 /in/part-00007",
+    "/run-1-of-3, /run-1-of-3/edges.csv",
+    "/in/*, /in/part-0-of-2",
+    "/in/part-0-of-2, /in/part-0-of-2"
+  })
+  void acceptsCompleteUncountedAndSelectedShards(String location, String names) {
+    assertThatNoException()
+        .isThrownBy(() -> checkNoMissingShard(location, List.of(names.split(" ", -1))));
+  }
+}
