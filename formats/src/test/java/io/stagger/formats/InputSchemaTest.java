@@ -216,6 +216,8 @@ class InputSchemaTest {
   @Test
   void skipsTheCountLineOfWordVectors() {
     String text = "2 3~the .5 1.5 2.5 ~of 3.5 4.5 5.5 ";
+    assertThatThrownBy(() -> readRows("POINT", text, Map.of(), 100))
+        .hasMessageContaining("--header true");
     assertThat(readRows("POINT", text, Map.of("header", "true", "id-column", "1"), 100))
         .isEqualTo("the[0.5, 1.5, 2.5] of[3.5, 4.5, 5.5]");
   }

@@ -78,6 +78,9 @@ final class TextLayout {
           ? Verdict.HEADER
           : Verdict.DATA;
     }
+    if (shape == null && rows.size() > 2 && startsWithCounts(findUsualColumnCount(rows))) {
+      return Verdict.AMBIGUOUS;
+    }
     Verdict detected =
         sample.isFirstLineUnderlined()
             ? Verdict.HEADER
