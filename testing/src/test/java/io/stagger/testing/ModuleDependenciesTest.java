@@ -5,6 +5,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsid
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -63,6 +64,22 @@ class ModuleDependenciesTest {
         .callMethod(System.class, "nanoTime")
         .orShould()
         .callMethod(System.class, "currentTimeMillis")
+        .check(CLASSES);
+  }
+
+  @Test
+  void stagesSendAndComputeOnlyThroughTheRuntimeCore() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(
+            "io.stagger.worker.node", "io.stagger.worker.runtime", "io.stagger.worker.stage")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "sends or computes through StageContext",
+                access ->
+                    access.getTargetOwner().getSimpleName().matches("Stage(Context|Links|Threads)")
+                        && access.getName().matches("send|compute|runBlocking")))
         .check(CLASSES);
   }
 

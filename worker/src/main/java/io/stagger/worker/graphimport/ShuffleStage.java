@@ -8,10 +8,7 @@ import io.stagger.worker.graphimport.rows.CancellableReader;
 import io.stagger.worker.graphimport.rows.RowLoader;
 import io.stagger.worker.graphimport.rows.ThreadRows;
 import io.stagger.worker.input.InputListing;
-import io.stagger.worker.input.StageInput;
-import io.stagger.worker.input.proto.InputMessage;
-import io.stagger.worker.runtime.RuntimeStage;
-import io.stagger.worker.runtime.proto.Envelope;
+import io.stagger.worker.input.InputStage;
 import io.stagger.worker.runtime.shuffle.Shuffle;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import io.stagger.worker.stage.StageContext;
@@ -22,12 +19,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** A stage that lists its input files and then runs the same program on every thread. */
-abstract class ShuffleStage extends RuntimeStage {
+abstract class ShuffleStage extends InputStage {
   private final Shuffle threads;
-  private final StageInput input;
 
   ShuffleStage(StageContext context, List<InputSpec> inputs) {
-    super(context);
+    super(context, inputs);
     threads =
         new Shuffle(
             topology,
@@ -35,15 +31,6 @@ abstract class ShuffleStage extends RuntimeStage {
             executor,
             context,
             TuningSwitches.allowsReassignment(context.getAssignment().getSpec()));
-    input =
-        new StageInput(
-            context,
-            inputs,
-            message ->
-                Envelope.newBuilder()
-                    .setChannel(Envelope.Channel.INPUT)
-                    .setBody(message.toByteString())
-                    .build());
   }
 
   abstract ResourceEstimate estimateResources(InputListing listing);
@@ -52,14 +39,13 @@ abstract class ShuffleStage extends RuntimeStage {
 
   @Override
   public final void start() {
-    input.start(
+    listInputs(
         this::estimateResources,
         listing -> {
           for (ShuffleThread thread : threads.getLocalThreads()) {
             thread.failJobOnError(runThread(thread, listing));
           }
         });
-    messenger.setReceiver(Envelope.Channel.INPUT, InputMessage.parser(), input::onMessage);
   }
 
   /** Parses the inputs, adding their ids to {@code dictionary}. This is a collective operation. */

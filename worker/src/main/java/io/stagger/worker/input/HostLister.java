@@ -12,11 +12,12 @@ import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointColumns;
 import io.stagger.formats.point.PointReader;
 import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
-import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.runtime.TaskExecutor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -31,7 +32,8 @@ import java.util.zip.CRC32C;
 final class HostLister {
   private static final int CHECKSUM_BUFFER_BYTES = 256 * 1024;
 
-  private final StageContext context;
+  private final EventLoop loop;
+  private final TaskExecutor executor;
   private final List<InputSpec> specs;
   private final Hosts hosts;
   private final ListingRules rules;
@@ -39,14 +41,21 @@ final class HostLister {
   private final FileAccess files;
   private final int worker;
 
-  HostLister(StageContext context, ListingRules rules, SplitResolver resolver) {
-    this.context = context;
+  HostLister(
+      int worker,
+      EventLoop loop,
+      TaskExecutor executor,
+      FileAccess files,
+      ListingRules rules,
+      SplitResolver resolver) {
+    this.loop = loop;
+    this.executor = executor;
     this.rules = rules;
     specs = rules.specs();
     hosts = rules.hosts();
     this.resolver = resolver;
-    files = context.getFiles();
-    worker = context.getWorkerIndex();
+    this.files = files;
+    this.worker = worker;
   }
 
   /** Returns whether hosts may see different files at the location of {@code spec}. */
@@ -55,14 +64,14 @@ final class HostLister {
   }
 
   void listInputs(Consumer<Listing> onListed) {
-    long nowMillis = context.getEventLoop().currentTimeMillis();
-    context.runBlocking(
+    long nowMillis = loop.currentTimeMillis();
+    executor.runBlocking(
         () ->
             Listing.newBuilder()
                 .addAllInputs(specs.stream().map(spec -> listInput(spec, nowMillis)).toList())
                 .build(),
         listing -> {
-          if (context.getAssignment().getSpec().getListingOnly()) {
+          if (rules.assignment().getSpec().getListingOnly()) {
             onListed.accept(listing);
           } else {
             inspectFiles(listing, 0, 0, onListed);
@@ -108,7 +117,7 @@ final class HostLister {
               .toList();
     } else if (files.isVisible(spec.getLocation())) {
       found = new ArrayList<>(files.listFiles(spec.getLocation()));
-      if (context.getAssignment().getSpec().getVertexValuesMap().containsValue(spec)) {
+      if (rules.assignment().getSpec().getVertexValuesMap().containsValue(spec)) {
         input.setIsJobOutput(StagedOutput.removeJobFile(found));
       }
     } else {
@@ -199,7 +208,7 @@ final class HostLister {
         listing,
         FileRange.newBuilder().setInputIndex(inputIndex).setFileIndex(fileIndex).build(),
         head ->
-            context.runBlocking(
+            executor.runBlocking(
                 () ->
                     listing.toBuilder()
                         .setInputs(inputIndex, inspectFile(head.file(), inputIndex, input))
@@ -209,7 +218,7 @@ final class HostLister {
 
   private ListedInput inspectFile(InputFile file, int inputIndex, ListedInput input) {
     InputFormat format =
-        InputFormat.of(context.getAssignment(), inputIndex, specs.get(inputIndex), input);
+        InputFormat.of(rules.assignment(), inputIndex, specs.get(inputIndex), input);
     FileHead head = format.readHead(file);
     ListedInput.Builder inspected =
         input.toBuilder()

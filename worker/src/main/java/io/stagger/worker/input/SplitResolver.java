@@ -3,14 +3,16 @@ package io.stagger.worker.input;
 import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.UploadedFile;
+import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.Listing;
-import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.StageBlocks;
 import java.lang.foreign.MemorySegment;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,29 +23,30 @@ import java.util.function.Consumer;
 final class SplitResolver {
   private static final int MAX_CACHED_BLOCK_COUNT = 4;
 
-  private final StageContext context;
+  private final EventLoop loop;
+  private final FileAccess files;
+  private final StageBlocks stageBlocks;
   private final List<InputSpec> specs;
 
   /** In order of last use. Consecutive splits share the file's first block and one other. */
   private final SequencedMap<BlockId, MemorySegment> cachedBlocks = new LinkedHashMap<>();
 
-  SplitResolver(StageContext context, List<InputSpec> specs) {
-    this.context = context;
+  SplitResolver(EventLoop loop, FileAccess files, StageBlocks stageBlocks, List<InputSpec> specs) {
+    this.loop = loop;
+    this.files = files;
+    this.stageBlocks = stageBlocks;
     this.specs = specs;
   }
 
   void resolveRange(Listing listing, FileRange range, Consumer<FileSplit> onResolved) {
     Consumer<InputFile> onFile =
         file ->
-            context
-                .getEventLoop()
-                .execute(
-                    () -> onResolved.accept(new FileSplit(file, range.getStart(), range.getEnd())));
+            loop.execute(
+                () -> onResolved.accept(new FileSplit(file, range.getStart(), range.getEnd())));
     InputSpec spec = specs.get(range.getInputIndex());
     if (spec.getUploadedFilesCount() == 0) {
       ListedFile file = listing.getInputs(range.getInputIndex()).getFiles(range.getFileIndex());
-      onFile.accept(
-          context.getFiles().getFile(file.getName(), file.getSize(), file.getFingerprint()));
+      onFile.accept(files.getFile(file.getName(), file.getSize(), file.getFingerprint()));
     } else {
       fetchUpload(spec.getUploadedFiles(range.getFileIndex()), range, onFile);
     }
@@ -95,7 +98,7 @@ final class SplitResolver {
         };
     MemorySegment cached = cachedBlocks.get(block.getId());
     if (cached == null) {
-      context.getBlocks().read(block, onRead);
+      stageBlocks.read(block, onRead);
     } else {
       onRead.accept(cached);
     }

@@ -1,17 +1,20 @@
 package io.stagger.worker.input;
 
-import com.google.protobuf.MessageLite;
 import io.stagger.transport.DeflatedMessages;
 import io.stagger.transport.proto.CommitKind;
-import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
+import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.InputMessage;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
-import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.runtime.Channel;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.TaskExecutor.Priority;
+import io.stagger.worker.stage.PartitionGroups;
+import io.stagger.worker.stage.StageControl;
 import io.stagger.worker.stage.WorkQueue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -42,11 +45,14 @@ public final class StageInput {
 
   private record Validated(Committed planned, Manifest checkpoint, ByteBuffer encoded) {}
 
-  private final StageContext context;
-  private final Function<InputMessage, MessageLite> wrapper;
+  private final EventLoop loop;
+  private final Channel<InputMessage> channel;
+  private final TaskExecutor executor;
+  private final StageControl control;
+
   private final int worker;
   private final WorkerTree tree;
-  private final Hosts hosts;
+
   private final ListingRules rules;
   private final SplitResolver resolver;
   private final HostLister lister;
@@ -58,26 +64,28 @@ public final class StageInput {
   private @Nullable Committed committed;
   private @Nullable WorkQueue<FileRange> queue;
 
-  /** {@code wrapper} embeds a message in the stage's own message type. */
-  public StageInput(
-      StageContext context, List<InputSpec> specs, Function<InputMessage, MessageLite> wrapper) {
-    this.context = context;
-    this.wrapper = wrapper;
-    worker = context.getWorkerIndex();
-    tree = new WorkerTree(context.getGroups());
-    hosts = new Hosts(context.getAssignment());
-    rules = new ListingRules(context.getAssignment(), List.copyOf(specs), hosts);
-    resolver = new SplitResolver(context, rules.specs());
-    lister = new HostLister(context, rules, resolver);
+  StageInput(
+      int worker,
+      PartitionGroups groups,
+      EventLoop loop,
+      Channel<InputMessage> channel,
+      TaskExecutor executor,
+      StageControl control,
+      ListingRules rules,
+      SplitResolver resolver,
+      HostLister lister) {
+    this.worker = worker;
+    this.loop = loop;
+    this.channel = channel;
+    this.executor = executor;
+    this.control = control;
+    this.rules = rules;
+    this.resolver = resolver;
+    this.lister = lister;
+    tree = new WorkerTree(groups);
   }
 
-  /**
-   * Starts the listing. Every worker must call it.
-   *
-   * @param estimator a pure function, which may run on any thread
-   */
-  public void start(
-      Function<InputListing, ResourceEstimate> estimator, Consumer<InputListing> onListed) {
+  void start(Function<InputListing, ResourceEstimate> estimator, Consumer<InputListing> onListed) {
     callbacks = new Callbacks(estimator, onListed);
     if (isLister(worker)) {
       lister.listInputs(listing -> {
@@ -87,20 +95,24 @@ public final class StageInput {
     }
   }
 
-  public void onMessage(int sender, InputMessage message, ByteBuffer payload) {
+  void onMessage(int sender, InputMessage message, ByteBuffer payload) {
     if (message.hasPartialListing()) {
-      context.runBlocking(() -> decodeListing(payload), this::addPartialListing);
+      executor.runBlocking(() -> decodeListing(payload), this::addPartialListing);
     } else if (message.hasChecksumRequest()) {
       sendToChildren(message, payload);
       hasChecksums = true;
       Listing own = ownListing;
       if (own != null) {
-        context.runBlocking(
+        executor.runBlocking(
             () -> lister.addChecksums(own, decodeListing(payload)), this::addPartialListing);
       }
     } else if (message.hasCommittedListing()) {
       sendToChildren(message, payload);
-      context.compute("plan splits", () -> planSplits(decodeListing(payload)), this::onCommitted);
+      executor.submitTask(
+          Priority.NORMAL,
+          "plan splits",
+          () -> planSplits(decodeListing(payload)),
+          this::onCommitted);
     } else if (queue == null) {
       earlyMessages.add(created -> SplitStealing.deliverMessage(created, sender, message));
     } else {
@@ -118,8 +130,7 @@ public final class StageInput {
     }
     queue.requestTask(split ->
         split.ifPresentOrElse(
-            range -> resolveRange(range, onSplit),
-            () -> context.getEventLoop().execute(onExhausted)));
+            range -> resolveRange(range, onSplit), () -> loop.execute(onExhausted)));
   }
 
   /** Prepares a range of {@link InputListing#listRuns} for reading. */
@@ -132,13 +143,14 @@ public final class StageInput {
 
   private void sendToChildren(InputMessage message, ByteBuffer payload) {
     for (int child : tree.listChildren(worker)) {
-      context.send(child, wrapper.apply(message), payload.duplicate());
+      channel.send(child, message, payload.duplicate());
     }
   }
 
   private boolean isLister(int candidate) {
     return candidate == WorkerTree.ROOT
-        || (hosts.isLister(candidate) && rules.specs().stream().anyMatch(HostLister::isLocalPath));
+        || (rules.hosts().isLister(candidate)
+            && rules.specs().stream().anyMatch(HostLister::isLocalPath));
   }
 
   private void addPartialListing(Listing listing) {
@@ -153,25 +165,29 @@ public final class StageInput {
     List<Listing> listings = List.copyOf(partialListings);
     partialListings.clear();
     if (worker == WorkerTree.ROOT) {
-      context.compute("merge listings", () -> rules.mergeListings(listings), this::onMerged);
+      executor.submitTask(
+          Priority.NORMAL, "merge listings", () -> rules.mergeListings(listings), this::onMerged);
     } else {
       InputMessage message = InputMessage.newBuilder().setPartialListing(true).build();
-      context.compute(
+      executor.submitTask(
+          Priority.NORMAL,
           "merge listings",
           () -> DeflatedMessages.encodeMessage(rules.mergeListings(listings)),
-          encoded -> context.send(tree.getParent(worker), wrapper.apply(message), encoded));
+          encoded -> channel.send(tree.getParent(worker), message, encoded));
     }
   }
 
   private void onMerged(Listing merged) {
     if (!hasChecksums && rules.needsSecondPass(merged)) {
       InputMessage request = InputMessage.newBuilder().setChecksumRequest(true).build();
-      context.compute(
+      executor.submitTask(
+          Priority.NORMAL,
           "merge listings",
           () -> encodeWithoutManifests(merged),
           encoded -> onMessage(worker, request, encoded));
     } else {
-      context.compute("validate listing", () -> validateListing(merged), this::commitListing);
+      executor.submitTask(
+          Priority.NORMAL, "validate listing", () -> validateListing(merged), this::commitListing);
     }
   }
 
@@ -188,7 +204,7 @@ public final class StageInput {
   }
 
   private void commitListing(Validated validated) {
-    context.commit(
+    control.commit(
         CommitKind.COMMIT_KIND_CHECKPOINT,
         validated.checkpoint(),
         isCommitted -> {
@@ -197,7 +213,7 @@ public final class StageInput {
                 InputMessage.newBuilder().setCommittedListing(true).build(), validated.encoded());
             onCommitted(validated.planned());
           } else {
-            context.restartStage("the commit of the input listing was rejected");
+            control.restartStage("the commit of the input listing was rejected");
           }
         });
   }
@@ -226,17 +242,17 @@ public final class StageInput {
   private WorkQueue<FileRange> createQueue(Committed result) {
     long splitCount =
         Math.max(
-            (long) SPLITS_PER_THREAD * context.getThreadCount(),
+            (long) SPLITS_PER_THREAD * executor.getThreadCount(),
             result.plan().getAssignedBytes(worker) / MAX_SPLIT_BYTES);
     InputListing plan = result.plan();
-    int[] peers = SplitStealing.listPeers(context.getGroups(), worker);
+    int[] peers = SplitStealing.listPeers(tree.groups(), worker);
     WorkQueue<FileRange> created =
         new WorkQueue<>(
             plan.listRuns(worker, splitCount).stream().flatMap(List::stream).toList(),
             IntStream.of(peers).filter(peer -> plan.canReadAnyRange(peer, worker)).toArray(),
             IntStream.of(peers).filter(peer -> plan.canReadAnyRange(worker, peer)).toArray(),
-            context.getThreadCount(),
-            new SplitStealing(plan, (peer, message) -> context.send(peer, wrapper.apply(message))));
+            executor.getThreadCount(),
+            new SplitStealing(plan, channel::send));
     earlyMessages.forEach(message -> message.accept(created));
     earlyMessages.clear();
     return created;

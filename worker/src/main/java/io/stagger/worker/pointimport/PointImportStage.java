@@ -6,13 +6,11 @@ import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.worker.input.InputListing;
-import io.stagger.worker.input.StageInput;
-import io.stagger.worker.input.proto.InputMessage;
+import io.stagger.worker.input.InputStage;
 import io.stagger.worker.pointimport.proto.ImportedPartition;
 import io.stagger.worker.pointimport.proto.PartitionReport;
 import io.stagger.worker.pointimport.proto.PointImportMessage;
 import io.stagger.worker.runtime.Channel;
-import io.stagger.worker.runtime.RuntimeStage;
 import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.SpanningTree;
@@ -40,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * needs a pass that counts them. After the layout commit the stage outlives lost workers, and the
  * second report is repeated for each placement.
  */
-public final class PointImportStage extends RuntimeStage {
+public final class PointImportStage extends InputStage {
   private static final long LAYOUT_SEQUENCE = 1;
   private static final long FINAL_SEQUENCE = 2;
 
@@ -48,7 +46,7 @@ public final class PointImportStage extends RuntimeStage {
   private static final Duration PLACEMENT_CHANGE_TIMEOUT = Duration.ofSeconds(2);
 
   private final InputSpec spec;
-  private final StageInput input;
+
   private final int localWorker;
   private final SpanningTree tree;
   private final Channel<PointImportMessage> channel;
@@ -67,17 +65,8 @@ public final class PointImportStage extends RuntimeStage {
   private boolean hasReportedDurability;
 
   public PointImportStage(StageContext context) {
-    super(context);
+    super(context, List.of(context.getAssignment().getSpec().getInput()));
     spec = context.getAssignment().getSpec().getInput();
-    input =
-        new StageInput(
-            context,
-            List.of(spec),
-            message ->
-                Envelope.newBuilder()
-                    .setChannel(Envelope.Channel.INPUT)
-                    .setBody(message.toByteString())
-                    .build());
     localWorker = topology.getLocalWorker();
     tree = new LiveWorkerTree(topology);
     channel = messenger.getChannel(Envelope.Channel.CONTROL);
@@ -108,10 +97,9 @@ public final class PointImportStage extends RuntimeStage {
 
   @Override
   public void start() {
-    input.start(
+    listInputs(
         listing -> PointLayout.estimateResources(listing.estimatePointBytes(), 0),
         this::startReading);
-    messenger.setReceiver(Envelope.Channel.INPUT, InputMessage.parser(), input::onMessage);
   }
 
   private void startReading(InputListing listing) {

@@ -10,8 +10,9 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
- * Everything that a {@link Stage} may use. Every method and callback runs on the event loop. No
- * callback runs before its method returns, or after the attempt has ended.
+ * Everything that a {@link Stage} may use. Only the stage holds it, and gives each of its parts the
+ * services that this part needs. Every method and callback runs on the event loop. No callback runs
+ * before its method returns, or after the attempt has ended.
  */
 public interface StageContext extends StageLinks, StageThreads, StageControl {
   StageAssignment getAssignment();

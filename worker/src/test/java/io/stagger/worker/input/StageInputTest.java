@@ -2,7 +2,6 @@ package io.stagger.worker.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.formats.IdType;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.transport.proto.DatasetKind;
@@ -11,14 +10,11 @@ import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
-import io.stagger.worker.input.proto.InputMessage;
 import io.stagger.worker.node.StageHarness;
-import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -116,20 +112,15 @@ class StageInputTest {
             StageContext.class.getClassLoader(), new Class<?>[] {StageContext.class}, handler);
   }
 
-  private final class ReadingStage implements Stage {
-    private final StageContext context;
-    private final StageInput input;
+  private final class ReadingStage extends InputStage {
 
     ReadingStage(StageContext context) {
-      this.context = context;
-      input =
-          new StageInput(
-              context, List.of(context.getAssignment().getSpec().getInput()), message -> message);
+      super(context, List.of(context.getAssignment().getSpec().getInput()));
     }
 
     @Override
     public void start() {
-      input.start(
+      listInputs(
           _ -> ResourceEstimate.getDefaultInstance(),
           listing -> {
             assertThat(listing.getIdType()).isEqualTo(IdType.STRING);
@@ -150,12 +141,6 @@ class StageInputTest {
       boolean isSlow = context.getWorkerIndex() == SLOW_WORKER;
       slowWorkerBytes += isSlow ? split.end() - split.start() : 0;
       context.compute(isSlow ? "slow" : "fast", () -> split, _ -> requestSplit());
-    }
-
-    @Override
-    public void onMessage(int sender, byte[] header, ByteBuffer payload)
-        throws InvalidProtocolBufferException {
-      input.onMessage(sender, InputMessage.parseFrom(header), payload);
     }
   }
 }
