@@ -84,7 +84,7 @@ One older file remains too: with `--header false`, the header `citing,cited` in 
 |---|---|---|
 | ZIP codes as `00501` in two shards and `501` in a third | String ids accept any text. Only the opposite order of the shards was refused. | The schema has the padded length, and a shorter number is an error. Refusing all leading zeros would also refuse consistent files. |
 | One committed part beside `.hive-staging*` | Only `_temporary` was known. A `._COPYING_` file was refused only because its last line was cut. | More names of staging directories and of partial copies |
-| A 6-digit `sku` beside integer features | It is a valid table of integers. | None. Its spread is about 1,000 times that of the others, but so is that of an income beside an age. |
+| A 6-digit `sku` beside integer features | It is a valid table of integers. | An integer column with over 100 times the spread of every other is ambiguous. That also refuses an income beside an age, which would decide every distance alone too. |
 
 Following the advice of the refusals found more. `--ids string` merged Excel's `4.00078E+12`, so that error no longer suggests it. In a word2vec file, `--header true` failed, and the word `#` was dropped as a comment.
 An unpadded id in `--teleport` is still ignored like any id that is not in the graph, because a join has no schema of the edges. Parquet has no check of the padding.

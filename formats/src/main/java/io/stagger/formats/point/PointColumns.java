@@ -18,6 +18,9 @@ import java.util.TreeSet;
 
 /** Selects the id and the coordinates among the columns of a file. */
 public final class PointColumns {
+  /** A column this much wider than the next one decides every distance alone, as an id would. */
+  private static final double MAX_SPREAD_RATIO = 100;
+
   private PointColumns() {}
 
   /** Returns the schema of an input whose first file with rows has {@code head}. */
@@ -122,6 +125,14 @@ public final class PointColumns {
         indexes.stream().map(index -> head.columns().get(index).kind()).toList();
     int realCount = Collections.frequency(kinds, Column.Kind.REAL);
     int vectorPosition = kinds.indexOf(Column.Kind.VECTOR);
+    double maxSpread =
+        MAX_SPREAD_RATIO
+            * indexes.stream()
+                .map(index -> head.columns().get(index).spread())
+                .sorted(Collections.reverseOrder())
+                .skip(1)
+                .findFirst()
+                .orElse(0.0);
     SequencedMap<Integer, String> reasons = new LinkedHashMap<>();
     for (int position = 0; position < indexes.size(); position++) {
       Column column = head.columns().get(indexes.get(position));
@@ -144,6 +155,8 @@ public final class PointColumns {
         reasons.put(indexes.get(position), "it holds integers beside floating-point columns");
       } else if (ColumnNames.KEY.matchesName(column.name())) {
         reasons.put(indexes.get(position), "it is named like an id or a label");
+      } else if (column.kind().isInteger() && maxSpread > 0 && column.spread() > maxSpread) {
+        reasons.put(indexes.get(position), "its integers would outweigh all other columns");
       }
     }
     if (!reasons.isEmpty()) {

@@ -149,6 +149,20 @@ class PointReaderTest {
   }
 
   @Test
+  void rejectsIntegerIdBesideIntegerCoordinates() {
+    StringBuilder text = new StringBuilder("sku,width,height\n");
+    for (int row = 0; row < 50; row++) {
+      text.append(
+          "%d,%d,%d\n".formatted(100_000 + row * 387_419 % 900_000, row % 7, row * 13 % 90));
+    }
+    InputFile file = createFile(text.toString());
+
+    assertThatThrownBy(() -> readPoints(file, Map.of(), 100))
+        .hasMessageContaining("'sku' does not look like a coordinate");
+    assertThat(readPoints(file, Map.of("columns", "2-3"), 100)).hasSize(50).contains("[1.0, 13.0]");
+  }
+
+  @Test
   void selectsColumnRanges() {
     assertThat(readPoints(createFile("name,x,y\na,1,2\n"), Map.of("columns", "2-3"), 3))
         .containsExactly("[1.0, 2.0]");
