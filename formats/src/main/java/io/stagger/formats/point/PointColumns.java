@@ -155,7 +155,10 @@ public final class PointColumns {
         reasons.put(indexes.get(position), "it holds integers beside floating-point columns");
       } else if (ColumnNames.KEY.matchesName(column.name())) {
         reasons.put(indexes.get(position), "it is named like an id or a label");
-      } else if (column.kind().isInteger() && maxSpread > 0 && column.spread() > maxSpread) {
+      } else if (column.kind().isInteger()
+          && column.roundingError() == 0
+          && maxSpread > 0
+          && column.spread() > maxSpread) {
         reasons.put(indexes.get(position), "its integers would outweigh all other columns");
       }
     }
