@@ -306,7 +306,7 @@ The checker's jobs were tiny and read one shared file system, so it had missed a
 |---|---|---|
 | Seed 902, ab242fd | k-means labels in the wrong row order when a shard is on two machines. The release has this bug. | e6631c1; see [lost shards](lost-shards.md) |
 | Seeds 902, 905 and 912 | An import of a uniform graph above the admitted size ran out of memory instead of being refused, and once halted a worker. | 7153760 counts distinct ids, and 11fa0ee skips clustering that does not fit. |
-| `OutageTest`, 1 of 3 runs | k-means was accepted only with the heartbeat that reported its model, up to 500 ms late, so an outage before that refused it. The test took the job for accepted without checking. With the fix reverted, 5 of 8 repetitions ended `FAILED` with `accepted=false` and `REFUSED`, so no promise was broken. | 65e0650 reports at once. The test now asserts the acceptance. |
+| `OutageTest`, 1 of 3 runs | k-means was accepted only with the heartbeat that reported its model, up to 500 ms late, so an outage before that refused it. The test took the job for accepted without checking. With the fix reverted, 5 of 8 repetitions ended `FAILED` with `accepted=false` and `REFUSED`, so no promise was broken. | 65e0650 reports at once. With it, 8 of 8 passed. The test now asserts the acceptance. |
 | Seeds 903 and 909 | The checker could not parse an intermediate round with `--id-column`. | The checker |
 | Seeds 904 and 908 | Jobs on shards failed with `DATA_LOST` while a drained machine was removed. That is the specified outcome. | 5de9175 allows it only for an unaccepted job on shards during that fault. Seed 904 then passed. |
 | `PartialPublishTest` | It never reached its kill. It needed worker 0 to feed five workers and not two others, but in the grid that worker has four peers. | 1b63f8a feeds three and not the fourth, with the same ordinals and time limits. |
@@ -315,9 +315,39 @@ A first replacement for that test chose the fed workers by arrival. It counted a
 
 The rewritten fixed-point and exact-round runtimes broke no promise in any run. The simulator still catches all four planted bugs.
 
+No check of fabd9e75 or c4526f23 found a violation: 132 faults and 1,503 complete jobs with seeds 920 to 928, 930 and 931, and 4,008 simulator seeds.
+
+## Long jobs, and power loss under nearly full jobs
+
+The large jobs were meant to run for tens of seconds, but nothing reported their duration. The report now does, from the first submission until
+completion. On one loaded machine, with four workers and about two cores a run:
+
+| Workload | Seed | Commit | Worker MiB | Faults | Seconds of the large jobs |
+|---|--:|---|--:|--:|---|
+| Uniform, web, hashed and sparse | 1120 to 1122, 1124 | 057fea62 | 300 | 25 | 3 to 23, which is too short |
+| Uniform | 1140 | 0af97256 | 600 | 6 | 55, 31, 18, 35, 32, 11 |
+| Hashed | 1141 | 0af97256 | 600 | 6 | 30, 26, 24, 68, 16 |
+| Sparse | 1161 | 26cc1199 | 600 | 6 | 115, 14, 9, 64, 10, 6 |
+| k-means | 1123 | 0af97256 | 300 | 6 | 44, 77, 42, 16, 36, 20, 19 |
+
+None had a violation. Seed 1123 first timed out at 057fea62: its job had completed after 34 s, but the client was still computing the reference
+after 120 s. Commit 0af97256 computes it before the first fault, with the same limits, workload and comparisons.
+
+On separate machines, three clusters shared seven one-core machines, and each had a machine for its recorder. The faults were a straggler, a pause,
+a two-way and a one-way cut, power loss twice on one machine, and once on all. Each cell is the seed, the complete jobs, and the large jobs' seconds.
+
+| Commit | Small jobs, with shards | Large graph | Large k-means |
+|---|---|---|---|
+| b9741299 | 1100: 105 | The faults began during its set-up. | 1102: **[the import ran out of memory](out-of-memory.md#uploaded-points)** |
+| 057fea62 | 1110: 110 | 1111, uniform, 72% of the admitted size: 19; 36 to 184 s | 1112: the recorder exceeded its machine's memory. |
+| 0cb8b487 | 1150: 84 | 1151, hashed, 88%: 21; 14 to 252 s | 1152, 88%: 6; 62 and 220 s |
+
+The six histories with job counts had no violation. The job of 252 s spent the whole fault period repeating its upload, so no fault of seed 1151
+hit a large iteration. `record --large` therefore now runs its large jobs on a stored dataset.
+
 ## Not covered
 
-- Any commit after 6f9dbbb on real machines, and `RaftFuzzTest` since b9482cc.
+- The destruction of a machine in a recorded history since 6f9dbbb, and `RaftFuzzTest` since b9482cc.
 - Overflow of the 256 MiB send queue: these workloads send a few megabytes.
 - More than 300 simulated or 35 real workers. Since 8f9121b, only the simulator has had more than 10, and so export relays.
 - Amazon S3, error responses such as 503, a crash of the S3 server, and outages above 16 s.

@@ -15,7 +15,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** Concurrent clients, each of which submits a job, follows it and reads results, until closed. */
 final class ClientLoad implements AutoCloseable {
@@ -42,12 +41,18 @@ final class ClientLoad implements AutoCloseable {
 
   /**
    * Starts one client of {@code largeWorkload}, and one of small jobs that compete with it. Without
-   * {@code sharesFileSystem}, the large jobs read a dataset: most faults would otherwise hit an upload.
+   * {@code sharesFileSystem}, the large jobs read a dataset: most faults would otherwise hit an
+   * upload.
    */
   ClientLoad(Recorder recorder, long seed, Workload largeWorkload, boolean sharesFileSystem) {
     var sources = List.of(JobPlan.Source.FILES, JobPlan.Source.DATASET);
     var largeSources = sharesFileSystem ? sources : List.of(JobPlan.Source.DATASET);
-    this(recorder, seed, List.of(new Profile(List.of(largeWorkload), largeSources, false, false), new Profile(Workload.NIGHTLY, sources, false, false)));
+    this(
+        recorder,
+        seed,
+        List.of(
+            new Profile(List.of(largeWorkload), largeSources, false, false),
+            new Profile(Workload.NIGHTLY, sources, false, false)));
   }
 
   private ClientLoad(Recorder recorder, long seed, List<Profile> profiles) {
