@@ -8,6 +8,7 @@ import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.StartAttempt;
+import io.stagger.transport.netty.NettyEventLoop;
 import io.stagger.transport.proto.Heartbeat;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
@@ -17,13 +18,15 @@ import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
   private static final long MIB = 1 << 20;
 
   private final ClusterState state = new ClusterState();
-  private final Term term = new Term(1, state, null, null, null);
+  @AutoClose private final NettyEventLoop clock = new NettyEventLoop("test-loop");
+  private final Term term = new Term(1, state, clock, null, null);
   private final WorkerSessions sessions =
       new WorkerSessions(term, CoordinatorSettings.DEFAULT.failureTimeout());
   private final Admission admission = new Admission(term, sessions);
