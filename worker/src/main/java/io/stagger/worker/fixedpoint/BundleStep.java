@@ -31,8 +31,16 @@ final class BundleStep {
   interface Listener {
     void onReport(Report.Builder report);
 
-    /** {@code sweepNanos} is the mean time of a sweep for one partition. */
-    void onTotals(Report.Builder report, double sweepNanos);
+    /**
+     * Returns whether to sweep again in this step. {@code sweepNanos} is as for {@link #onTotals}.
+     */
+    boolean allowsFurtherSweep(double sweepNanos, boolean hasNewInputs);
+
+    /**
+     * {@code sweepNanos} is the mean time of a sweep for one partition, and {@code exchangeNanos}
+     * the time in which the bundle published its exchange.
+     */
+    void onTotals(Report.Builder report, double sweepNanos, long exchangeNanos);
 
     /** Stores the frozen values of {@code partitions}, then runs {@code onDurable}. */
     void onSnapshot(List<OwnedPartition> partitions, List<ResultPart> parts, Runnable onDurable);
@@ -51,11 +59,8 @@ final class BundleStep {
   private final List<OwnedPartition> partitions;
   private final Listener listener;
 
-  /**
-   * Of the whole step. The first round gets any surplus. With fewer than rounds, only the last
-   * round sweeps.
-   */
-  private final int sweepCount;
+  /** A slow worker publishes only the exchange, so its group does not wait for it again. */
+  private final boolean skipsRounds;
 
   private final List<Shard> shards;
 
@@ -67,8 +72,13 @@ final class BundleStep {
   private int round;
   private boolean isWaiting;
   private boolean hasSwept;
+
+  /** The certificate and the stored values. */
+  private int pendingSnapshotPartCount = 2;
+
   private int completedSweepCount;
   private long sweepNanos;
+  private long exchangeNanos;
 
   /** Null until the solver of a step with a gathered solve has sent it. */
   private @Nullable Solution solution;
@@ -81,9 +91,8 @@ final class BundleStep {
       StreamLinks links,
       Publisher publisher,
       List<OwnedPartition> partitions,
-      int sweepCount,
       Listener listener) {
-    this.sweepCount = sweepCount;
+
     this.job = job;
     this.step = step;
     this.routes = routes;
@@ -104,6 +113,7 @@ final class BundleStep {
                     links.getGroupInbox(entry.getKey()),
                     links.getRelayedInbox(entry.getKey())))
             .toList();
+    skipsRounds = step.roles().isSlow(step.roles().getOwner(partitions.getFirst().getIndex()));
     neighborCounts = new long[shards.size()];
     firstChanges = new double[partitions.size()];
     solution = step.directive().getHasSolve() ? null : Solution.getDefaultInstance();
@@ -125,13 +135,12 @@ final class BundleStep {
           aggregates = ownAggregates;
           publishRound(
               Versions.newBuilder()
-                  .setSkipsRounds(skipsRounds())
+                  .setSkipsRounds(skipsRounds)
                   .addAllAggregates(DoubleArrayList.wrap(aggregates)));
+          if (step.hasSnapshot()) {
+            storeSnapshot();
+          }
         });
-  }
-
-  private boolean skipsRounds() {
-    return sweepCount < step.directive().getRoundCount();
   }
 
   private void publishRound(Versions.Builder header) {
@@ -146,7 +155,14 @@ final class BundleStep {
           return isSibling ? -1 : owner;
         };
     links.publishVersion(
-        step, publisher, owners, header.setRound(round).build(), this::awaitInputs);
+        step,
+        publisher,
+        owners,
+        header.setRound(round).build(),
+        nanos -> {
+          exchangeNanos += round == 0 ? nanos : 0;
+          awaitInputs();
+        });
   }
 
   private void awaitInputs() {
@@ -218,8 +234,10 @@ final class BundleStep {
   private void startRound() {
     if (round == 0 && step.directive().getHasSolve()) {
       gatherVertices();
-    } else {
+    } else if (round == 0 || allowsFurtherSweep(true)) {
       runSweep();
+    } else {
+      completeRound();
     }
   }
 
@@ -256,10 +274,9 @@ final class BundleStep {
   private void computeResidual() {
     List<Report.Builder> certificates = createReports(Report.Kind.CERTIFICATE);
 
-    ResultPart[] parts = new ResultPart[partitions.size()];
     tasks.submitLoop(
         step.hasSnapshot() ? "certify" : "residual",
-        parts.length,
+        partitions.size(),
         index -> {
           OwnedPartition partition = partitions.get(index);
           ActivePartition state = partition.getState();
@@ -267,7 +284,7 @@ final class BundleStep {
           state.getProgram().setAggregates(aggregates);
           firstChanges[index] = state.computeNextValues(nextValues);
           if (step.hasSnapshot()) {
-            parts[index] = state.toResultPart();
+
             certificates
                 .get(index)
                 .setResidual(firstChanges[index])
@@ -279,11 +296,11 @@ final class BundleStep {
         _ -> {
           if (step.hasSnapshot()) {
             listener.onReport(sumReports(certificates));
-            storeSnapshot(List.of(parts));
+            completeSnapshotPart();
           } else if (job.getFixedRoundCount() > 0) {
             tasks.submitLoop(
                 "sweep",
-                parts.length,
+                partitions.size(),
                 index -> partitions.get(index).applyNextValues(),
                 _ -> reportTotals());
           } else {
@@ -292,23 +309,31 @@ final class BundleStep {
         });
   }
 
-  /** Sweeps after a final snapshot are probably useless, so they must not delay its blocks. */
-  private void storeSnapshot(List<ResultPart> parts) {
+  /** Stores the values, which stay as they are until the certificate and this copy are complete. */
+  private void storeSnapshot() {
+    // Sweeps after a final snapshot are probably useless, so they must not delay its blocks.
     boolean isFinal = step.directive().getSnapshot() == Directive.Snapshot.FINAL;
-    listener.onSnapshot(
-        partitions, parts, isFinal && job.getFixedRoundCount() == 0 ? this::startRound : () -> {});
-    if (!isFinal) {
+    ResultPart[] parts = new ResultPart[partitions.size()];
+    tasks.submitLoop(
+        "certify",
+        parts.length,
+        index -> parts[index] = partitions.get(index).getState().toResultPart(),
+        _ -> {
+          listener.onSnapshot(
+              partitions, List.of(parts), isFinal ? this::completeSnapshotPart : () -> {});
+          if (!isFinal) {
+            completeSnapshotPart();
+          }
+        });
+  }
+
+  private void completeSnapshotPart() {
+    if (--pendingSnapshotPartCount == 0 && job.getFixedRoundCount() == 0) {
       startRound();
     }
   }
 
   private void runSweep() {
-    int laterRoundCount = step.directive().getRoundCount() - round - 1;
-    if (skipsRounds() && laterRoundCount > 0) {
-      round++;
-      awaitInputs();
-      return;
-    }
     double[] sweepAggregates = getSweepAggregates();
     boolean isFirst = completedSweepCount == 0;
     tasks.submitLoop(
@@ -324,15 +349,31 @@ final class BundleStep {
         },
         nanos -> {
           sweepNanos += nanos;
-          if (++completedSweepCount + laterRoundCount < sweepCount) {
+          completedSweepCount++;
+          if (isFirst && !skipsRounds && allowsFurtherSweep(false)) {
             runSweep();
-          } else if (laterRoundCount > 0) {
-            round++;
-            publishRound(Versions.newBuilder());
           } else {
-            reportTotals();
+            completeRound();
           }
         });
+  }
+
+  private boolean allowsFurtherSweep(boolean hasNewInputs) {
+    return listener.allowsFurtherSweep(computeMeanSweepNanos(), hasNewInputs);
+  }
+
+  private double computeMeanSweepNanos() {
+    return (double) sweepNanos / (completedSweepCount * partitions.size());
+  }
+
+  private void completeRound() {
+    if (++round == step.directive().getRoundCount()) {
+      reportTotals();
+    } else if (skipsRounds) {
+      awaitInputs();
+    } else {
+      publishRound(Versions.newBuilder());
+    }
   }
 
   private double[] getSweepAggregates() {
@@ -364,7 +405,8 @@ final class BundleStep {
         _ ->
             listener.onTotals(
                 sumReports(reports).setSolverRounds(received.getRoundCount()),
-                (double) sweepNanos / sweepCount / partitions.size()));
+                computeMeanSweepNanos(),
+                exchangeNanos));
   }
 
   private List<Report.Builder> createReports(Report.Kind kind) {

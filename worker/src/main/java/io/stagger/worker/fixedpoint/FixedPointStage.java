@@ -11,6 +11,7 @@ import io.stagger.api.graph.GraphMetadata;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
+import io.stagger.worker.fixedpoint.acceleration.VertexActivity;
 import io.stagger.worker.fixedpoint.control.ControlTree;
 import io.stagger.worker.fixedpoint.control.Convergence;
 import io.stagger.worker.fixedpoint.control.GroupSolver;
@@ -46,6 +47,7 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
   private static final int DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 15_000;
 
   private final FixedPointJob job;
+  private final int vertexCount;
   private final OwnershipTable ownership;
   private final MemoryBudget budget;
   private final ControlTree tree;
@@ -67,6 +69,7 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
     StageAssignment assignment = context.getAssignment();
     GraphSummary graph = summarizeGraph(assignment);
     job = ((FixedPointAlgorithm) context.getAlgorithm()).createJob(context.getParameters(), graph);
+    vertexCount = graph.metadata().getVertexCount();
     JobParameters switches = TuningSwitches.parse(assignment.getSpec());
     int groupRounds =
         TuningSwitches.parseCount(switches, "group-rounds", DEFAULT_GROUP_ROUNDS, 1, 64);
@@ -106,6 +109,7 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
     solver = new GroupSolver(worker, routes, tree, executor);
     links =
         new StreamLinks(
+            worker,
             kernel,
             routes,
             tasks,
@@ -116,6 +120,7 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
     transfers = new ValueTransfers(messenger.getChannel(Envelope.Channel.SNAPSHOT));
     workload =
         new PartitionWorkload(
+            job,
             context.getEventLoop(),
             topology,
             ownership,
@@ -157,8 +162,8 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
     messenger.setReceiver(
         Envelope.Channel.EXCHANGE,
         Versions.parser(),
-        (sender, versions, payload) -> {
-          links.addMessage(sender, versions, payload);
+        (_, versions, payload) -> {
+          links.addMessage(versions, payload);
           continueStep();
         });
     messenger.setReceiver(
@@ -203,7 +208,9 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
                 checkpointer,
                 context,
                 this::isCheckpointDue,
-                () -> budget.computeFreeBytes() * topology.getGroupCount())
+                () ->
+                    VertexActivity.computeMaxSize(
+                        vertexCount, budget.computeFreeBytes() * topology.getGroupCount()))
             : null;
     if (step.hasSnapshot()) {
       snapshotNanos = context.getEventLoop().nanoTime();

@@ -12,7 +12,6 @@ import io.stagger.worker.fixedpoint.proto.Directive;
 import io.stagger.worker.fixedpoint.proto.Report;
 import io.stagger.worker.fixedpoint.proto.Solution;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -100,8 +99,10 @@ final class OwnedPartition {
     if (activity != null) {
       if (solution.containsCorrections(getIndex())) {
         activity.applyCorrections(job, solution.getCorrectionsOrThrow(getIndex()));
+      } else {
+        activity.clearSelection();
       }
-      report.addAllClassTotals(FloatArrayList.wrap(activity.recordStep(stepValues)));
+      report.setClassTotals(activity.recordStep(stepValues));
     }
     if (history != null) {
       report.addAllGram(DoubleArrayList.wrap(history.recordStep(stepValues, state.getValues())));

@@ -1,6 +1,9 @@
 package io.stagger.worker.fixedpoint;
 
+import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.transport.runtime.EventLoop;
+import io.stagger.worker.fixedpoint.control.Convergence;
+import io.stagger.worker.fixedpoint.control.LoadChanges;
 import io.stagger.worker.fixedpoint.control.Roles;
 import io.stagger.worker.fixedpoint.control.Step;
 import io.stagger.worker.fixedpoint.proto.Directive;
@@ -25,15 +28,16 @@ final class PartitionWorkload implements Workload {
   /** Healthy machines differ by up to this factor, so only the time beyond it is a delay. */
   private static final double LAG_SLOWDOWN = 2;
 
-  /** From this slowdown, a worker would delay the others by a second sweep on the same inputs. */
-  private static final double MAX_REPEATING_SLOWDOWN = 1.3;
+  /** A further sweep saves few steps, so it is cheap only below this share of a step. */
+  private static final double MAX_CHEAP_SHARE = 0.15;
 
-  /** That sweep saves up to a quarter of the steps, so it pays only below this share of a step. */
-  private static final double MAX_REPEATED_SHARE = 0.2;
+  /** A partition away from its home also needs streams of its own. */
+  private static final double MOVED_WORK = 1.5;
 
   /** The stealer's round is so many rounds long that the age of a load report does not matter. */
   private static final int HORIZON_ROUNDS = 1000;
 
+  private final FixedPointJob job;
   private final EventLoop loop;
   private final long startNanos;
   private final Topology topology;
@@ -48,7 +52,11 @@ final class PartitionWorkload implements Workload {
   /** The time of a sweep for one partition, in units of the median worker's. */
   private double slowdown = 1;
 
-  private int sweepCount;
+  /** See {@code Load.work_ratio}. */
+  private double workRatio = 1;
+
+  private double workNanos;
+  private long lastStepNanos;
   private long stepStartNanos;
   private double lastSweepNanos;
   private int lastPartitionCount;
@@ -60,6 +68,7 @@ final class PartitionWorkload implements Workload {
   private double setupNanos;
 
   PartitionWorkload(
+      FixedPointJob job,
       EventLoop loop,
       Topology topology,
       OwnershipTable ownership,
@@ -67,6 +76,7 @@ final class PartitionWorkload implements Workload {
       Supplier<Step> step,
       Runnable onLoaded,
       boolean allowsMoves) {
+    this.job = job;
     this.loop = loop;
     startNanos = loop.nanoTime();
     stepStartNanos = startNanos;
@@ -95,7 +105,11 @@ final class PartitionWorkload implements Workload {
               ? delayNanos + computeDelayNanos(lastSweepNanos, lastPartitionCount)
               : 0;
     }
-    sweepCount = chooseSweepCount(directive.getRoundCount(), loop.nanoTime() - stepStartNanos);
+    if (directive.getMedianWorkNanos() > 0) {
+      workRatio = LoadChanges.smoothRatio(workRatio, workNanos / directive.getMedianWorkNanos());
+    }
+    workNanos = 0;
+    lastStepNanos = loop.nanoTime() - stepStartNanos;
     stepStartNanos = loop.nanoTime();
     lastPartitionCount = 0;
   }
@@ -104,21 +118,14 @@ final class PartitionWorkload implements Workload {
     return slowdown;
   }
 
-  /** Returns the number of sweeps in the current step. */
-  int getSweepCount() {
-    return sweepCount;
-  }
-
-  private int chooseSweepCount(int roundCount, long lastStepNanos) {
-    if (step.get().roles().isSlow(worker)) {
-      return 1;
-    }
-    boolean repeatsSweep =
-        slowdown < MAX_REPEATING_SLOWDOWN
-            && (roundCount == 1
-                || computeWallNanos(lastSweepNanos, lastPartitionCount)
-                    <= MAX_REPEATED_SHARE * (double) lastStepNanos);
-    return repeatsSweep ? roundCount + 1 : roundCount;
+  /** A cheap sweep always runs. Another needs a normal speed, and new inputs if any will come. */
+  boolean allowsFurtherSweep(double sweepNanos, boolean hasNewInputs) {
+    int partitionCount = step.get().roles().listPartitions(worker).length;
+    Directive directive = step.get().directive();
+    double medianNanos = directive.getMedianSweepNanos();
+    return computeWallNanos(sweepNanos, partitionCount) <= MAX_CHEAP_SHARE * (double) lastStepNanos
+        || ((hasNewInputs || directive.getRoundCount() == 1)
+            && (medianNanos == 0 || sweepNanos <= LAG_SLOWDOWN * medianNanos));
   }
 
   boolean isClaimed(int partition) {
@@ -126,7 +133,7 @@ final class PartitionWorkload implements Workload {
   }
 
   /** Adds a bundle's speed, and this worker's claims, to the bundle's {@code totals}. */
-  void reportLoad(Report.Builder totals, double sweepNanos) {
+  void reportLoad(Report.Builder totals, double sweepNanos, long exchangeNanos) {
     if (!allowsMoves) {
       return;
     }
@@ -134,15 +141,21 @@ final class PartitionWorkload implements Workload {
       lastPartitionCount = totals.getPartitionCount();
       lastSweepNanos = sweepNanos;
     }
+    workNanos +=
+        computeWallNanos(sweepNanos, totals.getPartitionCount())
+            + computeWallNanos((double) exchangeNanos, 1);
     if (setupNanos == 0) {
       setupNanos =
           (double) (loop.nanoTime() - startNanos)
-              - computeStepNanos(sweepNanos, totals.getPartitionCount());
+              - Math.max(2, step.get().directive().getRoundCount())
+                  * computeWallNanos(sweepNanos, totals.getPartitionCount());
     }
     totals
         .addLoadsBuilder()
         .setIsLagging(isLagging(sweepNanos, totals.getPartitionCount()))
         .setWorker(worker)
+        .setWorkNanos((float) workNanos)
+        .setWorkRatio((float) workRatio)
         .setPartitionCount(totals.getPartitionCount())
         .setSweepNanos((float) sweepNanos);
     for (int partition : heldPartitions) {
@@ -156,22 +169,27 @@ final class PartitionWorkload implements Workload {
     }
   }
 
-  /** A lag begins once the delay has cost as much as a move, and ends at nearly normal speed. */
+  /**
+   * A lag begins once the delay has cost as much as a move and will do so again, and ends at nearly
+   * normal speed.
+   */
   private boolean isLagging(double sweepNanos, int partitionCount) {
     double medianNanos = step.get().directive().getMedianSweepNanos();
-    return step.get().roles().isLagging(worker)
-        ? sweepNanos > Math.sqrt(LAG_SLOWDOWN) * medianNanos
-        : medianNanos > 0
-            && delayNanos + computeDelayNanos(sweepNanos, partitionCount) > Math.max(0, setupNanos);
+    if (step.get().roles().isLagging(worker)) {
+      return sweepNanos > Math.sqrt(LAG_SLOWDOWN) * medianNanos;
+    }
+    double stepDelayNanos = computeDelayNanos(sweepNanos, partitionCount);
+    double futureDelayNanos =
+        stepDelayNanos
+            * Convergence.estimateRemainingSteps(job, step.get().directive().getProgress());
+    // One stall is no lag, and a partition that moves must also return.
+    return slowdown > LAG_SLOWDOWN
+        && Math.min(delayNanos + stepDelayNanos, futureDelayNanos) > Math.max(0, 2 * setupNanos);
   }
 
   private double computeDelayNanos(double sweepNanos, int partitionCount) {
-    return computeStepNanos(
+    return computeWallNanos(
         sweepNanos - LAG_SLOWDOWN * step.get().directive().getMedianSweepNanos(), partitionCount);
-  }
-
-  private double computeStepNanos(double sweepNanos, int partitionCount) {
-    return sweepCount * computeWallNanos(sweepNanos, partitionCount);
   }
 
   private double computeWallNanos(double sweepNanos, int partitionCount) {
@@ -182,18 +200,19 @@ final class PartitionWorkload implements Workload {
     return step.get().roles().getOwner(partition) == worker;
   }
 
-  private long countClaimedPartitions() {
+  private IntStream streamClaimedPartitions() {
     return IntStream.concat(
             IntStream.of(heldPartitions), IntStream.of(step.get().roles().listPartitions(worker)))
         .distinct()
-        .filter(this::isClaimed)
-        .count();
+        .filter(this::isClaimed);
   }
 
   @Override
   public long estimateRemainingNanos() {
     return (long)
-        ((double) countClaimedPartitions()
+        (streamClaimedPartitions()
+                .mapToDouble(partition -> ownership.getHome(partition) == worker ? 1 : MOVED_WORK)
+                .sum()
             * getNanosPerWork()
             / topology.getWorker(worker).getThreadCount());
   }
@@ -203,11 +222,10 @@ final class PartitionWorkload implements Workload {
     return HORIZON_ROUNDS * slowdown * step.get().directive().getMedianSweepNanos();
   }
 
-  /** A moved partition also needs streams of its own, unless it returns to its home. */
   @Override
   public double estimateMovedNanosPerWork() {
     boolean mayReturn = streamStealableUnits().anyMatch(unit -> ownership.getHome(unit) == worker);
-    return (mayReturn ? 1 : 1.5) * getNanosPerWork();
+    return (mayReturn ? 1 : MOVED_WORK) * getNanosPerWork();
   }
 
   /** Import gives all partitions equal work. */
@@ -230,7 +248,7 @@ final class PartitionWorkload implements Workload {
   @Override
   public IntStream streamStealableUnits() {
     Roles roles = step.get().roles();
-    if (roles.isLagging(worker) && countClaimedPartitions() > 0) {
+    if (roles.isLagging(worker) && streamClaimedPartitions().findAny().isPresent()) {
       return IntStream.empty();
     }
     return IntStream.of(heldPartitions)

@@ -147,16 +147,8 @@ final class StepRunner implements BundleStep.Listener {
                 .map(index -> ownedPartitions.computeIfAbsent(index, this::takeOverPartition))
                 .toList();
         bundles.add(
-            new BundleStep(
-                job,
-                current,
-                routes,
-                tasks,
-                links,
-                publisher,
-                partitions,
-                workload.getSweepCount(),
-                this));
+            new BundleStep(job, current, routes, tasks, links, publisher, partitions, this));
+
         bundles.getLast().start();
       }
     }
@@ -191,8 +183,13 @@ final class StepRunner implements BundleStep.Listener {
   }
 
   @Override
-  public void onTotals(Report.Builder report, double sweepNanos) {
-    workload.reportLoad(report, sweepNanos);
+  public boolean allowsFurtherSweep(double sweepNanos, boolean hasNewInputs) {
+    return workload.allowsFurtherSweep(sweepNanos, hasNewInputs);
+  }
+
+  @Override
+  public void onTotals(Report.Builder report, double sweepNanos, long exchangeNanos) {
+    workload.reportLoad(report, sweepNanos, exchangeNanos);
     onReport(report);
   }
 

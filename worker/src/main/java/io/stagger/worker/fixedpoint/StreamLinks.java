@@ -16,12 +16,12 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -33,8 +33,9 @@ final class StreamLinks {
   /** A pass divides the error by 250, and this many exchanges by less. */
   private static final int EXCHANGES_PER_PASS = 3;
 
-  private record Message(int sender, Versions versions, ByteBuffer payload) {}
+  private record Message(Versions versions, ByteBuffer payload) {}
 
+  private final int worker;
   private final Kernel kernel;
   private final Routes routes;
   private final StepTasks tasks;
@@ -48,11 +49,13 @@ final class StreamLinks {
   private long certificateBytes;
 
   StreamLinks(
+      int worker,
       Kernel kernel,
       Routes routes,
       StepTasks tasks,
       Channel<Versions> channel,
       boolean mayStartWarm) {
+    this.worker = worker;
     this.kernel = kernel;
     this.routes = routes;
     this.tasks = tasks;
@@ -75,10 +78,13 @@ final class StreamLinks {
         .forEach(nodes -> nodes.keySet().removeIf(node -> !isRetained.test(node)));
   }
 
-  void addMessage(int sender, Versions versions, ByteBuffer payload) {
+  void addMessage(Versions versions, ByteBuffer payload) {
+    if (versions.getReceiver() != worker) {
+      channel.send(versions.getReceiver(), versions, payload);
+      return;
+    }
     messages.add(
         new Message(
-            sender,
             versions,
             payload.hasArray()
                 ? payload
@@ -104,7 +110,7 @@ final class StreamLinks {
       inbox.addVersion(
           message.versions.getRound(),
           new Inbox.Version(
-              message.sender,
+              message.versions.getSender(),
               section,
               message
                   .payload
@@ -140,48 +146,62 @@ final class StreamLinks {
               .map(Supplier::get)
               .toList();
         },
-        (batches, _) -> batches.forEach(batch -> sendBatch(step, header, batch)));
+        (batches, _) ->
+            batches.forEach(batch ->
+                sendBatch(step, header, batch, step.roles().findNextHop(node, batch.receiver()))));
   }
 
   Publisher createPublisher(int node) {
     return new Publisher(node, routes, kernel.getJob().getIdentity());
   }
 
-  /** Encodes and sends a version of a bundle's streams. {@code onEnd} runs after the last. */
+  /**
+   * Encodes and sends a version of a bundle's streams. {@code onEnd} gets the tasks' total time.
+   */
   void publishVersion(
-      Step step, Publisher publisher, IntUnaryOperator owners, Versions header, Runnable onEnd) {
+      Step step,
+      Publisher publisher,
+      IntUnaryOperator owners,
+      Versions header,
+      LongConsumer onEnd) {
     List<Supplier<Publisher.Batch>> encoders =
         publisher.planVersion(
             owners,
             header.getRound() == 0,
             choosePrecision(step, header.getRound()),
             tasks.getThreadCount());
-    Set<Supplier<Publisher.Batch>> unfinished = new HashSet<>(encoders);
+    LongSummaryStatistics durations = new LongSummaryStatistics();
     for (Supplier<Publisher.Batch> encoder : encoders) {
       tasks.submitTask(
           "publish",
           encoder::get,
-          (batch, _) -> {
-            sendBatch(step, header, batch);
-            if (unfinished.remove(encoder) && unfinished.isEmpty()) {
-              onEnd.run();
+          (batch, nanos) -> {
+            sendBatch(step, header, batch, batch.receiver());
+            durations.accept(nanos);
+            if (durations.getCount() == encoders.size()) {
+              onEnd.accept(durations.getSum());
             }
           });
     }
     if (encoders.isEmpty()) {
-      onEnd.run();
+      onEnd.accept(0);
     }
   }
 
-  private void sendBatch(Step step, Versions header, Publisher.Batch batch) {
+  private void sendBatch(Step step, Versions header, Publisher.Batch batch, int nextHop) {
     if (step.hasSnapshot() && header.getRound() == 0) {
       certificateBytes += batch.payload().remaining();
     } else {
       exchangeBytes += batch.payload().remaining();
     }
     channel.send(
-        batch.receiver(),
-        header.toBuilder().setStep(step.getId()).addAllSections(batch.sections()).build(),
+        nextHop,
+        header.toBuilder()
+            .setSender(worker)
+            .setReceiver(batch.receiver())
+            .setStep(step.getId())
+            .addAllSections(batch.sections())
+            .build(),
         batch.payload());
   }
 

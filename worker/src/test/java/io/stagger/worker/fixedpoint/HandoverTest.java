@@ -65,8 +65,8 @@ class HandoverTest {
     for (SyncMode mode : List.of(SyncMode.SYNC_MODE_BARRIER, SyncMode.SYNC_MODE_PARTIAL)) {
       FixedPointFixture fixture = createFixture(1, generateGraph(1), groupRounds);
       fixture.spec.setSyncMode(mode).putTuning("checkpoint-interval-millis", "1000000");
-      // With this tolerance, the barrier has eight steps left when the worker slows down.
-      fixture.spec.putParameters("tolerance", "1e-9");
+      // With this tolerance, the barrier has nine steps left when the worker slows down.
+      fixture.spec.putParameters("tolerance", "1e-10");
       fixture.startAttempt();
       fixture.harness.getSimulator().runFor(Duration.ofSeconds(1));
       fixture.setSlowdown(SLOW_WORKER, 4);

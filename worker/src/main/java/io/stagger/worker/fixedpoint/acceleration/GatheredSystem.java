@@ -5,8 +5,6 @@ import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -206,7 +204,7 @@ public final class GatheredSystem {
     Arrays.fill(corrections, 0);
     int firstVertex = 0;
     for (ByteString content : new TreeMap<>(residualsByPartition).values()) {
-      float[] values = decodeFloats(content);
+      float[] values = FloatVectors.decodeFloats(content);
       System.arraycopy(values, 0, residuals, firstVertex, values.length);
       firstVertex += values.length;
     }
@@ -242,7 +240,9 @@ public final class GatheredSystem {
   public List<ByteString> takeOutboundResiduals() {
     List<ByteString> messages = new ArrayList<>();
     for (int solver = 0; solver < outboundEdges.size(); solver++) {
-      messages.add(encodeFloats(residuals, outboundOffsets[solver], outboundOffsets[solver + 1]));
+      messages.add(
+          FloatVectors.encodeFloats(
+              residuals, outboundOffsets[solver], outboundOffsets[solver + 1]));
     }
     Arrays.fill(residuals, vertexCount, residuals.length, 0);
     return messages;
@@ -255,13 +255,16 @@ public final class GatheredSystem {
   }
 
   private void addResiduals(ByteString message, int[] vertices) {
-    float[] values = decodeFloats(message);
+    float[] values = FloatVectors.decodeFloats(message);
     for (int slot = 0; slot < vertices.length; slot++) {
       residuals[vertices[slot]] += values[slot];
     }
   }
 
-  /** Ends a solve, and returns the corrections of each partition, for {@link #decodeFloats}. */
+  /**
+   * Ends a solve, and returns the corrections of each partition, for {@link
+   * FloatVectors#decodeFloats}.
+   */
   public Map<Integer, ByteString> encodeCorrections() {
     for (int vertex = 0; vertex < vertexCount; vertex++) {
       corrections[vertex] += residuals[vertex];
@@ -270,7 +273,7 @@ public final class GatheredSystem {
     int from = 0;
     for (Map.Entry<Integer, Subgraph> part : parts.entrySet()) {
       int to = from + part.getValue().vertices().length;
-      solution.put(part.getKey(), encodeFloats(corrections, from, to));
+      solution.put(part.getKey(), FloatVectors.encodeFloats(corrections, from, to));
       from = to;
     }
     return solution;
@@ -282,18 +285,5 @@ public final class GatheredSystem {
 
   private static int[] decodeInts(ByteString content) {
     return new ColumnReader(content.asReadOnlyByteBuffer()).readInts();
-  }
-
-  static ByteString encodeFloats(float[] values, int from, int to) {
-    ByteBuffer output =
-        ByteBuffer.allocate(Float.BYTES * (to - from)).order(ByteOrder.LITTLE_ENDIAN);
-    output.asFloatBuffer().put(values, from, to - from);
-    return ByteString.copyFrom(output);
-  }
-
-  static float[] decodeFloats(ByteString content) {
-    float[] values = new float[content.size() / Float.BYTES];
-    content.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().get(values);
-    return values;
   }
 }

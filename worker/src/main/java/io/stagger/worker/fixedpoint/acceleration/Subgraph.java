@@ -7,7 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 
 /**
- * The gathered vertices of one partition, with all of their out-edges.
+ * The gathered vertices of one partition, with the out-edges that may lead to gathered vertices.
  *
  * @param vertices global indexes, ascending
  * @param factors what each vertex sends along an edge of weight 1, for each unit of its value

@@ -5,7 +5,7 @@ import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.graph.GraphPartition;
 import io.stagger.worker.fixedpoint.kernel.ActivePartition;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.OptionalInt;
 
 /**
@@ -20,8 +20,17 @@ public final class VertexActivity {
   /** The size of a vertex without its out-edges, each of which adds 1. */
   private static final int VERTEX_SIZE = 4;
 
-  private static final int SOLVER_BYTES_PER_SIZE = 24;
+  private static final int SOLVER_BYTES_PER_SIZE = 40;
+
+  /** Slow vertices have few edges, so a denser graph needs no larger solve. */
+  private static final double MAX_SIZE_PER_VERTEX = 0.6;
+
   private static final int CLASS_COUNT = 256;
+
+  /**
+   * The totals of a class are the activity, the size, and the activity of its gathered vertices.
+   */
+  private static final int TOTALS_PER_CLASS = 3;
 
   private final ActivePartition partition;
   private final int[] outDegrees;
@@ -35,41 +44,50 @@ public final class VertexActivity {
     activities = new float[outDegrees.length];
   }
 
-  /** Records a step that began at {@code start}. Returns the activity and size of each class. */
-  public float[] recordStep(double[] start) {
+  /** Records a step that began at {@code start}. Returns the totals of each class. */
+  public ByteString recordStep(double[] start) {
     double[] values = partition.getValues();
-    float[] classTotals = new float[2 * CLASS_COUNT];
+    float[] classTotals = new float[TOTALS_PER_CLASS * CLASS_COUNT];
     for (int vertex = 0; vertex < activities.length; vertex++) {
       activities[vertex] =
           DECAY * activities[vertex] + (float) Math.abs(values[vertex] - start[vertex]);
-      int index = 2 * getClassIndex(vertex);
+      int index = TOTALS_PER_CLASS * getClassIndex(vertex);
       classTotals[index] += activities[vertex];
       classTotals[index + 1] += (float) (outDegrees[vertex] + VERTEX_SIZE);
     }
-    return classTotals;
+    for (int vertex : gatheredVertices) {
+      classTotals[TOTALS_PER_CLASS * getClassIndex(vertex) + 2] += activities[vertex];
+    }
+    return FloatVectors.encodeFloats(classTotals, 0, classTotals.length);
   }
 
   /**
    * Returns the least class from which the vertices have at most {@code maxSizeShare} of the size,
-   * and fit in {@code maxBytes}, unless they have less than {@code minActivityShare} of the
-   * activity.
+   * and at most {@code maxSize}, unless those that are not yet gathered have less than {@code
+   * minActivityShare} of the activity.
    */
   public static OptionalInt chooseMinClass(
-      List<Float> classTotals, double maxSizeShare, long maxBytes, double minActivityShare) {
+      ByteString encodedTotals, double maxSizeShare, long maxSize, double minActivityShare) {
+    float[] classTotals = FloatVectors.decodeFloats(encodedTotals);
     double remainingActivity = 0;
     double remainingSize = 0;
-    for (int index = 0; index < classTotals.size(); index += 2) {
-      remainingActivity += minActivityShare * classTotals.get(index);
-      remainingSize += maxSizeShare * classTotals.get(index + 1);
+    for (int index = 0; index < classTotals.length; index += TOTALS_PER_CLASS) {
+      remainingActivity += minActivityShare * classTotals[index];
+      remainingSize += maxSizeShare * classTotals[index + 1];
     }
-    remainingSize = Math.min(remainingSize, (double) maxBytes / SOLVER_BYTES_PER_SIZE);
-    int minClass = classTotals.size() / 2;
-    while (minClass > 1 && classTotals.get(2 * minClass - 1) <= remainingSize) {
-      minClass--;
-      remainingActivity -= classTotals.get(2 * minClass);
-      remainingSize -= classTotals.get(2 * minClass + 1);
+    remainingSize = Math.min(remainingSize, (double) maxSize);
+    int minClass = classTotals.length / TOTALS_PER_CLASS;
+    while (minClass > 1 && classTotals[TOTALS_PER_CLASS * (minClass - 1) + 1] <= remainingSize) {
+      int index = TOTALS_PER_CLASS * --minClass;
+      remainingActivity -= classTotals[index] - classTotals[index + 2];
+      remainingSize -= classTotals[index + 1];
     }
     return remainingActivity < 0 ? OptionalInt.of(minClass) : OptionalInt.empty();
+  }
+
+  /** Returns the greatest size to gather, if the solvers have {@code freeBytes} in total. */
+  public static long computeMaxSize(int vertexCount, long freeBytes) {
+    return Math.min((long) (MAX_SIZE_PER_VERTEX * vertexCount), freeBytes / SOLVER_BYTES_PER_SIZE);
   }
 
   private int getClassIndex(int vertex) {
@@ -102,25 +120,35 @@ public final class VertexActivity {
     int[] targets = new int[edges.length];
     double[] allWeights = job.usesWeights() ? graph.weights() : null;
     float[] weights = new float[allWeights == null ? 0 : edges.length];
+    int count = 0;
     for (int index = 0, row = 0; index < edges.length; index++) {
       row = findRow(graph.rowOffsets(), row, edges[index]);
-      sources[index] = ordinals[graph.sources()[edges[index]]];
-      targets[index] =
-          row < values.length
-              ? graph.firstVertex() + row
-              : graph.remoteTargets()[row - values.length];
-      if (allWeights != null) {
-        weights[index] = (float) allWeights[edges[index]];
+      // Most edges are local, and only those to gathered vertices matter.
+      if (row >= values.length || ordinals[row] >= 0) {
+        sources[count] = ordinals[graph.sources()[edges[index]]];
+        targets[count] =
+            row < values.length
+                ? graph.firstVertex() + row
+                : graph.remoteTargets()[row - values.length];
+        if (allWeights != null) {
+          weights[count] = (float) allWeights[edges[index]];
+        }
+        count++;
       }
     }
     return new Subgraph(
-            globalIndexes, computeResiduals(inbound), factors, sources, targets, weights)
+            globalIndexes,
+            computeResiduals(inbound),
+            factors,
+            Arrays.copyOf(sources, count),
+            Arrays.copyOf(targets, count),
+            Arrays.copyOf(weights, Math.min(count, weights.length)))
         .encode();
   }
 
   /** Encodes the residuals of the vertices of the last {@link #gatherSubgraph}. */
   public ByteString gatherResiduals(double[] inbound) {
-    return GatheredSystem.encodeFloats(computeResiduals(inbound), 0, gatheredVertices.length);
+    return FloatVectors.encodeFloats(computeResiduals(inbound), 0, gatheredVertices.length);
   }
 
   private float[] computeResiduals(double[] inbound) {
@@ -178,12 +206,17 @@ public final class VertexActivity {
 
   /** Sets the gathered vertices to their solution, where that is valid for {@code job}. */
   public void applyCorrections(FixedPointJob job, ByteString corrections) {
-    float[] changes = GatheredSystem.decodeFloats(corrections);
+    float[] changes = FloatVectors.decodeFloats(corrections);
     for (int index = 0; index < gatheredVertices.length; index++) {
       double value = gatheredValues[index] + changes[index];
       if (job.isValidValue(value) && Double.isFinite(value)) {
         partition.setValue(gatheredVertices[index], value);
       }
     }
+  }
+
+  /** Records that no vertex is gathered. */
+  public void clearSelection() {
+    gatheredVertices = new int[0];
   }
 }

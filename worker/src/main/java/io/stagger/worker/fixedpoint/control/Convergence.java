@@ -23,19 +23,24 @@ public final class Convergence {
   private static final String SOLVER_ROUNDS = "solverRounds";
 
   /** A gathered solve takes at most this share of the graph's size. */
-  private static final double MAX_GATHERED_SIZE = 0.02;
+  private static final double MAX_GATHERED_SHARE = 0.04;
 
-  /** It runs when those vertices have at least this share of the activity. */
-  private static final double MIN_GATHERED_ACTIVITY = 0.1;
+  /**
+   * Vertices are selected anew when the additional ones have at least this share of the activity.
+   */
+  private static final double MIN_GATHERED_ACTIVITY = 0.2;
 
-  /** The number of exchanges after which the gathered vertices are selected anew. */
-  private static final int GATHER_INTERVAL = 5;
+  /** The least number of exchanges between two selections of gathered vertices. */
+  private static final int GATHER_INTERVAL = 3;
 
   /** Earlier, the vertices that change most are not those that converge slowly. */
-  private static final int FIRST_GATHER_EXCHANGE = 4;
+  private static final int FIRST_GATHER_EXCHANGE = 5;
 
   /** A snapshot that misses the tolerance costs more than a surplus step. */
-  private static final double PREDICTION_MARGIN = 1.4;
+  private static final double PREDICTION_MARGIN = 1.2;
+
+  /** A correct prediction can raise the estimate for a step or two. */
+  private static final int MAX_STALLED_EXCHANGES = 3;
 
   private static final int MAX_BACKOFF_EXPONENT = 6;
 
@@ -66,14 +71,15 @@ public final class Convergence {
             progress.toBuilder().setExchanges(progress.getExchanges() + 1).clearEstimate());
   }
 
-  /** Returns the directive that follows {@code current}, without its step, plan and corrections. */
+  /**
+   * Returns the directive that follows {@code current}, without its step, plan and acceleration.
+   */
   static Directive.Builder planNextStep(
       FixedPointJob job,
       Directive current,
       Report totals,
       OptionalDouble errorBound,
-      boolean isCheckpointDue,
-      long freeBytes) {
+      boolean isCheckpointDue) {
     Progress previous = current.getProgress();
     Directive.Builder next =
         Directive.newBuilder().setRoundCount(current.getRoundCount()).setProgress(previous);
@@ -100,15 +106,14 @@ public final class Convergence {
     if (current.getSnapshot() == Directive.Snapshot.FINAL) {
       recordFailure(progress.getSnapshotBackoffBuilder(), exchange);
     }
-    if (previous.hasEstimate() && !hasDecreased) {
-      // Plain steps always converge, and get an ever larger share if accelerated ones do not.
-      recordFailure(progress.getAccelerationBackoffBuilder(), exchange);
-    }
+    checkAcceleration(previous, progress);
     // The estimate is that of the values with which the current step began.
     boolean isFinal =
         job.getFixedRoundCount() > 0
             ? progress.getRounds() == job.getFixedRoundCount()
-            : PREDICTION_MARGIN * estimate * Math.max(rate, progress.getRate())
+            : PREDICTION_MARGIN
+                        * Math.max(estimate, errorBound.orElse(0))
+                        * Math.max(rate, progress.getRate())
                     <= job.getTolerance()
                 && exchange >= progress.getSnapshotBackoff().getNextExchange();
     if (isFinal
@@ -116,24 +121,66 @@ public final class Convergence {
       next.setSnapshot(isFinal ? Directive.Snapshot.FINAL : Directive.Snapshot.CHECKPOINT);
       progress.setGlobalRounds(progress.getGlobalRounds() + 1);
     }
-    if (exchange < progress.getAccelerationBackoff().getNextExchange()) {
-      return next.setClearsHistory(true);
-    }
-    next.addAllWeights(AndersonHistory.computeWeights(totals.getGramList()));
-    if (current.getHasSolve()
-        && (exchange < previous.getNextGatherExchange() || isNearEnd(job, progress))) {
-      return next.setHasSolve(true);
-    }
-    if (isFinal || exchange < FIRST_GATHER_EXCHANGE) {
-      return next;
-    }
-    VertexActivity.chooseMinClass(
-            totals.getClassTotalsList(), MAX_GATHERED_SIZE, freeBytes, MIN_GATHERED_ACTIVITY)
-        .ifPresent(minClass -> {
-          next.setHasSolve(true).setGatheredClass(minClass).setClearsHistory(true);
-          progress.setNextGatherExchange(exchange + GATHER_INTERVAL);
-        });
     return next;
+  }
+
+  /**
+   * Adds the mixing weights and the gathered solve to {@code next}.
+   *
+   * @param keepsSolvers whether every partition has the same owner and solver in both steps
+   */
+  static void planAcceleration(
+      FixedPointJob job,
+      Directive current,
+      Report totals,
+      boolean keepsSolvers,
+      long maxGatheredSize,
+      Directive.Builder next) {
+    Progress.Builder progress = next.getProgressBuilder();
+    long exchange = progress.getExchanges();
+    if (exchange < progress.getAccelerationBackoff().getNextExchange()) {
+      next.setClearsHistory(true);
+      return;
+    }
+    next.addAllWeights(AndersonHistory.computeWeights(totals.getGramList()))
+        .setHasSolve(current.getHasSolve() && keepsSolvers);
+    boolean mayGather =
+        next.getHasSolve()
+            ? exchange >= progress.getNextGatherExchange() && !isNearEnd(job, progress)
+            : exchange >= FIRST_GATHER_EXCHANGE;
+    if (mayGather && next.getSnapshot() != Directive.Snapshot.FINAL) {
+      double minActivity = current.getHasSolve() && !keepsSolvers ? 0 : MIN_GATHERED_ACTIVITY;
+      VertexActivity.chooseMinClass(
+              totals.getClassTotals(), MAX_GATHERED_SHARE, maxGatheredSize, minActivity)
+          .ifPresent(minClass -> {
+            next.setHasSolve(true).setGatheredClass(minClass).setClearsHistory(true);
+            progress.setNextGatherExchange(exchange + GATHER_INTERVAL);
+          });
+    }
+  }
+
+  /** Returns the expected number of further steps, which is infinite if it is unknown. */
+  public static double estimateRemainingSteps(FixedPointJob job, Progress progress) {
+    return progress.hasEstimate() && progress.getRate() < 1 && job.getTolerance() > 0
+        ? Math.log(job.getTolerance() / progress.getEstimate()) / Math.log(progress.getRate())
+        : Double.POSITIVE_INFINITY;
+  }
+
+  /** Plain steps always converge, and get an ever larger share if accelerated ones do not. */
+  private static void checkAcceleration(Progress previous, Progress.Builder progress) {
+    boolean hasImproved =
+        !previous.hasEstimate() || progress.getEstimate() < previous.getMinEstimate();
+    boolean hasFailed =
+        !hasImproved
+            && progress.getExchanges() - previous.getMinEstimateExchange() >= MAX_STALLED_EXCHANGES;
+    if (hasFailed) {
+      recordFailure(progress.getAccelerationBackoffBuilder(), progress.getExchanges());
+    }
+    if (hasImproved || hasFailed) {
+      progress
+          .setMinEstimate(progress.getEstimate())
+          .setMinEstimateExchange(progress.getExchanges());
+    }
   }
 
   /** Returns whether the step after the next is expected to be the last. */

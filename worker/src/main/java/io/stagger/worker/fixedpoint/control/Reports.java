@@ -1,5 +1,6 @@
 package io.stagger.worker.fixedpoint.control;
 
+import io.stagger.worker.fixedpoint.acceleration.FloatVectors;
 import io.stagger.worker.fixedpoint.proto.Report;
 
 /** The reduction of reports. */
@@ -15,10 +16,8 @@ public final class Reports {
     for (int index = 0; index < sum.getGramCount(); index++) {
       sum.setGram(index, sum.getGram(index) + report.getGram(index));
     }
-    for (int index = 0; index < report.getClassTotalsCount(); index++) {
-      sum.setClassTotals(index, sum.getClassTotals(index) + report.getClassTotals(index));
-    }
     return sum.setPartitionCount(sum.getPartitionCount() + report.getPartitionCount())
+        .setClassTotals(FloatVectors.addVectors(sum.getClassTotals(), report.getClassTotals()))
         .setResidual(sum.getResidual() + report.getResidual())
         .setReductionDepth(Math.max(sum.getReductionDepth(), report.getReductionDepth()))
         .setExchangeBytes(sum.getExchangeBytes() + report.getExchangeBytes())

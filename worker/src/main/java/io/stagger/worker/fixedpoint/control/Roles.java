@@ -111,19 +111,45 @@ public final class Roles {
     return isUsable(origin) ? origin : getReducer(origin);
   }
 
+  /**
+   * Returns the worker through which {@code relay} sends to {@code receiver}. A substitute is in
+   * another column, and uses the grid's links because a new link can take seconds to open.
+   */
+  public int findNextHop(int relay, int receiver) {
+    int owner = getOwner(relay);
+    int hop = topology.getColumnWorker(topology.getGroup(receiver), topology.getColumn(owner));
+    return owner != routes.getOrigin(relay) && isUsable(hop) ? hop : receiver;
+  }
+
   /** Returns the worker that sums the reports of the group of {@code worker}. */
   int getReducer(int worker) {
     return reducers[worker];
   }
 
-  /** Returns the workers of each column. The first of each is in the first group. */
+  /**
+   * Returns the workers of each column that has a usable worker in every group. The first of each
+   * is in the first group.
+   */
   List<int[]> listColumns() {
-    return IntStream.range(0, topology.listGroupWorkers(0).length)
+    return IntStream.range(
+            0,
+            IntStream.range(0, topology.getGroupCount())
+                .map(group -> topology.listGroupWorkers(group).length)
+                .min()
+                .orElseThrow())
         .mapToObj(column ->
             IntStream.range(0, topology.getGroupCount())
                 .map(group -> topology.getColumnWorker(group, column))
                 .toArray())
+        .filter(workers -> IntStream.of(workers).allMatch(this::isUsable))
         .toList();
+  }
+
+  /** Returns whether all reducers are in one column, and so have links to each other. */
+  boolean hasAlignedReducers() {
+    return IntStream.of(reducers)
+        .distinct()
+        .allMatch(reducer -> topology.getColumn(reducer) == topology.getColumn(root));
   }
 
   /** Returns the worker from which {@code worker} gets directives. The root is its own parent. */

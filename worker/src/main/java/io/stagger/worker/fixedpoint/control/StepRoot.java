@@ -29,7 +29,7 @@ public final class StepRoot {
   private final Checkpointer checkpointer;
   private final StageControl control;
   private final BooleanSupplier isCheckpointDue;
-  private final LongSupplier freeBytes;
+  private final LongSupplier maxGatheredSize;
   private final Map<Report.Kind, Report> totals = new EnumMap<>(Report.Kind.class);
 
   private @Nullable Certificate certificate;
@@ -41,8 +41,8 @@ public final class StepRoot {
       Checkpointer checkpointer,
       StageControl control,
       BooleanSupplier isCheckpointDue,
-      LongSupplier freeBytes) {
-    this.freeBytes = freeBytes;
+      LongSupplier maxGatheredSize) {
+    this.maxGatheredSize = maxGatheredSize;
     this.job = job;
     this.tree = tree;
 
@@ -136,20 +136,18 @@ public final class StepRoot {
         certificate == null ? OptionalDouble.empty() : OptionalDouble.of(certificate.errorBound());
     Directive.Builder next =
         Convergence.planNextStep(
-            job,
-            step.directive(),
-            total,
-            errorBound,
-            isCheckpointDue.getAsBoolean(),
-            freeBytes.getAsLong());
+            job, step.directive(), total, errorBound, isCheckpointDue.getAsBoolean());
     next.setPlan(step.directive().getPlan());
     if (!Convergence.isNearEnd(job, next.getProgress())) {
-      LoadChanges.applyTotals(step.roles(), total, next);
+      LoadChanges.applyTotals(step, total, next);
     }
-    if (!next.hasGatheredClass() && !step.roles().hasSameSolvers(tree.findRoles(next.build()))) {
-
-      next.setHasSolve(false);
-    }
+    Convergence.planAcceleration(
+        job,
+        step.directive(),
+        total,
+        step.roles().hasSameSolvers(tree.findRoles(next.build())),
+        maxGatheredSize.getAsLong(),
+        next);
     if (next.getHandoversCount() > 0) {
       next.setClearsHistory(true);
     }

@@ -51,7 +51,7 @@ class GatheredSystemTest {
     assertSolution(runPasses(systems), targets, damping, 1);
 
     ByteString residuals =
-        GatheredSystem.encodeFloats(createConstantVector(-2), 0, SOLVER_VERTEX_COUNT);
+        FloatVectors.encodeFloats(createConstantVector(-2), 0, SOLVER_VERTEX_COUNT);
     IntStream.range(0, solverCount)
         .forEach(solver -> systems.get(solver).resetResiduals(Map.of(solver, residuals)));
 
@@ -96,8 +96,7 @@ class GatheredSystemTest {
     }
     float[] corrections = new float[systems.size() * SOLVER_VERTEX_COUNT];
     for (int solver = 0; solver < systems.size(); solver++) {
-      float[] part =
-          GatheredSystem.decodeFloats(systems.get(solver).encodeCorrections().get(solver));
+      float[] part = FloatVectors.decodeFloats(systems.get(solver).encodeCorrections().get(solver));
       System.arraycopy(part, 0, corrections, solver * SOLVER_VERTEX_COUNT, part.length);
     }
     return corrections;

@@ -51,4 +51,15 @@ class VersionCodecTest {
       assertThat(sendVersion(values, 0)).isEqualTo(4 * Integer.BYTES);
     }
   }
+
+  @Test
+  void losslessVersionOfNearlyHeldValuesTakesUnderSixBytesForEach() {
+    SplittableRandom random = new SplittableRandom(3);
+    double[] values = random.doubles(101).toArray();
+    sendVersion(values, 0);
+    Arrays.setAll(values, index -> values[index] * (1 + random.nextDouble(-1e-6, 1e-6)));
+
+    assertThat(sendVersion(values, 0)).isLessThan(6 * values.length);
+    assertThat(toBits(receiverValues)).isEqualTo(toBits(values));
+  }
 }
