@@ -16,8 +16,9 @@ import java.util.function.Supplier;
  */
 public final class ActivePartition implements Contributions {
   /** Short calls let the JIT compiler replace the sweep without on-stack replacement. */
-  private static final int ROWS_PER_CALL = 16;
-private static final int REMOTE_ROWS_PER_CALL = 128;
+  private static final int ROWS_PER_CALL = 256;
+
+  private static final int REMOTE_ROWS_PER_CALL = 128;
 
   private final Kernel kernel;
   private final Supplier<GraphPartition> edges;
@@ -27,7 +28,7 @@ private static final int REMOTE_ROWS_PER_CALL = 128;
   private final VertexIds ids;
   private final int[] remoteTargets;
   private final boolean allowsPrefixSums;
-private final VertexProgram program;
+  private final VertexProgram program;
   private final double[] values;
   private final double[] mapped;
 
@@ -44,7 +45,7 @@ private final VertexProgram program;
     ids = partition.ids();
     remoteTargets = partition.remoteTargets();
     allowsPrefixSums = job.isLinear() && !(job.usesWeights() && partition.weights() != null);
-program = job.createProgram(partition, ValueChecks.applyDefaults(job, ids, vertexValues));
+    program = job.createProgram(partition, ValueChecks.applyDefaults(job, ids, vertexValues));
     values = new double[partition.getVertexCount()];
     mapped = new double[values.length];
     Arrays.setAll(values, program::getInitialValue);
@@ -78,11 +79,11 @@ program = job.createProgram(partition, ValueChecks.applyDefaults(job, ids, verte
   }
 
   public void setValue(int vertex, double value) {
- values[vertex] = value;
- mapped[vertex] = program.map(vertex, value);
- }
+    values[vertex] = value;
+    mapped[vertex] = program.map(vertex, value);
+  }
 
- public void mapValues() {
+  public void mapValues() {
     kernel.mapValues(program, values, mapped);
   }
 
@@ -93,28 +94,29 @@ program = job.createProgram(partition, ValueChecks.applyDefaults(job, ids, verte
 
   @Override
   public void scatterRange(int from, int to, int[] slots, int slotBase, double[] output) {
-    kernel.scatterRemoteRows(edges.get(), mapped, from, to, slots, slotBase, output); }
+    kernel.scatterRemoteRows(edges.get(), mapped, from, to, slots, slotBase, output);
+  }
 
- @Override
- public void scatterApproximately(int from, int to, int[] slots, int slotBase, double[] output) {
- GraphPartition partition = edges.get();
- PrefixSums sums = PrefixSums.getThreadInstance();
- for (int start = from; start < to; start += REMOTE_ROWS_PER_CALL) {
- int end = Math.min(to, start + REMOTE_ROWS_PER_CALL);
- if (!allowsPrefixSums || !sums.addRemoteRows(partition, mapped, start, end, slots, slotBase, output)) {
- kernel.scatterRemoteRows(partition, mapped, start, end, slots, slotBase, output);
- }
- }
- }
+  @Override
+  public void scatterApproximately(int from, int to, int[] slots, int slotBase, double[] output) {
+    GraphPartition partition = edges.get();
+    PrefixSums sums = PrefixSums.getThreadInstance();
+    for (int start = from; start < to; start += REMOTE_ROWS_PER_CALL) {
+      int end = Math.min(to, start + REMOTE_ROWS_PER_CALL);
+      if (!allowsPrefixSums
+          || !sums.addRemoteRows(partition, mapped, start, end, slots, slotBase, output)) {
+        kernel.scatterRemoteRows(partition, mapped, start, end, slots, slotBase, output);
+      }
+    }
+  }
 
   /** Runs one Gauss-Seidel sweep with the other partitions' {@code inbound}. Returns its change. */
   public double sweepVertices(double[] inbound) {
     GraphPartition partition = edges.get();
-    PrefixSums sums = PrefixSums.getThreadInstance();
-double change = 0;
+    double change = 0;
     for (int from = 0; from < values.length; from += ROWS_PER_CALL) {
       int to = Math.min(values.length, from + ROWS_PER_CALL);
-      change += allowsPrefixSums && sums.addLocalRows(partition, mapped, from, to, inbound) ? kernel.updateRange(program, from, to, inbound, values, mapped) : kernel.sweepRows(partition, program, from, to, inbound, values, mapped);
+      change += kernel.sweepRows(partition, program, from, to, inbound, values, mapped);
     }
     if (Double.isNaN(change)) {
       ValueChecks.checkValues(kernel.getJob(), ids, values);
@@ -129,11 +131,12 @@ double change = 0;
   }
 
   /** Returns the update of {@code vertex}, given the other partitions' {@code inbound}. */
- public double computeNextValue(int vertex, double inbound) {
- return program.update(vertex, values[vertex], kernel.combineLocalRow(edges.get(), mapped, vertex, inbound));
- }
+  public double computeNextValue(int vertex, double inbound) {
+    return program.update(
+        vertex, values[vertex], kernel.combineLocalRow(edges.get(), mapped, vertex, inbound));
+  }
 
- /** Returns the most calls of {@code combine} that one contribution passes through in its row. */
+  /** Returns the most calls of {@code combine} that one contribution passes through in its row. */
   public int computeReductionDepth() {
     int[] offsets = edges.get().rowOffsets();
     int maxLength = 0;

@@ -13,12 +13,15 @@ public interface Contributions {
    */
   void scatterRange(int from, int to, int[] slots, int slotBase, double[] output);
 
-  /** As {@link #scatterRange} but faster, and without the bound on rounding that a certificate needs. */
- default void scatterApproximately(int from, int to, int[] slots, int slotBase, double[] output) {
- scatterRange(from, to, slots, slotBase, output);
- }
+  /**
+   * As {@link #scatterRange} but faster, and without the bound on rounding that a certificate
+   * needs.
+   */
+  default void scatterApproximately(int from, int to, int[] slots, int slotBase, double[] output) {
+    scatterRange(from, to, slots, slotBase, output);
+  }
 
- /** Returns the number of targets below {@code vertex}. */
+  /** Returns the number of targets below {@code vertex}. */
   default int countTargetsBelow(int vertex) {
     int index = Arrays.binarySearch(getTargets(), vertex);
     return index >= 0 ? index : -index - 1;

@@ -53,19 +53,21 @@ final class InlinedKernel extends Kernel {
 
   @Override
   double combineLocalRow(GraphPartition edges, double[] mapped, int vertex, double inbound) {
- int[] offsets = edges.rowOffsets();
- double[] weights = job.usesWeights() ? edges.weights() : null;
- return job.combine(inbound, combineEdges(edges.sources(), weights, offsets[vertex], offsets[vertex + 1], mapped));
- }
+    int[] offsets = edges.rowOffsets();
+    double[] weights = job.usesWeights() ? edges.weights() : null;
+    return job.combine(
+        inbound,
+        combineEdges(edges.sources(), weights, offsets[vertex], offsets[vertex + 1], mapped));
+  }
 
- @Override
- void combineLocalRows(GraphPartition edges, double[] mapped, double[] output) {
- for (int vertex = 0; vertex < mapped.length; vertex++) {
- output[vertex] = combineLocalRow(edges, mapped, vertex, output[vertex]);
- }
- }
+  @Override
+  void combineLocalRows(GraphPartition edges, double[] mapped, double[] output) {
+    for (int vertex = 0; vertex < mapped.length; vertex++) {
+      output[vertex] = combineLocalRow(edges, mapped, vertex, output[vertex]);
+    }
+  }
 
-@Override
+  @Override
   double sweepRows(
       GraphPartition edges,
       VertexProgram program,
@@ -80,29 +82,15 @@ final class InlinedKernel extends Kernel {
     double change = 0;
     for (int vertex = from; vertex < to; vertex++) {
       double local = combineEdges(sources, weights, offsets[vertex], offsets[vertex + 1], mapped);
-      change += updateVertex(program, vertex, job.combine(local, inbound[vertex]), values, mapped);
- }
- return change;
- }
+      double next = program.update(vertex, values[vertex], job.combine(local, inbound[vertex]));
+      change += job.measureChange(values[vertex], next);
+      values[vertex] = next;
+      mapped[vertex] = program.map(vertex, next);
+    }
+    return change;
+  }
 
- @Override
- double updateRange(VertexProgram program, int from, int to, double[] combined, double[] values, double[] mapped) {
- double change = 0;
- for (int vertex = from; vertex != to; vertex++) {
- change += updateVertex(program, vertex, combined[vertex], values, mapped);
- }
- return change;
- }
-
- private double updateVertex(VertexProgram program, int vertex, double combined, double[] values, double[] mapped) {
- double value = values[vertex];
- double next = program.update(vertex, value, combined);
- values[vertex] = next;
- mapped[vertex] = program.map(vertex, next);
- return job.measureChange(value, next);
- }
-
-private double combineEdges(
+  private double combineEdges(
       int[] sources, double @Nullable [] weights, int from, int to, double[] mapped) {
     if (to - from > SHORT_ROW_EDGES || weights != null) {
       return combineLongRow(sources, weights, from, to, mapped);

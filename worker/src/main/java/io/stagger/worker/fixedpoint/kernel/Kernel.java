@@ -74,9 +74,10 @@ public abstract class Kernel {
       double[] output);
 
   /** Returns the combination of {@code inbound} with the local in-edges of {@code vertex}. */
- abstract double combineLocalRow(GraphPartition edges, double[] mapped, int vertex, double inbound);
+  abstract double combineLocalRow(
+      GraphPartition edges, double[] mapped, int vertex, double inbound);
 
- /** Combines the local in-edges of each vertex into {@code output}. */
+  /** Combines the local in-edges of each vertex into {@code output}. */
   abstract void combineLocalRows(GraphPartition edges, double[] mapped, double[] output);
 
   /** Updates a range of vertices in place, and returns their total change. */
@@ -89,10 +90,7 @@ public abstract class Kernel {
       double[] values,
       double[] mapped);
 
-  /** As {@link #sweepRows}, where {@code combined} already has the local in-edges. */
- abstract double updateRange(VertexProgram program, int from, int to, double[] combined, double[] values, double[] mapped);
-
- abstract void mapValues(VertexProgram program, double[] values, double[] mapped);
+  abstract void mapValues(VertexProgram program, double[] values, double[] mapped);
 
   /** Replaces each entry of {@code combined} by the vertex's next value. Returns the residual. */
   abstract double updateValues(VertexProgram program, double[] values, double[] combined);
