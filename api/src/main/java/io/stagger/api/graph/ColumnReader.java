@@ -116,13 +116,39 @@ public final class ColumnReader {
   }
 
   public long[] readPackedLongs() {
-    long[] values = new long[readInt()];
-    BitPacker packer = new BitPacker();
-    for (int start = 0; start < values.length; start += BitPacker.FRAME_VALUE_COUNT) {
-      int count = Math.min(BitPacker.FRAME_VALUE_COUNT, values.length - start);
-      packer.unpackLongs(buffer, values, start, count);
-    }
+    PackedLongs column = new PackedLongs();
+    long[] values = new long[column.getRemainingCount()];
+    column.readValues(values, values.length);
     return values;
+  }
+
+  /** Reads the next column, of packed longs, in pieces. */
+  public final class PackedLongs {
+    private final BitPacker packer = new BitPacker();
+    private int remainingCount = readInt();
+
+    public int getRemainingCount() {
+      return remainingCount;
+    }
+
+    /**
+     * Returns the smallest valid size of the next piece that is at least {@code count}, or the
+     * rest.
+     */
+    public int roundCount(int count) {
+      return Math.min(
+          remainingCount,
+          Math.ceilDiv(count, BitPacker.FRAME_VALUE_COUNT) * BitPacker.FRAME_VALUE_COUNT);
+    }
+
+    /** Fills the start of {@code values} with a piece whose size is from {@link #roundCount}. */
+    public void readValues(long[] values, int count) {
+      for (int start = 0; start < count; start += BitPacker.FRAME_VALUE_COUNT) {
+        packer.unpackLongs(
+            buffer, values, start, Math.min(BitPacker.FRAME_VALUE_COUNT, count - start));
+      }
+      remainingCount -= count;
+    }
   }
 
   public double[] readDoubles() {

@@ -16,6 +16,7 @@ import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.graphimport.clustering.Partitioner;
 import io.stagger.worker.graphimport.ids.IdDictionary;
+import io.stagger.worker.graphimport.ids.IdSegment;
 import io.stagger.worker.graphimport.ids.OrderHints;
 import io.stagger.worker.graphimport.layout.CutStatistics;
 import io.stagger.worker.graphimport.layout.EdgeCollector;
@@ -58,6 +59,7 @@ public final class GraphImportStage extends ShuffleStage {
   public GraphImportStage(StageContext context) {
     super(context, listInputs(context.getAssignment().getSpec()));
     spec = context.getAssignment().getSpec();
+
     partitioner = Partitioner.parse(spec.getTuningOrDefault("partitioner", "auto"));
     long minMemoryBytes =
         context.getAssignment().getMembersList().stream()
@@ -110,16 +112,11 @@ public final class GraphImportStage extends ShuffleStage {
     }
     return loadRows(thread, listing, formats, IdDictionary.create(options.textIds()))
         .thenCompose(rows -> {
-          checkImportMemory(rows);
           long rowCount = rows.edgeRowCount();
           long badRowCount = rows.badRowCount();
           IdSigns signs = rows.idSigns();
           ThreadPartitioning partitioning = new ThreadPartitioning(thread, rows, options, hints);
-          if (partitioning.prefersClusters) {
-            // Unlike parsing, indexing shows a slow memory system, which also limits clustering.
-            thread.fuseNextOperations(2);
-            thread.shareSpeed(RowChunk.countEdges(partitioning.edges), thread.getComputeNanos());
-          }
+
           return IndexedGraph.build(thread, rows, options.undirected(), partitioning)
               .thenCompose(partitioning::partitionGraph)
               .thenApply(result -> result.applySigns(signs))
@@ -155,6 +152,21 @@ public final class GraphImportStage extends ShuffleStage {
     }
 
     @Override
+    public void onIdsIndexed(IdSegment ids) {
+      workerEdgeCount += RowChunk.countEdges(edges);
+      workerIdCount += ids.ids().getCount();
+      PartitionLimits.checkImportMemory(
+          workerEdgeCount,
+          workerIdCount,
+          topology.getWorker(topology.getLocalWorker()).getMemoryBytes());
+    }
+
+    @Override
+    public boolean prefersClusters() {
+      return prefersClusters;
+    }
+
+    @Override
     public void prepareEdges(List<RowChunk> chunks, int vertexCount) {
       if (prefersClusters) {
         collector.groupBySourceBlock(chunks, vertexCount);
@@ -186,21 +198,15 @@ public final class GraphImportStage extends ShuffleStage {
       }
       thread.reportProgress(0.65);
       checkOutDegrees(graph);
-      if (prefersClusters && partitioner.confirmsClusters(vertexCount, graph.allThreadsFit())) {
-        return Partitioner.clusterVertices(graph, collector.collectEdges(graph), hints, options)
-            .thenCompose(new VertexShuffle(graph.directory(), options)::buildPartitions);
+      if (!prefersClusters) {
+        return partitionByIds(graph, options);
       }
-      return partitionByIds(graph, options);
+      if (!partitioner.confirmsClusters(vertexCount, graph.allThreadsFit())) {
+        return collector.discardEdges().thenCompose(_ -> partitionByIds(graph, options));
+      }
+      return Partitioner.clusterVertices(graph, collector.collectEdges(graph), hints, options)
+          .thenCompose(new VertexShuffle(graph.directory(), options)::buildPartitions);
     }
-  }
-
-  private void checkImportMemory(ThreadRows rows) {
-    workerEdgeCount += RowChunk.countEdges(rows.chunksByInput().getFirst());
-    workerIdCount += rows.ids().ids().getCount();
-    PartitionLimits.checkImportMemory(
-        workerEdgeCount,
-        workerIdCount,
-        topology.getWorker(topology.getLocalWorker()).getMemoryBytes());
   }
 
   private void checkOutDegrees(IndexedGraph graph) {

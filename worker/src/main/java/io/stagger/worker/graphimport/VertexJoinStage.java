@@ -88,7 +88,8 @@ public final class VertexJoinStage extends ShuffleStage {
         .thenCompose(_ -> loadRows(thread, listing, formats, dictionary))
         .thenCompose(rows ->
             mergeSigns(thread, vertexSigns.stream().reduce(rows.idSigns(), IdSigns::merge))
-                .thenCompose(_ -> IdRange.sortIds(thread, rows.ids()))
+                .thenCompose(_ -> rows.ids())
+                .thenCompose(ids -> IdRange.sortIds(thread, ids))
                 .thenCompose(IdDirectory::build)
                 .thenCompose(directory -> joinInputs(directory, rows, vertexColumns)));
   }

@@ -172,6 +172,23 @@ class GraphImportStageTest {
         .hasSizeBetween(4, 8);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void storesEdgesOfWorkerThatIndexesLate(int threadCount) throws IOException {
+    List<String> lines = createLines(vertex -> Long.toString((vertex * 0x9E3779B97F4A7C15L) >>> 1));
+    Path edges = Files.createDirectory(directory.resolve("edges"));
+    for (int part = 0; part < 40; part++) {
+      writeLines("edges/part-" + (10 + part), lines.subList(part * 1000, (part + 1) * 1000));
+    }
+    ImportFixture fixture = new ImportFixture(edges, 5, threadCount);
+    fixture.harness.setTaskDuration(
+        name -> Duration.ofMillis(name.equals("index ids") ? 900 : 100));
+    fixture.harness.getProcess(1).setSlowdown(3);
+
+    assertThat(fixture.readEdgeLines(fixture.importGraph()))
+        .isEqualTo(lines.stream().sorted().toList());
+  }
+
   @Test
   void givesSlowWorkerFewerPartitions() throws IOException {
     Path edges = Files.createDirectory(directory.resolve("edges"));

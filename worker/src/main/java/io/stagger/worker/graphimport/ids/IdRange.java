@@ -22,22 +22,31 @@ public record IdRange(ShuffleThread thread, VertexIds ownedIds, Subscription sub
 
   /** Sorts the ids in all threads' segments. This is a collective operation. */
   public static CompletableFuture<IdRange> sortIds(ShuffleThread thread, IdSegment segment) {
-    return divideIds(thread, segment)
+    return divideIds(thread, CompletableFuture.completedFuture(segment), true)
         .thenCompose(subscription -> mergeIds(thread, segment, subscription));
   }
 
   /**
    * The first half of {@link #sortIds}: gives each thread a range of ids in proportion to its
    * speed. The result lacks the owner's side. This is a collective operation.
+   *
+   * @param isSampled if false, the ranges ignore this thread's ids, and no other waits for them
    */
-  public static CompletableFuture<Subscription> divideIds(ShuffleThread thread, IdSegment segment) {
+  public static CompletableFuture<Subscription> divideIds(
+      ShuffleThread thread, CompletableFuture<IdSegment> segment, boolean isSampled) {
+    CompletableFuture<ByteBuffer> sample =
+        isSampled
+            ? segment.thenApply(result -> encodeSamples(thread, result.ids()))
+            : CompletableFuture.completedFuture(new ColumnWriter().writeInt(0).toBuffer());
     return thread.computeAfter(
         thread
-            .allGather(encodeSamples(thread, segment.ids()))
-            .thenCombine(thread.awaitSpeeds(), (samples, _) -> samples),
+            .allGather(sample)
+            .thenCombine(
+                CompletableFuture.allOf(thread.awaitSpeeds(), segment), (samples, _) -> samples),
         "choose splitters",
         samples ->
-            new Subscription(thread, segment, computeRunStarts(thread, segment.ids(), samples)));
+            new Subscription(
+                thread, segment.join(), computeRunStarts(thread, segment.join().ids(), samples)));
   }
 
   /** The second half of {@link #sortIds}, which completes {@code subscription}. Collective. */
@@ -46,12 +55,10 @@ public record IdRange(ShuffleThread thread, VertexIds ownedIds, Subscription sub
     int threadCount = thread.getShuffle().getThreadCount();
     RunMerger merger = new RunMerger(segment.ids() instanceof VertexIds.Text, threadCount);
     return thread.computeAfter(
-        thread.consumeAllToAll(
-            thread.compute("route ids", () -> encodeRuns(segment, subscription, threadCount)),
-            "merge ids",
-            merger::addRun),
+        thread.computeAllToAll("route ids", () -> encodeRuns(segment, subscription, threadCount)),
         "merge ids",
-        _ -> {
+        runs -> {
+          merger.addRuns(runs);
           VertexIds ownedIds = merger.sortIds();
           return new IdRange(
               thread,
@@ -78,13 +85,15 @@ public record IdRange(ShuffleThread thread, VertexIds ownedIds, Subscription sub
     int threadCount = samplePackets.size();
     IdDictionary dictionary = IdDictionary.create(sortedIds instanceof VertexIds.Text);
     int[] idCounts = new int[threadCount];
-    int[][] sampleIndexes = new int[threadCount][];
+    int[][] sampleIndexes = new int[threadCount][0];
     double totalWeight = 0;
     double totalSpeed = 0;
     for (Packet packet : samplePackets) {
       ColumnReader reader = new ColumnReader(packet.content());
       idCounts[packet.thread()] = reader.readInt();
-      sampleIndexes[packet.thread()] = dictionary.addIds(reader.readIds());
+      if (idCounts[packet.thread()] > 0) {
+        sampleIndexes[packet.thread()] = dictionary.addIds(reader.readIds());
+      }
       totalWeight += idCounts[packet.thread()];
       totalSpeed += thread.getShuffle().getThreadSpeed(packet.thread());
     }

@@ -24,13 +24,6 @@ public final class IndexArrays {
     }
   }
 
-  /** Sets {@code result[positions[i]] = values[i]}. */
-  public static void storeValues(double[] values, int[] positions, double[] result) {
-    for (int i = 0; i < values.length; i++) {
-      result[positions[i]] = values[i];
-    }
-  }
-
   /**
    * Replaces each of the first {@code count} of {@code rows} with its cursor, which it advances.
    */

@@ -40,7 +40,7 @@ public final class Subscription {
 
   private int ownedCount;
 
-  /** The packet of each subscriber in the last {@link #pushSums}. */
+  /** The packet of each subscriber in {@link #pushCounts}. */
   private final Map<Integer, ByteBuffer> pushedValues = new HashMap<>();
 
   Subscription(ShuffleThread thread, IdSegment segment, int[] runStarts) {
@@ -115,7 +115,7 @@ public final class Subscription {
 
   /**
    * Returns an array with each owned key as many times as {@code subscriber} gave as its value in
-   * the last {@link #pushSums}.
+   * {@link #pushCounts}.
    */
   public int[] expandPushedCounts(int subscriber) {
     ByteBuffer content = pushedValues.remove(subscriber);
@@ -183,19 +183,27 @@ public final class Subscription {
    * @param values this thread's value for each key
    */
   public CompletableFuture<int[]> pushSums(int[] values) {
-    return pushSums(preparePush(values));
+    return thread.computeAfter(
+        thread.allToAll(preparePush(CompletableFuture.completedFuture(values))),
+        "sum values",
+        this::sumValues);
   }
 
-  public CompletableFuture<int[]> pushSums(CompletableFuture<List<Packet>> preparedValues) {
-    return thread.computeAfter(thread.allToAll(preparedValues), "sum values", this::sumValues);
+  /** Like {@link #pushSums}, and keeps the counts for {@link #expandPushedCounts}. */
+  public CompletableFuture<int[]> pushCounts(CompletableFuture<List<Packet>> preparedCounts) {
+    return thread.computeAfter(
+        thread.allToAll(preparedCounts),
+        "sum values",
+        packets -> {
+          packets.forEach(packet -> pushedValues.put(packet.thread(), packet.content()));
+          return sumValues(packets);
+        });
   }
 
   /** Encodes this thread's value for each key, which does not need the owner's side. */
-  public CompletableFuture<List<Packet>> preparePush(int[] values) {
+  public CompletableFuture<List<Packet>> preparePush(CompletableFuture<int[]> values) {
     return thread.computeAfter(
-        thread.combineWithSiblings(CompletableFuture.completedFuture(values), Function.identity()),
-        "push values",
-        this::encodeSums);
+        thread.combineWithSiblings(values, Function.identity()), "push values", this::encodeSums);
   }
 
   private List<Packet> encodeOwnedValues(int[] ownedValues) {
@@ -268,7 +276,6 @@ public final class Subscription {
     int[] sums = new int[ownedCount];
     for (Packet packet : packets) {
       int[] values = new ColumnReader(packet.content()).readPackedInts();
-      pushedValues.put(packet.thread(), packet.content());
       IndexArrays.addValues(values, subscribedIndexes[packet.thread()], sums);
     }
     return sums;

@@ -1,5 +1,6 @@
 package io.stagger.worker.graphimport.layout;
 
+import io.stagger.api.graph.ColumnReader;
 import io.stagger.api.graph.ColumnWriter;
 import io.stagger.worker.graphimport.ids.IndexArrays;
 import io.stagger.worker.graphimport.ids.Subscription;
@@ -24,6 +25,17 @@ public final class EdgeCollector {
    * @param rowEnds the end of each thread vertex in {@code targets}, once all edges are stored
    */
   private record SortedEdges(int[] rowEnds, int[] targets, double[] weights) {
+    /**
+     * Overwrites {@code rows}. Each loop has one random access, so that its cache misses overlap.
+     */
+    void appendEdges(int[] rows, int[] newTargets, double[] newWeights, int[] cursors) {
+      int[] positions = IndexArrays.claimPositions(rows, newTargets.length, cursors);
+      IndexArrays.storeValues(newTargets, positions, 0, targets);
+      for (int i = 0; i < newWeights.length; i++) {
+        weights[positions[i]] = newWeights[i];
+      }
+    }
+
     int getRowStart(int vertex) {
       return vertex == 0 ? 0 : rowEnds[vertex - 1];
     }
@@ -93,6 +105,13 @@ public final class EdgeCollector {
             List::getFirst);
   }
 
+  /** Drops the copy of {@link #startSorting}. Completes once no task reads the edges for it. */
+  public CompletableFuture<Void> discardEdges() {
+    CompletableFuture<Void> finished = CompletableFuture.allOf(sorted);
+    sorted = new CompletableFuture<>();
+    return finished;
+  }
+
   /** Follows {@link #startSorting}, and removes the edges from {@code graph}. Collective. */
   public CompletableFuture<OwnedEdges> collectEdges(IndexedGraph graph) {
     thread.fuseNextOperations(2);
@@ -101,10 +120,10 @@ public final class EdgeCollector {
         thread.computeAfter(sorted, "send edges", rows -> encodeRuns(graph, rows));
     // The rows become garbage once they are encoded.
     sorted = new CompletableFuture<>();
-    EdgeReceiver receiver = new EdgeReceiver(graph, weighted);
-    return thread
-        .consumeAllToAll(packets, "collect edges", receiver::addRun)
-        .thenCombine(edgeCounts, (_, sums) -> receiver.getEdges(sums[sums.length - 1]));
+    return thread.computeAfter(
+        thread.allToAll(packets).thenCombine(edgeCounts, (runs, _) -> runs),
+        "collect edges",
+        runs -> decodeRuns(graph, runs, edgeCounts.join()[thread.getShuffle().getThreadCount()]));
   }
 
   /** Replaces each sibling's degrees with the positions of its first edges. */
@@ -127,9 +146,7 @@ public final class EdgeCollector {
     for (RowChunk chunk : edges) {
       buffer = IntArrays.grow(buffer, chunk.targets().length, 0);
       System.arraycopy(chunk.expandSources(buffer), 0, buffer, 0, chunk.targets().length);
-      int[] positions = IndexArrays.claimPositions(buffer, chunk.targets().length, cursors);
-      IndexArrays.storeValues(chunk.targets(), positions, 0, sorted.targets);
-      IndexArrays.storeValues(chunk.values(), positions, sorted.weights);
+      sorted.appendEdges(buffer, chunk.targets(), chunk.values(), cursors);
     }
     return sorted;
   }
@@ -153,5 +170,21 @@ public final class EdgeCollector {
       }
     }
     return packets;
+  }
+
+  private OwnedEdges decodeRuns(IndexedGraph graph, List<Packet> runs, long graphEdgeCount) {
+    int[] degrees = graph.idOrder().rangeDegrees();
+    int[] offsets = Arrays.copyOf(degrees, degrees.length + 1);
+    IndexArrays.convertCountsToOffsets(offsets);
+    int edgeCount = offsets[degrees.length];
+    SortedEdges result =
+        new SortedEdges(offsets.clone(), new int[edgeCount], new double[weighted ? edgeCount : 0]);
+    for (Packet run : runs) {
+      ColumnReader reader = new ColumnReader(run.content());
+      int[] sources = graph.directory().subscription().expandPushedCounts(run.thread());
+      result.appendEdges(sources, reader.readPackedInts(), reader.readDoubles(), result.rowEnds);
+    }
+    return new OwnedEdges(
+        graph.directory(), offsets, result.targets, result.weights, graphEdgeCount);
   }
 }

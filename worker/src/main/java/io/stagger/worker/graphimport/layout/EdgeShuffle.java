@@ -53,16 +53,15 @@ public final class EdgeShuffle {
               }
               return routed.remote();
             });
-    thread.failJobOnError(
-        thread.streamAllToAll(
-            packets,
-            packet ->
-                addFragment(
-                    thread,
-                    layout,
-                    packet.thread(),
-                    PartitionFragment.decodeHeader(packet.content()),
-                    () -> PartitionFragment.decode(packet.content()))));
+    thread.streamAllToAll(
+        packets,
+        packet ->
+            addFragment(
+                thread,
+                layout,
+                packet.thread(),
+                PartitionFragment.decodeHeader(packet.content()),
+                () -> PartitionFragment.decode(packet.content())));
     return awaitPartitions(thread, layout);
   }
 

@@ -2,6 +2,8 @@ package io.stagger.worker.graphimport.layout;
 
 import io.stagger.worker.graphimport.ids.IdDirectory;
 import io.stagger.worker.graphimport.ids.IdRange;
+import io.stagger.worker.graphimport.ids.IdSegment;
+import io.stagger.worker.graphimport.ids.Subscription;
 import io.stagger.worker.graphimport.rows.RowChunk;
 import io.stagger.worker.graphimport.rows.ThreadRows;
 import io.stagger.worker.runtime.shuffle.Packet;
@@ -20,8 +22,15 @@ import java.util.concurrent.CompletableFuture;
  */
 public record IndexedGraph(
     IdDirectory directory, List<RowChunk> edges, VertexOrder idOrder, boolean allThreadsFit) {
+  private static final double MAX_LATE_SPEED = 0.6;
+
   /** Prepares for clustering while the ids are exchanged. */
   public interface Listener {
+    /** Returns whether the order of the ids is unlikely to be kept. Equal on all threads. */
+    boolean prefersClusters();
+
+    void onIdsIndexed(IdSegment ids);
+
     /** May reorder {@code edges} before their sources are counted. Runs on a compute thread. */
     void prepareEdges(List<RowChunk> edges, int vertexCount);
 
@@ -39,18 +48,37 @@ public record IndexedGraph(
   public static CompletableFuture<IndexedGraph> build(
       ShuffleThread thread, ThreadRows rows, boolean undirected, Listener listener) {
     List<RowChunk> edges = rows.chunksByInput().getFirst();
+    CompletableFuture<IdSegment> ids =
+        rows.ids().thenAccept(listener::onIdsIndexed).thenCompose(_ -> rows.ids());
+    thread.failJobOnError(ids);
+    // Without locality all threads have similar ids, so the ranges need not wait for a slow one.
+    boolean isLate =
+        listener.prefersClusters()
+            && thread.getShuffle().getThreadSpeed(thread.getIndex()) < MAX_LATE_SPEED;
+    if (listener.prefersClusters()) {
+      // Unlike parsing, indexing shows a slow memory system, which also limits clustering.
+      thread.fuseNextOperations(2);
+      thread.shareSpeed(
+          RowChunk.countEdges(edges),
+          isLate
+              ? CompletableFuture.completedFuture(0L)
+              : ids.thenApply(_ -> thread.getComputeNanos()));
+    }
+    CompletableFuture<Subscription> divided = IdRange.divideIds(thread, ids, !isLate);
+    CompletableFuture<IdSegment> routed = new CompletableFuture<>();
     CompletableFuture<int[]> degrees =
-        thread.compute(
+        thread.computeAfter(
+            isLate ? routed : ids,
             "count degrees",
-            () -> countDegrees(edges, undirected, rows.ids().tableSize(), listener));
-    return IdRange.divideIds(thread, rows.ids())
-        .thenCombine(degrees, (subscription, _) -> subscription)
-        .thenCompose(subscription -> {
-          CompletableFuture<IdRange> merged = IdRange.mergeIds(thread, rows.ids(), subscription);
-          CompletableFuture<List<Packet>> encodedDegrees = subscription.preparePush(degrees.join());
-          listener.onIdsDivided(encodedDegrees.thenCompose(_ -> degrees));
-          return merged.thenCompose(range -> numberIds(range, edges, encodedDegrees, listener));
-        });
+            segment -> countDegrees(edges, undirected, segment.tableSize(), listener));
+    return divided.thenCompose(subscription -> {
+      CompletableFuture<IdRange> merged = IdRange.mergeIds(thread, ids.join(), subscription);
+      routed.complete(ids.join());
+      CompletableFuture<List<Packet>> encodedDegrees = subscription.preparePush(degrees);
+      listener.onIdsDivided(encodedDegrees.thenCompose(_ -> degrees));
+      return CompletableFuture.allOf(merged, degrees)
+          .thenCompose(_ -> numberIds(merged.join(), edges, encodedDegrees, listener));
+    });
   }
 
   private static CompletableFuture<IndexedGraph> numberIds(

@@ -28,7 +28,7 @@ public record VertexOrder(
     CompletableFuture<IdDirectory> directory = IdDirectory.build(range);
     CompletableFuture<int[]> threadIndexes =
         range.subscription().pullIndexes(directory.thenApply(IdDirectory::firstIndexes));
-    CompletableFuture<int[]> degrees = range.subscription().pushSums(threadDegrees);
+    CompletableFuture<int[]> degrees = range.subscription().pushCounts(threadDegrees);
     return range
         .thread()
         .computeAfter(

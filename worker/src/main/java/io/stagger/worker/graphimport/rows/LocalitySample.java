@@ -59,8 +59,8 @@ final class LocalitySample {
     if (candidateCount > 0) {
       writer.writeIds(VertexIds.concatenate(endpoints));
     }
-    return thread.computeAfter(
-        thread.allGather(writer.toBuffer()), "sample locality", this::countShortEdges);
+    // On a compute thread, this would wait behind indexing.
+    return thread.allGather(writer.toBuffer()).thenApply(this::countShortEdges);
   }
 
   private double countShortEdges(List<Packet> samples) {

@@ -111,14 +111,13 @@ public final class RowLoader {
             .writeInt(SIGNS.indexOf(batch.idSigns))
             .toBuffer();
     CompletableFuture<List<Packet>> summaries = thread.allGather(summary);
-    return dictionary
-        .sortSharedIds(thread)
-        .thenCombine(
-            CompletableFuture.allOf(summaries, locality),
-            (ids, _) -> mergeSummaries(summaries.join(), ids, locality.join()));
+    CompletableFuture<IdSegment> ids = dictionary.sortSharedIds(thread);
+    return CompletableFuture.allOf(summaries, locality, thread.awaitSpeeds())
+        .thenApply(_ -> mergeSummaries(summaries.join(), ids, locality.join()));
   }
 
-  private ThreadRows mergeSummaries(List<Packet> summaries, IdSegment ids, double locality) {
+  private ThreadRows mergeSummaries(
+      List<Packet> summaries, CompletableFuture<IdSegment> ids, double locality) {
     long edgeRowCount = 0;
     long badRowCount = 0;
     IdSigns signs = IdSigns.NONE;

@@ -92,8 +92,13 @@ public final class ShuffleThread {
 
   /** Contributes this thread's throughput to {@link Shuffle#getThreadSpeed}. Collective. */
   public void shareSpeed(long itemCount, long nanos) {
+    shareSpeed(itemCount, CompletableFuture.completedFuture(nanos));
+  }
+
+  /** A duration of zero keeps the thread's earlier speed. */
+  public void shareSpeed(long itemCount, CompletableFuture<Long> nanos) {
     speedsShared =
-        allGather(WorkerSpeeds.encodeMeasurement(itemCount, nanos))
+        allGather(nanos.thenApply(duration -> WorkerSpeeds.encodeMeasurement(itemCount, duration)))
             .thenAccept(shuffle::updateSpeeds);
   }
 
@@ -167,21 +172,10 @@ public final class ShuffleThread {
   }
 
   /** Like {@link #allToAll}, but passes each packet to {@code consumer} as it arrives. */
-  public CompletableFuture<?> streamAllToAll(
-      CompletableFuture<List<Packet>> packets, Consumer<Packet> consumer) {
+  public void streamAllToAll(CompletableFuture<List<Packet>> packets, Consumer<Packet> consumer) {
     Operation operation = startOperation();
     operation.batch.exchange.getInbox().streamPackets(operation.index, index, consumer);
-    return packets.thenCompose(result -> exchangePackets(operation, result));
-  }
-
-  /**
-   * Like {@link #allToAll}, but {@code consumer} gets each packet soon after it arrives, in one
-   * compute task at a time.
-   */
-  public CompletableFuture<Void> consumeAllToAll(
-      CompletableFuture<List<Packet>> packets, String name, Consumer<Packet> consumer) {
-    PacketQueue queue = new PacketQueue(this, name, consumer);
-    return streamAllToAll(packets, queue::addPacket).thenCompose(_ -> queue.awaitEmpty());
+    failJobOnError(packets.thenCompose(result -> exchangePackets(operation, result)));
   }
 
   /**
@@ -251,7 +245,12 @@ public final class ShuffleThread {
 
   /** Sends {@code content} to all threads, and returns one packet from each, in thread order. */
   public CompletableFuture<List<Packet>> allGather(ByteBuffer content) {
-    return allToAll(List.of(new Packet(Packet.ALL_THREADS, content)));
+    return allGather(CompletableFuture.completedFuture(content));
+  }
+
+  /** Sends {@code content} once it is complete. */
+  public CompletableFuture<List<Packet>> allGather(CompletableFuture<ByteBuffer> content) {
+    return allToAll(content.thenApply(bytes -> List.of(new Packet(Packet.ALL_THREADS, bytes))));
   }
 
   /**
