@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class MeasuredCluster implements AutoCloseable {
   private static final Pattern DOWN_DECLARATION = Pattern.compile("declaring \\[(.*)] down");
   private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMinutes(1);
 
   private final TemporaryCluster cluster;
   private final NodeLauncher launcher;
@@ -36,6 +37,7 @@ final class MeasuredCluster implements AutoCloseable {
   private final RaftLogReader raftLog;
   private final @Nullable Path logDirectory;
   private List<String> countedDeclarations = List.of();
+  private long printedNanos = System.nanoTime();
 
   MeasuredCluster(int workerCount, String workerMemory, @Nullable Path logDirectory)
       throws IOException, InterruptedException {
@@ -78,6 +80,7 @@ final class MeasuredCluster implements AutoCloseable {
               algorithm,
               tuning,
               progress -> {
+                printProgress(progress);
                 if (scenario == Scenario.KILL && killedWorkers.isEmpty() && isIterating(progress)) {
                   killWorkers(killCount);
                 } else if (progress.waitReason() != null) {
@@ -132,6 +135,14 @@ final class MeasuredCluster implements AutoCloseable {
               StandardCopyOption.REPLACE_EXISTING);
         }
       }
+    }
+  }
+
+  private void printProgress(JobStatus job) {
+    if (System.nanoTime() - printedNanos > PROGRESS_INTERVAL.toNanos()) {
+      printedNanos = System.nanoTime();
+      System.err.printf(
+          "%s: round %d at %.0f s%n", job.algorithm(), job.rounds(), job.seconds().total());
     }
   }
 
