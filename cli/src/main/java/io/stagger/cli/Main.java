@@ -18,8 +18,10 @@ import io.stagger.cli.launcher.ClassPreloading;
 import io.stagger.cli.launcher.EarlyClusterStart;
 import io.stagger.cli.launcher.ShutdownHook;
 import io.stagger.cli.launcher.SystemCalls;
+import io.stagger.cli.warmup.KernelWarmUp;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Executors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -78,6 +80,9 @@ public final class Main {
       EarlyClusterStart.startCluster();
     }
     if (hostsCluster) {
+      if (arguments[0].equals("kmeans")) {
+        ClassPreloading.startTask(Executors.callable(KernelWarmUp::runKMeans));
+      }
       ClassPreloading.preloadCommand();
       ClassPreloading.preloadCluster();
     }
