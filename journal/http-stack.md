@@ -1,4 +1,4 @@
-# The HTTP API uses the JDK's server and HttpURLConnection
+# The HTTP API's server and client
 
 ## Problem
 
@@ -14,6 +14,8 @@ Time to the first response over plain HTTP in a new JVM, in four alternating run
 | `HttpURLConnection` | 107 to 139 |
 
 `HttpURLConnection` also has a separate `connect()`. A failure there is certainly `UNAVAILABLE`, and any later one is `OUTCOME_UNKNOWN`. It repeats a failed POST by itself unless the body is streamed, so bodies are streamed.
+
+Commit 4e699359 replaced it with HttpCore, which starts faster still and has the same two properties ([client-start](client-start.md)).
 
 A connection to a paused coordinator succeeds, and so does a write to a pooled connection whose server has died. Either would turn a certain failure into an unknown outcome. So before each change the client asks all coordinators for their state, and takes the first that answers as the leader.
 

@@ -129,4 +129,4 @@ The interpreter alone took 3.1 s. Without any cache the command took 1.22 s, so 
 
 The metadata of a `--local` cluster cannot outlive its command, so its coordinator now applies entries at once, without Ratis (ce23c6f). This was not timed alone.
 A trace of 10,000 edges on 16 cores has workers launched at 0.32 s and registered at 0.87 s, and the exit at 1.36 s. Two JVM starts in sequence remain.
-Workers inside the client's JVM would save one of them and compile each method once. They stay separate processes, so that `--local` measures the real engine.
+Workers inside the client's JVM would save one of them and compile each method once. That was built later ([local-cluster](local-cluster.md)), as was a faster client ([client-start](client-start.md)).

@@ -52,9 +52,16 @@ Then, with a job after only 45 s: 15 workers under `rotating`, 200,000 points, 1
 | Half a warm-up | 22.2, 16.1 | 17.9, 15.0 | 0 |
 | The same, with Reno (see below) | 26.0, 16.2 | 16.3, 16.5 | 2 |
 
-So an interrupted warm-up still pays, but it can still silence a worker for 1.5 s. The cause of that is unknown. Later nights were 0.4 to 2.8 s a job faster
+So an interrupted warm-up still pays, but it could still silence a worker for 1.5 s. Later nights were 0.4 to 2.8 s a job faster
 without the warm-up here, and 1.3 to 1.6 s slower in the first series; single runs cannot tell these from noise. No idle time at all was not compared.
 The warm-up starts 10 s after its node, so that a job which follows the start at once cancels it before it begins.
+
+A safepoint log then showed one cause. While the heap was being touched, each young collection promoted 100 MB to new pages, and stopped the worker for
+0.4 to 0.5 s on the build machine; the virtual machines are slower. Since 31b6581c only one chunk in eight survives, and the longest such pause is 0.1 s.
+
+The same commit removed nice 19. I suspect it as a second cause, since such a thread can hold the one malloc arena's lock while it gets no CPU, but did not reproduce that.
+The private cluster now has one event loop and one task thread, and starts no task after the cancellation. One job that arrived 15 s into the warm-up ran without a
+restart on two local workers, but so did one before the change. The series with stragglers was not repeated.
 
 ## Page faults
 
@@ -82,3 +89,26 @@ These machines default to BBR, so I suspected its pacing on new connections. Sec
 
 First imports were no faster beyond the noise. Reno is the only one that Linux always allows without privileges, and it gained nothing, so the sockets keep the
 system's default. CUBIC deserves a longer series.
+
+## Where the first night's gap was
+
+Subtracting the traces of a first and a second hashed PageRank on 98 machines, step by step, put the whole gap of 2.0 s in the first exchanges: 0.2 s in the
+listing, 1.1 s in the first all-gather and 0.8 s in the first shuffle. From there on both ran in step. So it was the connections, not the compiler, and a real night
+would pay it every time, after a day without traffic. Idle workers now keep their connections open (0183c347).
+
+After the redesigns of import, the fixed-point solver and point replication, the warm-up needed no change. A worker loaded 27 classes in two real nights. C2 compiled
+about 30 methods of 30 bytes or more in the first night, and 13 in the second PageRank.
+
+| Seconds, single runs | First night | Later nights |
+|---|--:|--:|
+| Hashed PageRank, 60 workers under `rotating`, import plus iteration | 12.9 | 12.8 |
+| Hashed PageRank, 4 workers, whole command | 5.7 | 4.9, 4.5 |
+| k-means, 4 workers, 300,000 points each, 10 rounds | 14.0 | 12.8, 12.3 |
+
+The series on 4 workers was ended before its verification. Its first jobs used 0.9 and 1.2 s more CPU time a worker, almost half of it in C2.
+
+## Memory
+
+Machines vanished in large runs, and the warm-up's 1.4 GiB was a suspect. Over four nights on 4 GiB machines, sampled every second, a worker's machine never had less than
+2,045 MiB available; at that moment it had 1,463 MiB of anonymous pages and 30 MiB of unreclaimable slab. Peak RSS stayed at 1,716 MiB from the first night on.
+So the guest does not run out of memory at this size, and releasing the touched memory would not lower the peak. That cluster had two workers.
