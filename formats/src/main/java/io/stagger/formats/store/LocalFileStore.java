@@ -6,7 +6,6 @@ import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.InputFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -118,7 +117,7 @@ public final class LocalFileStore implements FileStore {
   }
 
   private ByteSource openChannel(String location, long size) throws IOException {
-    return new ChannelSource(FileChannel.open(resolveAllowedPath(Path.of(location))), size);
+    return new LocalFileSource(resolveAllowedPath(Path.of(location)), size);
   }
 
   @Override
@@ -201,24 +200,6 @@ public final class LocalFileStore implements FileStore {
         throw new IOException("cannot create the directory " + directory);
       }
       Files.move(temporaryPath, target, StandardCopyOption.ATOMIC_MOVE);
-    }
-  }
-
-  private record ChannelSource(FileChannel channel, long expectedSize) implements ByteSource {
-    @Override
-    public void read(long position, ByteBuffer target) throws IOException {
-      long origin = position - target.position();
-      while (target.hasRemaining() && channel.read(target, origin + target.position()) >= 0) {}
-      if (channel.size() != expectedSize) {
-        throw new IOException(
-            "its size changed from %d to %d bytes during the import"
-                .formatted(expectedSize, channel.size()));
-      }
-    }
-
-    @Override
-    public void close() throws IOException {
-      channel.close();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.stagger.storage.disk;
 
+import io.stagger.files.DirectIo;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.List;
  */
 public interface Disk {
   /** File positions, and the total length of each write, are multiples of this for direct I/O. */
-  int ALIGNMENT = 4096;
+  int ALIGNMENT = DirectIo.ALIGNMENT;
 
   /** Returns the file names in ascending order. */
   List<String> listFiles() throws IOException;

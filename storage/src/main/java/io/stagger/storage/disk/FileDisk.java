@@ -3,11 +3,14 @@ package io.stagger.storage.disk;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.stagger.files.DirectIo;
 import io.stagger.files.FileOperations;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code blocks} directory of a data directory, which it locks against other processes. */
 public final class FileDisk implements Disk, AutoCloseable {
@@ -27,6 +31,17 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   /** Space that blocks leave to logs and to a coordinator on the same file system. */
   private static final long MAX_RESERVED_BYTES = 256 << 20;
+
+  private static final long MIN_COPIED_BYTES = 1 << 20;
+
+  /** Files are copied, not mapped, within the native memory that a worker keeps resident anyway. */
+  private static final long MAX_NATIVE_BYTES = Runtime.getRuntime().maxMemory() / 6;
+
+  private static final BufferPoolMXBean NATIVE_MEMORY =
+      ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+          .filter(pool -> pool.getName().equals("direct"))
+          .findFirst()
+          .orElseThrow();
 
   private final Path directory;
   private final FileStore fileStore;
@@ -107,9 +122,34 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public MemorySegment mapFile(String name) throws IOException {
+    MemorySegment copy = readUncachedFile(directory.resolve(name));
+    if (copy != null) {
+      return copy.asReadOnly();
+    }
     try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
       return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
     }
+  }
+
+  /** Returns null if {@code file} is better mapped. */
+  private static @Nullable MemorySegment readUncachedFile(Path file) throws IOException {
+    long size = Files.size(file);
+    if (size < MIN_COPIED_BYTES) {
+      return null;
+    }
+    try (FileChannel channel = DirectIo.openForReading(file).orElse(null)) {
+      if (channel == null || DirectIo.isCached(channel, 0, size)) {
+        return null;
+      }
+      MemorySegment copy = allocateWithinLimit(size);
+      return copy != null && DirectIo.readUncachedRange(channel, 0, copy) == size ? copy : null;
+    }
+  }
+
+  private static synchronized @Nullable MemorySegment allocateWithinLimit(long size) {
+    return NATIVE_MEMORY.getMemoryUsed() + size > MAX_NATIVE_BYTES
+        ? null
+        : Arena.ofAuto().allocate(size, ALIGNMENT);
   }
 
   @Override
@@ -156,7 +196,7 @@ public final class FileDisk implements Disk, AutoCloseable {
    * page cache costs more CPU time than the write: see journal/block-writes.md.
    */
   private Set<OpenOption> chooseWriteOptions(Path probeFile) throws IOException {
-    Set<OpenOption> direct = Set.of(CREATE, WRITE, loadDirectOption());
+    Set<OpenOption> direct = Set.of(CREATE, WRITE, DirectIo.loadOpenOption());
     try (FileChannel channel = FileChannel.open(probeFile, direct)) {
       writeFully(channel, Arena.ofAuto().allocate(ALIGNMENT, ALIGNMENT));
       return direct;
@@ -164,17 +204,6 @@ public final class FileDisk implements Disk, AutoCloseable {
       return BUFFERED_OPTIONS;
     } finally {
       Files.deleteIfExists(probeFile);
-    }
-  }
-
-  /** The JDK exports this option, but a direct reference gives an unsuppressible javac warning. */
-  private static OpenOption loadDirectOption() {
-    try {
-      return (OpenOption)
-          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-    } catch (ReflectiveOperationException e) {
-      throw new UnsupportedOperationException(
-          "The Java runtime lacks the module jdk.unsupported", e);
     }
   }
 
