@@ -31,8 +31,7 @@ final class BackgroundTransfers {
   /** This many local copies are written at once, while fewer remote writes run. */
   private static final int MAX_LOCAL_COUNT = 2;
 
-  private static final int POLLS_PER_SECOND = 50;
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1).dividedBy(POLLS_PER_SECOND);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /** A task that only one poll sees ends before the chunks in the network would. */
   private static final int MIN_BUSY_POLLS = 2;
@@ -40,24 +39,26 @@ final class BackgroundTransfers {
   /**
    * A backlog is repeated each second and expires, so no lost message or receiver stops a write.
    */
-  private static final int BACKLOG_EXPIRY_POLLS = POLLS_PER_SECOND * 3 / 2;
+  private static final long BACKLOG_EXPIRY_NANOS = Duration.ofMillis(1500).toNanos();
+
+  private static final long REPORT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Rounds are long once most workers have computed for this long without a break. */
-  private static final int LONG_ROUND_POLLS = POLLS_PER_SECOND * 4 / 5;
+  private static final long LONG_ROUND_NANOS = Duration.ofMillis(800).toNanos();
 
   /** A straggler can compute this many of its blocks in time, so they need no other holder yet. */
   private static final int DEFERRABLE_WRITE_COUNT = 4;
 
   /** Bounds the time for which a block has one copy. */
-  private static final int MAX_DEFERRAL_POLLS = 12 * POLLS_PER_SECOND;
+  private static final long MAX_DEFERRAL_NANOS = Duration.ofSeconds(14).toNanos();
 
-  /** Few bytes cost the tasks little, so they are overdue sooner: 25 MB after one second. */
-  private static final int BYTES_PER_DEFERRAL_POLL = 25_000_000 / POLLS_PER_SECOND;
+  /** Few bytes cost the tasks little, so they are overdue sooner: 22 MB after one second. */
+  private static final long DEFERRAL_NANOS_PER_BYTE = 45;
 
   /** Keeps the receiver of a paused write from its idle timeout. */
-  private static final int KEEPALIVE_POLLS = 10 * POLLS_PER_SECOND;
+  private static final int KEEPALIVE_POLLS = 250;
 
-  private record Backlog(int writeCount, boolean isBusy, long expiryPoll) {}
+  private record Backlog(int writeCount, boolean isBusy, long expiryNanos) {}
 
   private final EventLoop eventLoop;
 
@@ -70,13 +71,14 @@ final class BackgroundTransfers {
   private boolean isPolling;
   private long pollCount;
   private int busyPolls;
-  private long deferralPolls;
+  private long pollNanos;
+  private long deferralNanos;
   private long deferredBytes;
   private int reportedWriteCount;
   private boolean hasReportedBusy;
-  private int commonBusyPolls;
+  private long commonBusyNanos;
   private boolean hasLongRounds;
-  private long reportPoll;
+  private long reportNanos;
 
   BackgroundTransfers(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
@@ -88,7 +90,8 @@ final class BackgroundTransfers {
 
   /** The write stays paused until its receiver has reported a backlog, or has failed to. */
   void addOutgoing(BackgroundWrite write) {
-    outgoing.put(write, new Backlog(Integer.MAX_VALUE, true, pollCount + BACKLOG_EXPIRY_POLLS));
+    outgoing.put(
+        write, new Backlog(Integer.MAX_VALUE, true, eventLoop.nanoTime() + BACKLOG_EXPIRY_NANOS));
     selectRunningWrites();
     schedulePoll();
   }
@@ -115,7 +118,8 @@ final class BackgroundTransfers {
   }
 
   void recordBacklog(BackgroundWrite write, int writeCount, boolean isBusy) {
-    outgoing.replace(write, new Backlog(writeCount, isBusy, pollCount + BACKLOG_EXPIRY_POLLS));
+    outgoing.replace(
+        write, new Backlog(writeCount, isBusy, eventLoop.nanoTime() + BACKLOG_EXPIRY_NANOS));
     selectRunningWrites();
   }
 
@@ -136,6 +140,7 @@ final class BackgroundTransfers {
   private void schedulePoll() {
     if (!isPolling) {
       isPolling = true;
+      pollNanos = eventLoop.nanoTime();
       eventLoop.schedule(POLL_INTERVAL, this::pollCompute);
     }
   }
@@ -143,14 +148,16 @@ final class BackgroundTransfers {
   private void pollCompute() {
     isPolling = false;
     pollCount++;
+    // On a saturated core, polls come up to three times too late.
+    long elapsedNanos = eventLoop.nanoTime() - pollNanos;
     boolean hasWrites = !outgoing.isEmpty() || !localWrites.isEmpty();
     boolean hasTransfers = hasWrites || !incoming.isEmpty();
     busyPolls = hasTransfers && isComputing.getAsBoolean() ? busyPolls + 1 : 0;
-    deferralPolls = hasWrites ? deferralPolls + 1 : 0;
+    deferralNanos = hasWrites ? deferralNanos + elapsedNanos : 0;
     deferredBytes = hasWrites ? deferredBytes : 0;
     long busyReceiverCount = outgoing.values().stream().filter(Backlog::isBusy).count();
-    commonBusyPolls = 2 * busyReceiverCount > outgoing.size() ? commonBusyPolls + 1 : 0;
-    hasLongRounds = hasWrites && (hasLongRounds || commonBusyPolls >= LONG_ROUND_POLLS);
+    commonBusyNanos = 2 * busyReceiverCount > outgoing.size() ? commonBusyNanos + elapsedNanos : 0;
+    hasLongRounds = hasWrites && (hasLongRounds || commonBusyNanos >= LONG_ROUND_NANOS);
     reportBacklog();
     if (selectRunningWrites() == 0 && maySend() && outgoing.size() <= 2 * DEFERRABLE_WRITE_COUNT) {
       outgoing.keySet().forEach(write -> write.recordBlockedTime(POLL_INTERVAL));
@@ -166,10 +173,10 @@ final class BackgroundTransfers {
   private void reportBacklog() {
     if (outgoing.size() != reportedWriteCount
         || isBusy() != hasReportedBusy
-        || pollCount >= reportPoll + POLLS_PER_SECOND) {
+        || pollNanos - reportNanos >= REPORT_INTERVAL_NANOS) {
       reportedWriteCount = outgoing.size();
       hasReportedBusy = isBusy();
-      reportPoll = pollCount;
+      reportNanos = pollNanos;
       incoming.forEach(channel -> channel.sendBacklog(reportedWriteCount, hasReportedBusy));
     }
   }
@@ -199,7 +206,7 @@ final class BackgroundTransfers {
   }
 
   private boolean isReceiverReady(Backlog backlog) {
-    return backlog.expiryPoll() <= pollCount
+    return backlog.expiryNanos() - pollNanos <= 0
         || ((isForced() || !backlog.isBusy())
             && backlog.writeCount() <= outgoing.size() + MAX_BACKLOG_EXCESS);
   }
@@ -209,7 +216,7 @@ final class BackgroundTransfers {
   }
 
   private boolean isOverdue() {
-    return deferralPolls >= Math.min(MAX_DEFERRAL_POLLS, deferredBytes / BYTES_PER_DEFERRAL_POLL);
+    return deferralNanos >= Math.min(MAX_DEFERRAL_NANOS, deferredBytes * DEFERRAL_NANOS_PER_BYTE);
   }
 
   private boolean isForced() {
