@@ -54,7 +54,7 @@ public final class DirectIo {
     }
   }
 
-  public static boolean isCached(FileChannel channel, long position, long length)
+  private static boolean isCached(FileChannel channel, long position, long length)
       throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       return channel.map(FileChannel.MapMode.READ_ONLY, position, length, arena).isLoaded();

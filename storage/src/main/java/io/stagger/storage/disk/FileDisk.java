@@ -9,8 +9,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.management.BufferPoolMXBean;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -22,7 +20,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The {@code blocks} directory of a data directory, which it locks against other processes. */
 public final class FileDisk implements Disk, AutoCloseable {
@@ -31,17 +28,6 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   /** Space that blocks leave to logs and to a coordinator on the same file system. */
   private static final long MAX_RESERVED_BYTES = 256 << 20;
-
-  private static final long MIN_COPIED_BYTES = 1 << 20;
-
-  /** Files are copied, not mapped, within the native memory that a worker keeps resident anyway. */
-  private static final long MAX_NATIVE_BYTES = Runtime.getRuntime().maxMemory() / 6;
-
-  private static final BufferPoolMXBean NATIVE_MEMORY =
-      ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
-          .filter(pool -> pool.getName().equals("direct"))
-          .findFirst()
-          .orElseThrow();
 
   private final Path directory;
   private final FileStore fileStore;
@@ -122,34 +108,9 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public MemorySegment mapFile(String name) throws IOException {
-    MemorySegment copy = readUncachedFile(directory.resolve(name));
-    if (copy != null) {
-      return copy.asReadOnly();
-    }
     try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
       return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
     }
-  }
-
-  /** Returns null if {@code file} is better mapped. */
-  private static @Nullable MemorySegment readUncachedFile(Path file) throws IOException {
-    long size = Files.size(file);
-    if (size < MIN_COPIED_BYTES) {
-      return null;
-    }
-    try (FileChannel channel = DirectIo.openForReading(file).orElse(null)) {
-      if (channel == null || DirectIo.isCached(channel, 0, size)) {
-        return null;
-      }
-      MemorySegment copy = allocateWithinLimit(size);
-      return copy != null && DirectIo.readUncachedRange(channel, 0, copy) == size ? copy : null;
-    }
-  }
-
-  private static synchronized @Nullable MemorySegment allocateWithinLimit(long size) {
-    return NATIVE_MEMORY.getMemoryUsed() + size > MAX_NATIVE_BYTES
-        ? null
-        : Arena.ofAuto().allocate(size, ALIGNMENT);
   }
 
   @Override
