@@ -1,6 +1,6 @@
 # One absent machine does not stop the night
 
-On 800 machines one is nearly always down. Each case below stopped a nightly at 637f048, and 0752c34 fixes them. Their tests fail at 92156a4, except that the test of back-pressure calls a new function and was not run there.
+On 800 machines one is nearly always down. Each case below stopped a nightly at 637f048, and 0752c34 fixes them. Their tests fail at 92156a4. The test of back-pressure, which floods a healthy leader, fails at 637f048.
 
 ## Admission
 

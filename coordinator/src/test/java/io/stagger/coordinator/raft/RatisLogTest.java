@@ -152,6 +152,22 @@ class RatisLogTest {
   }
 
   @Test
+  void leaderWithItsMajorityReportsAFullQueueAsBackPressure() throws IOException {
+    int leader = startWithFirstEntry();
+    RaftCluster.Member member = cluster.getMember(leader);
+    CompletableFuture<Throwable> firstFailure = new CompletableFuture<>();
+    for (int index = 0; index < 400 && !firstFailure.isDone(); index++) {
+      var _ =
+          member
+              .appendEntry("a" + " ".repeat(1 << 20))
+              .handle((_, failure) -> failure != null && firstFailure.complete(failure));
+    }
+
+    waitUntil(firstFailure::isDone);
+    assertThat(firstFailure.join()).hasMessageContaining("too many pending log entries");
+  }
+
+  @Test
   void oldDiskCatchesUpUnderTheSameLeader() throws IOException {
     int follower = (startWithFirstEntry() + 1) % 3;
     Path oldDisk = cluster.copyDisk(follower);
