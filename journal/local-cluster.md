@@ -1,0 +1,65 @@
+# The cluster of `--local`
+
+## Problem
+
+On 16 cores, k-means of 2 million points took 13.4 s against 12.5 s for 637f048, although its kernel was faster. At 100,000 points it lost to scikit-learn.
+
+## Guesses
+
+| Guess | Test | Outcome |
+|---|---|---|
+| Workers with several threads waste CPU time | 1 million points on Zen 4: two workers of one thread, and two of eight threads on three cores | Wrong. Both used 46 to 58 s of CPU time. |
+| Four JVMs compile the same code | A profile by thread | True: about 5 s of C2 in each. But that is an eighth of the large job. |
+| The new kernel gains less on this CPU | 637f048 against 6a0127a6 with two one-thread workers, one run each on a busy machine | True: 65 against 47 s, or 1.4x. Zen 4 multiplies int8 at half the rate of Zen 5. |
+
+The large job is bound by its maps. With all 16 cores busy, a million points cost about 70 s of CPU time instead of 47, and 91 instead of 65 in 637f048.
+Hyperthreads or memory bandwidth would explain that; it was not isolated, and the two figures come from different machines. Five times scikit-learn's speed
+would need maps that are about 2.5 times faster, which no change to the launcher gives.
+
+## One JVM (6a0127a6)
+
+The coordinator and the workers now run in the command's JVM, which has an AOT cache of its own. They still use TLS, replication and fsync. A worker's crash
+no longer spares the command, but the cluster already ended with it. `--worker-java-option` keeps separate processes.
+
+Whole commands on 16 cores of an otherwise idle AMD EPYC, three alternating runs. k-means has k = 2,000 and 128 dimensions unless stated. Its inertia was
+bit-identical between all builds; the ranks were certified, but not compared with the reference.
+
+| Input | Four JVMs, s | One JVM, s | User CPU s |
+|---|---|---|---|
+| Two edges | 1.26 (1.19-1.29) | 1.11 (1.07-1.26) | 8 to 3 |
+| 100 million edges | 4.64 (4.29-5.08) | 4.62 (4.37-4.67) | 48 to 43 |
+| 100,000 points | 3.78 (3.50-3.92) | 3.27 (3.04-3.43) | 30 to 16 |
+| 2 million points | 13.8 (13.1-14.7) | 13.1 (12.8-13.2) | 167 to 149 |
+
+I expected twice this gain. The saved work had mostly run on cores that were idle anyway, so CPU time fell much more than wall time.
+
+| Variant of the one JVM, medians | 100 million edges | 100,000 points |
+|---|--:|--:|
+| Two workers of eight threads (chosen) | 4.62 | 3.27 |
+| Four workers of four threads | 5.02 | |
+| `Tier4BackEdgeThreshold=400000`, for fewer on-stack compilations | 5.16 | 3.26 |
+| No replay of the recorded profiles | 6.72 | 3.20 |
+| All compiler threads from the start | 4.77 | 3.27 |
+
+The first version gave its workers no allowed root. Results were right, because the client then uploads the input, but the large k-means took 3 to 5 s longer.
+
+## Compiling the kernels during the start (4c92302f)
+
+C2 compiles each SIMD method in the foreground when it is first reached. A compilation log had 37 such compilations in sequence, within 2 s. `kmeans --local` now
+clusters 2,048 random points on a spare core while the cluster starts. Same method as above, with another seed:
+
+| Input | 637f048 | Without it | With it |
+|---|---|---|---|
+| 100,000 points | 3.17 (3.14-3.27) | 3.33 (3.29-3.36) | 3.04 (2.77-3.06) |
+| The same, k = 10 | 2.53 (2.41-2.70) | 2.13 (2.01-2.19) | 1.93 (1.74-1.98) |
+| 50,000 points of 768 dimensions | 4.68 (4.60-4.80) | 4.57 (4.20-4.84) | 4.21 (3.85-4.34) |
+| 2 million points | 13.6 (12.0-14.8) | 13.6 (11.7-13.6) | 12.3 (12.0-13.7) |
+| Two edges | 1.30 (1.27-1.40) | | 1.18 (1.10-1.25) |
+| 100 million edges | 5.35 (5.31-6.65) | | 4.13 (4.07-4.29) |
+
+It gains 0.2 to 0.4 s; at 2 million points the ranges overlap. PageRank's gain comes from its fewer rounds.
+
+## What remains
+
+About 1 s lies outside the job: the JVM's 0.3 s, and the initializers of the credentials, Netty and Logback. Small k-means jobs at k = 2,000 wait for 57% of their
+iteration, against 35% at k = 10, which points at each round's reduce and model update in code that is not yet compiled.
