@@ -107,6 +107,16 @@ about 30 methods of 30 bytes or more in the first night, and 13 in the second Pa
 
 The series on 4 workers was ended before its verification. Its first jobs used 0.9 and 1.2 s more CPU time a worker, almost half of it in C2.
 
+The log of those compilations had the generated `mergeFrom` and `writeTo` of one large message. One-thread workers now exclude all generated protocol classes from C2.
+Hashed PageRank on 4 workers after 85 idle seconds, two alternating clusters each, verified:
+
+| | Before | Excluded |
+|---|---|---|
+| C2's CPU seconds a worker, first job | 0.51, 0.52 | 0.11, 0.10 |
+| The same, second job | 0.32, 0.27 | 0.09, 0.16 |
+| Import plus iteration in seconds, first job | 4.12, 5.09 | 3.94, 4.43 |
+| The same, second job | 4.04, 4.20 | 3.62, 3.83 |
+
 ## Memory
 
 Machines vanished in large runs, and the warm-up's 1.4 GiB was a suspect. Over four nights on 4 GiB machines, sampled every second, a worker's machine never had less than
