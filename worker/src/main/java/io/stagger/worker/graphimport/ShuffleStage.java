@@ -20,11 +20,11 @@ import java.util.function.Function;
 
 /** A stage that lists its input files and then runs the same program on every thread. */
 abstract class ShuffleStage extends InputStage {
-  private final Shuffle threads;
+  private final Shuffle shuffle;
 
   ShuffleStage(StageContext context, List<InputSpec> inputs) {
     super(context, inputs);
-    threads =
+    shuffle =
         new Shuffle(
             topology,
             messenger,
@@ -42,7 +42,7 @@ abstract class ShuffleStage extends InputStage {
     listInputs(
         this::estimateResources,
         listing -> {
-          for (ShuffleThread thread : threads.getLocalThreads()) {
+          for (ShuffleThread thread : shuffle.getLocalThreads()) {
             thread.failJobOnError(runThread(thread, listing));
           }
         });

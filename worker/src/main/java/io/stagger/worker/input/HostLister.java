@@ -226,7 +226,8 @@ final class HostLister {
     if (specs.get(inputIndex).getUploadedFilesCount() > 0) {
       inspected.setNeedsWholeFiles(FileFormat.needsWholeFile(file));
     }
-    if (format.shape() == null && !head.isEmpty()) {
+    // Text has no row count, and the header tests of its reader are meant for one file of an input.
+    if (format.shape() == null && !head.isEmpty() && head.delimiter() == null) {
       ReadOptions options =
           format.options().withSchema(PointColumns.selectColumns(head, format.options()));
       try (PointReader reader = PointReader.open(FileSplit.of(file), options)) {

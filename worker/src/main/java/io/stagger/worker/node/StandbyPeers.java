@@ -18,9 +18,6 @@ record StandbyPeers(List<WorkerInfo> workers, int worker) {
   /** One for each partition of a worker, by default. */
   private static final int REPLICA_HOLDER_COUNT = 16;
 
-  /** Up to about this size, a large graph's import sends to every worker directly. */
-  private static final int MAX_MESH_WORKER_COUNT = 256;
-
   Map<Service, List<Peer>> listPeers() {
     var groups = new PartitionGroups(workers);
     int[] row = groups.listWorkers(groups.getGroup(worker));
@@ -33,7 +30,7 @@ record StandbyPeers(List<WorkerInfo> workers, int worker) {
             .limit(REPLICA_HOLDER_COUNT)
             .toArray();
     IntStream stagePeers =
-        workers.size() <= MAX_MESH_WORKER_COUNT
+        workers.size() <= PartitionGroups.MAX_MESH_WORKER_COUNT
             ? IntStream.range(0, workers.size())
             : IntStream.concat(IntStream.concat(IntStream.of(row), column), IntStream.of(holders));
     return Map.of(

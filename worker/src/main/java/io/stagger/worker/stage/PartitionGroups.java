@@ -10,6 +10,11 @@ import java.util.stream.IntStream;
  * that end at the boundary of a failure domain where one is near.
  */
 public final class PartitionGroups {
+  /**
+   * Up to this worker count, idle workers stay connected to all others, and not only their grid.
+   */
+  public static final int MAX_MESH_WORKER_COUNT = 256;
+
   private static final int MAX_GROUP_SIZE = 32;
 
   /** The first worker of each group, followed by the worker count. */

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Merges small clusters into hosts, by label propagation on the graph of clusters. A cluster
+ * Merges small clusters into sites, by label propagation on the graph of clusters. A cluster
  * belongs to the owner of the vertex whose label it has.
  */
 final class ClusterMerger {
@@ -48,7 +48,7 @@ final class ClusterMerger {
     CompletableFuture<List<Packet>> packets =
         thread.computeAllToAll("contract clusters", () -> contractEdges(neighbors, labels));
     int[] keys = vertexLabels.listVertices(labels);
-    CompletableFuture<Subscription> members =
+    CompletableFuture<Subscription> vertexSubscription =
         Subscription.subscribe(thread, directory.firstIndexes(), keys);
     return thread.computeAfter(
         thread
@@ -56,7 +56,7 @@ final class ClusterMerger {
             .thenCompose(edges ->
                 Subscription.subscribe(thread, directory.firstIndexes(), edges.values())
                     .thenCompose(subscription -> runRounds(edges, subscription, 1)))
-            .thenCompose(_ -> members)
+            .thenCompose(_ -> vertexSubscription)
             .thenCompose(subscription -> subscription.pullValues(() -> clusterLabels)),
         "merge clusters",
         values -> IndexArrays.gatherValues(values, keys, keys));

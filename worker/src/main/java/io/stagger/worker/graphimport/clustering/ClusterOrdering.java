@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Finds the hosts of a graph from its edges alone (journal/graph-partitioner.md). Each vertex
+ * Finds the sites of a graph from its edges alone (journal/graph-partitioner.md). Each vertex
  * starts with the largest label among itself and its targets, which similar pages share. Two rounds
  * of label propagation form small clusters, {@link ClusterMerger} merges them, and a last round
  * corrects the vertices that were in a wrong one.

@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * A few out-edges of each owned vertex, and all of a vertex that has few. Edges into hubs are left
- * out: they link unrelated hosts, and would overload the hub's owner.
+ * out: they link unrelated sites, and would overload the hub's owner.
  */
 final class EdgeSample {
   /** Half of the sample is divided equally among the sources, and half by their degrees. */

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * neighbor. If that order does not keep a sample of the edges short, it clusters the graph instead.
  */
 final class HintOrdering {
-  /** Exceeds the largest hosts. A random order has 12% of such edges. */
+  /** Exceeds the largest sites. A random order has 12% of such edges. */
   private static final int MAX_SHORT_SPAN = Integer.MAX_VALUE / 16;
 
   private final OwnedEdges edges;

@@ -21,7 +21,7 @@ public enum Partitioner {
   /** A smaller graph iterates in less time than clustering takes. */
   private static final int MIN_CLUSTERED_VERTEX_COUNT = 2048;
 
-  /** Random ids give 0.03, and crawls in host order 0.7 to 0.9. */
+  /** Random ids give 0.03, and crawls in site order 0.7 to 0.9. */
   static final double MIN_SHORT_EDGE_FRACTION = 0.4;
 
   public static Partitioner parse(String name) {

@@ -57,7 +57,7 @@ public final class EdgeCollector {
    * bits.
    */
   public static long getMaxEdgeCount(int threadCount) {
-    return Math.min(threadCount, 4) * 125_000_000L;
+    return Math.min(threadCount, ShuffleThread.MAX_SIBLING_COUNT) * 125_000_000L;
   }
 
   /**
@@ -72,7 +72,7 @@ public final class EdgeCollector {
     int[] counts = new int[1 << BLOCK_COUNT_BITS];
     chunks.forEach(chunk -> countBlocks(chunk.sources(), shift, counts));
     RowChunk[] blocks = new RowChunk[counts.length];
-    Arrays.setAll(blocks, block -> RowChunk.allocate(counts[block], weighted));
+    Arrays.setAll(blocks, block -> RowChunk.allocateEdges(counts[block], weighted));
     Arrays.fill(counts, 0);
     chunks.forEach(chunk -> scatterRows(chunk, shift, counts, blocks));
     edges.addAll(List.of(blocks));

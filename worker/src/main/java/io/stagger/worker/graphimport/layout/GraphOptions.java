@@ -34,7 +34,7 @@ public record GraphOptions(
     return new GraphOptions(
         idType == IdType.STRING,
         ReadOptions.parse(spec.getInput().getOptionsMap()).weighted(),
-        Boolean.parseBoolean(spec.getInput().getOptionsOrDefault("undirected", "false")),
+        ReadOptions.parse(spec.getInput().getOptionsMap()).undirected(),
         partitionsPerWorker * workerCount,
         TuningSwitches.parseCount(
             tuning, "remote-target-work", DEFAULT_REMOTE_TARGET_WORK, 0, MAX_REMOTE_TARGET_WORK));

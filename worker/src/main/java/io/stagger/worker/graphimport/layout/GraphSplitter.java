@@ -70,7 +70,7 @@ final class GraphSplitter {
     for (int bucket = 0; bucket < buckets.length; bucket++) {
       int count = counts[bucket];
       if (count > 0) {
-        buckets[bucket] = RowChunk.allocate(count, weighted);
+        buckets[bucket] = RowChunk.allocateEdges(count, weighted);
         edgesByPartition.get(bucket / 2).add(buckets[bucket]);
       }
     }

@@ -110,7 +110,7 @@ record KeyRanges(long[] bounds, int[] shareCounts) {
     LongArrays.radixSort(samples);
     int shareCount =
         RangeCutter.chooseShareCount(shuffle, options, Math.max(1, samples.length * sampleWork));
-    double[] weights = weighSamples(samples, shareCount, options.remoteTargetWork());
+    double[] weights = computeSampleWeights(samples, shareCount, options.remoteTargetWork());
     double shareWeight = Arrays.stream(weights).sum() / shareCount;
     int[] shareCounts = divideShares(shuffle, shareCount);
     long[] bounds = new long[shareCounts.length - 1];
@@ -132,7 +132,8 @@ record KeyRanges(long[] bounds, int[] shareCounts) {
   }
 
   /** Adds the remote targets within each cluster that spans several partitions to its samples. */
-  private static double[] weighSamples(long[] samples, int shareCount, int remoteTargetWork) {
+  private static double[] computeSampleWeights(
+      long[] samples, int shareCount, int remoteTargetWork) {
     double[] weights = new double[samples.length];
     for (int from = 0, to = 1; from < samples.length; to++) {
       if (to == samples.length || (samples[from] ^ samples[to]) >>> CLUSTER_SHIFT != 0) {

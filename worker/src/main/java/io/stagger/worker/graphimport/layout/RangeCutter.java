@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Cuts a vertex order into ranges of equal work, from out-degrees and {@link VertexWork}. */
 public final class RangeCutter {
-  private static final int PARTITIONS_PER_WORKER = 16;
+  private static final int DEFAULT_PARTITIONS_PER_WORKER = 16;
   private static final int MIN_PARTITIONS_PER_THREAD = 4;
   private static final long MIN_PARTITION_WORK = 1 << 13;
 
@@ -43,7 +43,7 @@ public final class RangeCutter {
         .estimateWork(options.remoteTargetWork())
         .thenCompose(work -> thread.compute("cut ranges", () -> encodeCuts(work)))
         .thenCompose(thread::allGather)
-        .thenCompose(cuts -> thread.compute("place partitions", () -> createLayout(cuts)));
+        .thenCompose(cuts -> thread.compute("assign partitions", () -> createLayout(cuts)));
   }
 
   private long getWork(VertexWork vertexWork, int rangeIndex) {
@@ -61,7 +61,8 @@ public final class RangeCutter {
   private static int getPartitionsPerThread(Shuffle shuffle) {
     return Math.max(
         MIN_PARTITIONS_PER_THREAD,
-        Math.ceilDiv(PARTITIONS_PER_WORKER * shuffle.getWorkerCount(), shuffle.getThreadCount()));
+        Math.ceilDiv(
+            DEFAULT_PARTITIONS_PER_WORKER * shuffle.getWorkerCount(), shuffle.getThreadCount()));
   }
 
   static int chooseShareCount(Shuffle shuffle, GraphOptions options, long totalWork) {

@@ -14,7 +14,7 @@ public record VertexKeys(
   public static final int KEY_BITS = Integer.SIZE - 1;
   public static final int SUBCLUSTER_BITS = 13;
 
-  /** The distinct targets for each edge that leaves its host, on generated crawls. */
+  /** The distinct targets for each edge that leaves its site, on generated crawls. */
   public static final float TARGETS_PER_LONG_EDGE = 0.6f;
 
   /** Creates keys and estimates of zero. */

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The cost of each vertex in a round apart from its edges, in units of one local edge. It includes
  * the vertex's share of its partition's distinct remote targets, of which a partition inside a huge
- * host has several times as many as others.
+ * site has several times as many as others.
  *
  * @param intervalBits the base-2 logarithm of the vertex count of an interval
  * @param workByInterval the cost of one vertex in each interval of global indexes

@@ -20,7 +20,7 @@ public record RowChunk(int[] sources, int[] runEnds, int[] targets, double[] val
     this(sources, IntArrays.EMPTY_ARRAY, targets, values);
   }
 
-  public static RowChunk allocate(int edgeCount, boolean weighted) {
+  public static RowChunk allocateEdges(int edgeCount, boolean weighted) {
     return new RowChunk(
         new int[edgeCount], new int[edgeCount], new double[weighted ? edgeCount : 0]);
   }

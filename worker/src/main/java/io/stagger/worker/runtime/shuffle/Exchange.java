@@ -1,6 +1,7 @@
 package io.stagger.worker.runtime.shuffle;
 
 import io.stagger.worker.runtime.proto.ExchangeHeader;
+import io.stagger.worker.stage.PartitionGroups;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +25,9 @@ final class Exchange {
 
   /** Fewer bytes do not pay for a new connection. */
   private static final int MIN_DIRECT_LINK_BYTES = 128 << 10;
+
+  /** The same on a cluster too large for a mesh, where a first contact can take seconds. */
+  private static final int MIN_NEW_PEER_BYTES = 8 << 20;
 
   /** A relay that is this much slower than the column relay is avoided. */
   private static final double MAX_AVOIDED_SPEED_RATIO = 0.7;
@@ -104,7 +108,9 @@ final class Exchange {
         || relay == shuffle.getWorkerIndex()) {
       return null;
     }
-    if (byteCount >= MIN_DIRECT_LINK_BYTES || shuffle.getConnectedWorkers().get(worker)) {
+    boolean isMesh = shuffle.getWorkerCount() <= PartitionGroups.MAX_MESH_WORKER_COUNT;
+    if (byteCount >= (isMesh ? MIN_DIRECT_LINK_BYTES : MIN_NEW_PEER_BYTES)
+        || shuffle.getConnectedWorkers().get(worker)) {
       shuffle.getConnectedWorkers().set(worker);
       return openLink(worker, ExchangeHeader.Hop.HOP_DIRECT);
     }

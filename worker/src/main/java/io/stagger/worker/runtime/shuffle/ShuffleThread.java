@@ -14,7 +14,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One participant of a data-parallel program. A worker has one thread for each compute thread, so
+ * One participant of a data-parallel program. A worker has one instance for each compute thread, so
  * single-threaded kernels use all threads. A few threads of a worker are <em>siblings</em>, which
  * share one table of ids.
  *
@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * the event loop, where the futures also complete.
  */
 public final class ShuffleThread {
+  public static final int MAX_SIBLING_COUNT = Siblings.MAX_THREAD_COUNT;
+
   /** The operations of this thread that share one exchange. */
   private static final class Batch {
     final Exchange exchange;
