@@ -73,7 +73,11 @@ public record IndexedGraph(
             segment -> countDegrees(edges, undirected, segment.tableSize(), listener));
     return divided.thenCompose(subscription -> {
       CompletableFuture<IdRange> merged = IdRange.mergeIds(thread, ids.join(), subscription);
-      routed.complete(ids.join());
+      // All others wait for the ids of a late thread, so it counts only once those are sent.
+      thread.failJobOnError(
+          merged
+              .thenCompose(_ -> thread.awaitCapacity())
+              .thenRun(() -> routed.complete(ids.join())));
       CompletableFuture<List<Packet>> encodedDegrees = subscription.preparePush(degrees);
       listener.onIdsDivided(encodedDegrees.thenCompose(_ -> degrees));
       return CompletableFuture.allOf(merged, degrees)

@@ -265,6 +265,11 @@ public final class ShuffleThread {
     for (Packet packet : packets) {
       shuffle.getExchange(exchangeNumber, false).sendPacket(0, index, packet);
     }
+    return awaitCapacity();
+  }
+
+  /** Returns a future that completes when no message of this worker waits for a link. */
+  public CompletableFuture<Void> awaitCapacity() {
     return shuffle.getScheduler().awaitCapacity();
   }
 }
