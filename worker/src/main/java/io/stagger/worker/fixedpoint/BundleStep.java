@@ -4,7 +4,6 @@ import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.result.ResultPart;
 import io.stagger.worker.fixedpoint.control.Reports;
 import io.stagger.worker.fixedpoint.control.Step;
-import io.stagger.worker.fixedpoint.exchange.Inbox;
 import io.stagger.worker.fixedpoint.exchange.Publisher;
 import io.stagger.worker.fixedpoint.exchange.Routes;
 import io.stagger.worker.fixedpoint.kernel.ActivePartition;
@@ -16,9 +15,6 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +42,6 @@ final class BundleStep {
     void onSnapshot(List<OwnedPartition> partitions, List<ResultPart> parts, Runnable onDurable);
   }
 
-  private record Shard(List<OwnedPartition> partitions, Inbox groupInbox, Inbox relayedInbox) {}
-
   private static final ThreadLocal<double[]> INBOUND = ThreadLocal.withInitial(() -> new double[0]);
 
   private final FixedPointJob job;
@@ -62,11 +56,7 @@ final class BundleStep {
   /** A slow worker publishes only the exchange, so its group does not wait for it again. */
   private final boolean skipsRounds;
 
-  private final List<Shard> shards;
-
-  /** For each shard, the streams from its group that have a version in every round. */
-  private final long[] neighborCounts;
-
+  private final BundleInputs inputs;
   private final double[] firstChanges;
   private double[] aggregates = new double[0];
   private int round;
@@ -101,20 +91,9 @@ final class BundleStep {
     this.publisher = publisher;
     this.partitions = partitions;
     this.listener = listener;
-    shards =
-        partitions.stream()
-            .collect(
-                Collectors.groupingBy(partition -> step.roles().getShards()[partition.getIndex()]))
-            .entrySet()
-            .stream()
-            .map(entry ->
-                new Shard(
-                    entry.getValue(),
-                    links.getGroupInbox(entry.getKey()),
-                    links.getRelayedInbox(entry.getKey())))
-            .toList();
+    inputs = new BundleInputs(step.roles(), links, partitions);
     skipsRounds = step.roles().isSlow(step.roles().getOwner(partitions.getFirst().getIndex()));
-    neighborCounts = new long[shards.size()];
+
     firstChanges = new double[partitions.size()];
     solution = step.directive().getHasSolve() ? null : Solution.getDefaultInstance();
   }
@@ -171,23 +150,17 @@ final class BundleStep {
   }
 
   void continueIfReady() {
-    for (int index = 0; index < shards.size(); index++) {
-      if (!isWaiting || !hasInputs(index)) {
-        return;
-      }
+    if (!isWaiting || !inputs.isComplete(round)) {
+      return;
     }
     isWaiting = false;
     if (round == 0) {
-      Stream<double[]> others =
-          Stream.concat(
-              shards.getFirst().groupInbox.streamAggregates(),
-              shards.getFirst().relayedInbox.streamAggregates());
-      aggregates = others.reduce(aggregates, job::reduceLocal);
+      aggregates = inputs.streamAggregates().reduce(aggregates, job::reduceLocal);
     }
-    List<Runnable> readers = IntStream.range(0, shards.size()).mapToObj(this::takeInputs).toList();
+    List<Runnable> readers = inputs.takeVersions(round);
     tasks.submitLoop(
         "decode",
-        shards.size(),
+        readers.size(),
         index -> readers.get(index).run(),
         _ -> {
           if (round == 0 && (step.hasSnapshot() || job.getFixedRoundCount() > 0)) {
@@ -196,39 +169,6 @@ final class BundleStep {
             startRound();
           }
         });
-  }
-
-  private boolean hasInputs(int index) {
-    Inbox inbox = shards.get(index).groupInbox;
-    return round == 0
-        ? partitions.size()
-                + inbox.getCoveredCount()
-                + shards.get(index).relayedInbox.getCoveredCount()
-            == routes.getPartitionCount()
-        : inbox.listVersions(round).size() == neighborCounts[index];
-  }
-
-  private Runnable takeInputs(int index) {
-    Shard shard = shards.get(index);
-    Inbox inbox = shard.groupInbox;
-    boolean isExchange = round == 0;
-    if (isExchange) {
-      neighborCounts[index] =
-          inbox.listVersions(0).stream()
-              .filter(version ->
-                  version.section().getValueCount() > 0 && !version.header().getSkipsRounds())
-              .count();
-    }
-    Runnable relayedDecoding = shard.relayedInbox.takeVersions(round);
-    Runnable groupDecoding = inbox.takeVersions(round);
-    return () -> {
-      if (isExchange) {
-        relayedDecoding.run();
-        shard.partitions.forEach(partition -> partition.readRelayedInputs(shard.relayedInbox));
-      }
-      groupDecoding.run();
-      shard.partitions.forEach(partition -> partition.readGroupInputs(inbox));
-    };
   }
 
   private void startRound() {
