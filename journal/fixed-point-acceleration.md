@@ -63,3 +63,5 @@ before the root became the fastest worker, and every other worker idled meanwhil
 - **Summing a series is safe, because the residuals stay consistent.** With damping 0.99 on cnr-2000, the error estimate stayed near 2 for over 1,000 exchanges
   after a solve. A tree is now extrapolated by at most 10 passes, and again only once its passes have halved. That job now takes 120 exchanges to 1e-9 on 16 simulated workers.
 - **Frequent solves help.** Every second step gave no fewer steps than every fourth, because each clears the mixing history.
+
+The later design is in [the cost of a step](fixed-point-step-cost.md) and [the distributed solve](fixed-point-distributed-solve.md).

@@ -74,3 +74,5 @@ A step takes about 350 ms, of which the median worker computes for 100. Its phas
 - **A step costs a worker 35 ms.** A sweep took 10 ms and not 5, and publishing 40 to 50 ms.
 - **A third of the exchanges means a third of the time.** The late rounds of 637f048 computed only the slow rows, and every step now sweeps and publishes everything.
 - **A move whose load overlaps the step is nearly free.** The load is its smallest part.
+
+The later design is in [the cost of a step](fixed-point-step-cost.md) and [the distributed solve](fixed-point-distributed-solve.md).
