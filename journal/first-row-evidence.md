@@ -87,10 +87,25 @@ One older file remains too: with `--header false`, the header `citing,cited` in 
 | A 6-digit `sku` beside integer features | It is a valid table of integers. | An integer column with over 100 times the spread of every other is ambiguous. That also refuses an income beside an age, which would decide every distance alone too. |
 
 Following the advice of the refusals found more. `--ids string` merged Excel's `4.00078E+12`, so that error no longer suggests it. In a word2vec file, `--header true` failed, and the word `#` was dropped as a comment.
-An unpadded id in `--teleport` is still ignored like any id that is not in the graph, because a join has no schema of the edges. Parquet has no check of the padding.
 
 A wrong guess: 3 k-means cases with well-separated clusters ended in a local optimum, which suggested a defect in seeding. All had seed 0 and 1,500 rows, and so shared one acceptance
 draw of 0.00015. Seeds 1 to 9 gave the optimum on the case that was tried.
+
+## A fourth batch
+
+Of 30 more model-written inputs, 5 were misread with exit code 0, and 3 more after following the advice of an error. Now 12 are right and 18 are refused.
+
+| Input | Cause | Change |
+|---|---|---|
+| Unpadded ZIP codes, or unsigned hashes beside signed edges, in `--teleport` | An id that is not in the graph was dropped. | It is an error. A comparison of id schemas was the alternative, but a stored dataset has none, and it would miss letter case, `12.0` and rounded digits. |
+| An int64 `--vertices` beside padded strings, both in Parquet | Only text had the padding check. | The minimum and maximum in the footer show the padding, with no further read. |
+| rsync's `.part-3.csv.Xk3f9Q`; Databricks' `_started_N` | The list of unfinished names was incomplete, for the second time. | The list is inverted: hidden data is refused unless its name is known metadata, so an omission now costs a refusal. |
+| The advised `vertices.columns=1` selected pandas' index | The example was a guess. | Only names supply an example for a graph input. Detecting a row counter would miss the index of a filtered frame. |
+| `--init` with the header `,0,1,10,11,2`, and the advised `init.columns=2-13` | Only `0,1,2` in order was a header, and a selection disabled matching by name. | Any order counts, and selected columns are still matched by name. |
+| `CUSTOMERID` beside integer features | The ratio of 100 misses small ids, two id columns and `37169.0`. | Integers that never repeat are ambiguous from 4 times the spread of the other columns. |
+
+Still misread: `--vertices` exists to add ids, so one in another letter case or with rounded digits is a further vertex. Refusing a list that both adds and omits ids
+would refuse the ordinary list of crawled pages. A gap in Spark's part numbers is no evidence either, since Spark writes no file for an empty partition.
 
 ## Size
 

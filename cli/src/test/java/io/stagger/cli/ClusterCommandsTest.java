@@ -60,9 +60,9 @@ class ClusterCommandsTest {
     Files.createDirectory(directory.resolve("shards"));
     Files.writeString(directory.resolve("shards/a.csv"), "page,link\n-1,2\n2,3\n3,\n");
     Files.writeString(directory.resolve("shards/b.csv"), "link,page\n3,4\n4,5\n,3\n");
-    Files.writeString(directory.resolve("seeds.txt"), "3\n");
+    Files.writeString(directory.resolve("seeds.txt"), "3\n99\n");
     String options =
-        " --input @shards --teleport @seeds.txt --file-option teleport.columns=1 --output @seeded --max-bad-rows ";
+        " --input @shards --teleport @seeds.txt --file-option teleport.columns=1 --file-option teleport.ignore-unmatched=true --output @seeded --max-bad-rows ";
 
     runOnCluster("pagerank --tuning split-bytes=1" + options + 1).requireError(2, "bad rows");
     JsonNode job = runOnCluster("pagerank" + options + 2).requireSuccess();

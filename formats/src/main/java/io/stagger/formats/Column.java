@@ -1,6 +1,7 @@
 package io.stagger.formats;
 
 import java.util.List;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -10,9 +11,18 @@ import java.util.stream.IntStream;
  * @param spread the difference between the largest and the smallest sampled number
  * @param roundingError the largest change of a sampled number by rounding it to float32
  * @param paddedLength the length to which zeros pad all sampled numbers, as in ZIP codes; or else 0
+ * @param isUnique whether a sample of significant size has integers, none of which repeats
  */
 public record Column(
-    String name, Kind kind, Role role, double spread, double roundingError, int paddedLength) {
+    String name,
+    Kind kind,
+    Role role,
+    double spread,
+    double roundingError,
+    int paddedLength,
+    boolean isUnique) {
+  private static final int MIN_UNIQUE_ROW_COUNT = 16;
+
   /** The type of the values. */
   public enum Kind {
     INTEGER,
@@ -67,7 +77,16 @@ public record Column(
         roundingError = Math.max(roundingError, Math.abs(value - (float) value));
       }
     }
-    return new Column(name, kind, role, Math.max(0, max - min), roundingError, 0);
+    boolean isUnique =
+        sample.length >= MIN_UNIQUE_ROW_COUNT
+            && DoubleStream.of(sample).allMatch(value -> value == Math.rint(value))
+            && DoubleStream.of(sample).distinct().count() == sample.length;
+    return new Column(name, kind, role, Math.max(0, max - min), roundingError, 0, isUnique);
+  }
+
+  /** Describes a column without a sample of numbers. */
+  public static Column ofPaddedIds(String name, Kind kind, Role role, int paddedLength) {
+    return new Column(name, kind, role, 0, 0, paddedLength, false);
   }
 
   /** Returns this column with the sample of {@code other}, the same column in another file. */
@@ -78,7 +97,8 @@ public record Column(
         role,
         Math.max(spread, other.spread),
         Math.max(roundingError, other.spread > 0 ? other.roundingError : 0),
-        paddedLength);
+        paddedLength,
+        isUnique);
   }
 
   /**

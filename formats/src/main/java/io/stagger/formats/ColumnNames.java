@@ -12,9 +12,11 @@ public enum ColumnNames {
   LIKELY_TARGET("(.* )?(receiver|recipient|cited|callee|followe[de]|payee|col)( .*|id)?"),
   /** The id of a vertex. */
   ID("(.* )?id|@(id)?"),
-  VALUE("(.* )?(weight|value|(page)?rank|score|count)s? ?"),
+  VALUE("(.* )?(weight|value|(page)?rank|score|count|degree|freq(uency)?)s? ?"),
   /** The id or the label of a point. */
-  KEY("(.* )?(@?id|idx|index|label|class|target|cluster)s?"),
+  KEY(
+      "(.* )?((@|customer|client|account|product|item|order|session|row|object|u)?id"
+          + "|idx|index|sku|label|class|target|cluster)s?"),
   /** A name that is far more common in a header than as an id. */
   USUAL("(?=.)(source|src|from|target|dst|dest|destination|to)? ?@? ?(id|name)?"),
   /** A name such as {@code V1} or {@code _c0}, which only states a position. */

@@ -22,7 +22,7 @@ public enum IdSigns {
   public IdSigns merge(IdSigns other) {
     if (this != NONE && other != NONE && this != other) {
       throw StaggerException.invalidInput(
-          "the input has both negative ids and ids above %d, which no 64-bit type holds; pass --ids string"
+          "the input has both negative ids and ids above %d, which no 64-bit type holds; if the same hashes are signed in one file and unsigned in another, convert them to one type; if they are different ids, pass --ids string"
               .formatted(Long.MAX_VALUE));
     }
     return this == NONE ? other : this;

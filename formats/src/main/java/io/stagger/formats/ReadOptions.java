@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns names or 1-based indexes of the columns to read; empty for all columns
  * @param idColumn the name or 1-based index of the column that identifies a point
  * @param allowsRounding whether a coordinate may lose significant digits as a float32
+ * @param ignoresUnmatchedIds whether to skip the value of an id that is not in the graph
  * @param sideInput null for the main input of a job
  * @param schema null if each file is read on its own
  */
@@ -36,6 +37,7 @@ public record ReadOptions(
     boolean undirected,
     boolean allowsRounding,
     long maxBadRowCount,
+    boolean ignoresUnmatchedIds,
     @Nullable SideInput sideInput,
     @Nullable InputSchema schema) {
 
@@ -94,6 +96,7 @@ public record ReadOptions(
         isSet(options, "undirected"),
         isSet(options, "allow-rounding"),
         new JobParameters(options, Map.of()).getLong("max-bad-rows", 0),
+        isSet(options, "ignore-unmatched"),
         sideInput,
         null);
   }
@@ -135,6 +138,12 @@ public record ReadOptions(
             .orElse(0);
   }
 
+  /** Returns the error message for a number that is shorter than {@link #getPaddedIdLength}. */
+  public String describeUnpaddedId(String quotedId) {
+    return "the id %s may have lost its leading zeros, since the first ids of the graph have %d digits; restore them, or pass --ids integer to ignore leading zeros in text, or --ids string if they distinguish ids"
+        .formatted(quotedId, getPaddedIdLength());
+  }
+
   private ReadOptions copyWith(@Nullable SideInput newSideInput, @Nullable InputSchema newSchema) {
     return new ReadOptions(
         idType,
@@ -150,6 +159,7 @@ public record ReadOptions(
         undirected,
         allowsRounding,
         maxBadRowCount,
+        ignoresUnmatchedIds,
         newSideInput,
         newSchema);
   }

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.formats.edge.EdgeColumns;
 import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.InputFile;
@@ -269,7 +270,7 @@ class InputSchemaTest {
   void recognizesCountersAndLabelsWithoutNames() {
     String edges = IntStream.range(0, 20).mapToObj(row -> row + ",50,60~").collect(joining());
     assertThatThrownBy(() -> readRows("EDGE", edges, Map.of(), 1000))
-        .hasMessageContaining("--columns 2-3");
+        .hasMessageContaining("--columns SOURCE,TARGET");
     String points =
         IntStream.range(0, 20).mapToObj(row -> ".5 1.5 " + row % 3 + ".0e+00~").collect(joining());
     assertThatThrownBy(() -> readRows("POINT", points, Map.of(), 1000))
@@ -299,6 +300,59 @@ class InputSchemaTest {
   void suggestsTheColumnThatIsNamedLikeAnId() {
     assertThatThrownBy(() -> readRows("VERTEX", "degree,id~100,11", Map.of(), 100))
         .hasMessageEndingWith("--columns id");
+  }
+
+  @Test
+  void suggestsNoPositionThatMayHoldARowIndex() {
+    for (String text : List.of("0,35~1,36~4,59", ",count~35,4~36,2", ",degree~ann,4~bob,2")) {
+      assertThatThrownBy(() -> readRows("VERTEX", text, Map.of(), 100))
+          .hasMessageEndingWith("--columns ID");
+    }
+  }
+
+  @Test
+  void matchesTheNamesOfACommentWithAnotherDelimiter() {
+    for (String names : List.of("y, x", "y; x", "['y', 'x']")) {
+      assertThat(readRows("POINT", "# x, y~.5 1.5 & # " + names + "~3.5 2.5", Map.of(), 100))
+          .isEqualTo("[0.5, 1.5] [2.5, 3.5]");
+    }
+  }
+
+  @Test
+  void rejectsVerticesWithAnotherFormThanTheStringIdsOfTheEdges() {
+    InputSchema edges =
+        EdgeReader.resolveSchema(
+            createFiles("src,dst~a,b"), RowShape.EDGE, null, ReadOptions.DEFAULT);
+    InputSchema vertices =
+        EdgeReader.resolveSchema(
+            createFiles("id~5~6"), RowShape.VERTEX, IdType.STRING, ReadOptions.DEFAULT);
+
+    assertThatThrownBy(() -> EdgeColumns.checkVertexIds(vertices, edges, ReadOptions.DEFAULT))
+        .hasMessageContaining("holds numbers, unlike");
+    EdgeColumns.checkVertexIds(vertices, edges, ReadOptions.parse(Map.of("ids", "string")));
+  }
+
+  @Test
+  void rejectsWideUniqueIntegersBesideRepeatedOnes() {
+    StringBuilder points = new StringBuilder("member,card,age,visits");
+    for (int row = 0; row < 32; row++) {
+      points.append(
+          "~%d,%d,%d,%d".formatted(row * 77 % 601, row * 91 % 701, 20 + row % 30, row % 5));
+    }
+
+    assertThatThrownBy(() -> readRows("POINT", points.toString(), Map.of(), 1000))
+        .hasMessageContainingAll("'member'", "never repeat", "--columns age,visits");
+  }
+
+  @Test
+  void rejectsAnIdThatBecameAFloat() {
+    String rows =
+        IntStream.range(0, 32)
+            .mapToObj(row -> "~%d.0,0.%d".formatted(row * 77 % 601, row))
+            .collect(joining());
+
+    assertThatThrownBy(() -> readRows("POINT", "member,x" + rows, Map.of(), 1000))
+        .hasMessageContainingAll("'member'", "never repeat");
   }
 
   @Test

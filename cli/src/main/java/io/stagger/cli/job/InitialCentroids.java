@@ -3,6 +3,7 @@ package io.stagger.cli.job;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.Column;
 import io.stagger.formats.ColumnNames;
+import io.stagger.formats.ColumnSelection;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
@@ -32,10 +33,12 @@ public final class InitialCentroids {
     ReadOptions options =
         ReadOptions.parseSideInput("init", sideOptions.getOptions("init"), inputOptions);
     FileHead head = FileHead.selectFirst(files, file -> PointReader.readHead(file, options));
-    if (head.hasNames() && options.columns().isEmpty()) {
+    if (head.hasNames()) {
       List<String> names = listCoordinateNames(input, inputOptions, head, options);
       List<Integer> selection = names.stream().map(name -> findColumn(head, name)).toList();
+      List<Integer> stated = ColumnSelection.resolveIndexes("--columns", options.columns(), head);
       if (!names.isEmpty()
+          && (stated.isEmpty() || Set.copyOf(stated).equals(Set.copyOf(selection)))
           && !selection.contains(-1)
           && Set.copyOf(selection).size() == names.size()) {
         return PointMatrix.read(
@@ -49,12 +52,27 @@ public final class InitialCentroids {
               && !head.listIndexes(Column.Role.DATA).stream()
                   .map(head.listNames()::get)
                   .allMatch(ColumnNames.NUMBERED::matchesName);
-      if (hasOtherNames || selection.stream().anyMatch(index -> index >= 0)) {
+      if (stated.isEmpty() && (hasOtherNames || selection.stream().anyMatch(index -> index >= 0))) {
         throw createOrderError(
             head, "those of --input are " + names.stream().limit(20).toList(), options);
       }
+      if (stated.isEmpty() && hasUnorderedNumbers(head)) {
+        throw createOrderError(head, "their numbers do not ascend", options);
+      }
     }
     return PointMatrix.read(files, options);
+  }
+
+  /** Returns whether the names state other positions than they have, as in {@code V1,V10,V2}. */
+  private static boolean hasUnorderedNumbers(FileHead head) {
+    List<String> names =
+        head.listIndexes(Column.Role.DATA).stream().map(head.listNames()::get).toList();
+    if (!names.stream().allMatch(ColumnNames.NUMBERED::matchesName)) {
+      return false;
+    }
+    List<Integer> numbers =
+        names.stream().map(name -> Integer.valueOf(name.replaceAll("\\D", ""))).toList();
+    return !numbers.equals(numbers.stream().sorted().toList());
   }
 
   /** Returns the index of {@code name}, preferably in the same letter case, or -1. */
@@ -83,6 +101,7 @@ public final class InitialCentroids {
             input != null && files.isVisible(input) ? files.listFiles(input) : List.of(),
             ReadOptions.parse(inputOptions));
     if (schema.head().isEmpty()
+        && options.columns().isEmpty()
         && head.header() == FileHead.Header.DECLARED
         && head.listIndexes(Column.Role.DATA).size() > 1) {
       throw createOrderError(head, "this machine cannot read those of the points", options);

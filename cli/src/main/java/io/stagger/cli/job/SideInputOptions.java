@@ -13,7 +13,15 @@ import picocli.CommandLine.Option;
 /** Format options for the files other than {@code --input}. */
 public final class SideInputOptions {
   private static final List<String> OPTION_NAMES =
-      List.of("column-names", "columns", "comments", "delimiter", "header", "quotes", "trim");
+      List.of(
+          "column-names",
+          "columns",
+          "comments",
+          "delimiter",
+          "header",
+          "ignore-unmatched",
+          "quotes",
+          "trim");
 
   @Option(
       names = "--file-option",

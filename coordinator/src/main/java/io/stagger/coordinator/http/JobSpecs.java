@@ -49,6 +49,7 @@ final class JobSpecs {
           "column-names",
           "id-column",
           "ids",
+          "ignore-unmatched",
           "undirected",
           "weighted");
   private static final Set<String> EXPORT_OPTIONS =

@@ -69,6 +69,40 @@ public final class EdgeColumns {
     return new InputSchema(head, selection, resolvedType, description.toString());
   }
 
+  /**
+   * Throws if the ids of a vertex list have another form than the string ids of the edges. Each
+   * would become a further vertex.
+   */
+  public static void checkVertexIds(InputSchema vertices, InputSchema edges, ReadOptions options) {
+    if (edges.idType() != IdType.STRING || !options.checksTextIds() || vertices.head().isEmpty()) {
+      return;
+    }
+    int index = vertices.selection().getFirst();
+    Column ids = vertices.head().columns().get(index);
+    List<Column> edgeIds =
+        edges.selection().stream().limit(2).map(edges.head().columns()::get).toList();
+    boolean hasOnlyPadding =
+        ids.paddedLength() > 0
+            && edgeIds.stream()
+                .allMatch(
+                    column -> column.paddedLength() == 0 && column.kind() != Column.Kind.DIGITS);
+    // A string column of Parquet may hold numbers.
+    boolean hasOnlyNumbers =
+        ids.kind().isNumeric()
+            && edges.head().delimiter() != null
+            && edgeIds.stream().allMatch(column -> column.kind() == Column.Kind.TEXT);
+    if (hasOnlyPadding || hasOnlyNumbers) {
+      throw vertices
+          .head()
+          .createError(
+              "column %s holds numbers%s, unlike the first ids of %s; spell the ids as the edges do, or pass --ids string if they are different vertices"
+                  .formatted(
+                      vertices.head().describeColumn(index),
+                      hasOnlyPadding ? " with leading zeros" : "",
+                      edges.head().fileName()));
+    }
+  }
+
   /** Returns the index in {@code file} of each id of {@code shape}, and then of its value. */
   public static List<Integer> matchColumns(
       FileHead file, RowShape shape, IdType idType, ReadOptions options) {
@@ -122,6 +156,17 @@ public final class EdgeColumns {
                       : "",
                   formatAdvice(head, shape, indexes, options)));
     }
+    if (shape == RowShape.VERTEX
+        && !rowIndexes.isEmpty()
+        && (!getKind(head, rowIndexes.getFirst()).isNumeric()
+            || ColumnOrder.findColumn(head, indexes, ColumnNames.VALUE) >= 0)) {
+      throw head.createError(
+          "the ids may be in the unnamed index (column %d) or in column %s; select them with %s"
+              .formatted(
+                  rowIndexes.getFirst() + 1,
+                  head.describeColumn(indexes.getFirst()),
+                  options.formatOption("columns", ColumnOrder.formatRoles(shape))));
+    }
     if (shape == RowShape.EDGE
         && ColumnOrder.findColumn(head, indexes, ColumnNames.VALUE) >= 0
         && head.header() == FileHead.Header.DECLARED) {
@@ -142,13 +187,12 @@ public final class EdgeColumns {
               .formatted(options.formatOption("columns", head.formatSelection(indexes)))
           : "";
     }
-    int start = !head.hasNames() && head.columns().getFirst().role() == Column.Role.KEY ? 1 : 0;
     List<Integer> example =
-        ColumnOrder.moveNamedIdsFirst(head, shape, indexes)
-            .subList(start, start + shape.getColumnCount());
+        ColumnOrder.moveNamedIdsFirst(head, shape, indexes).subList(0, shape.getColumnCount());
+    // Users copy an example, so only names may supply one: any position may hold a row index.
     boolean isKnown =
-        !head.hasNames() || (!shape.hasValue() && ColumnOrder.namesIds(head, shape, indexes));
-    return "; select them, as in "
+        head.hasNames() && !shape.hasValue() && ColumnOrder.namesIds(head, shape, indexes);
+    return (isKnown ? "; select them, as in " : "; select them by name or 1-based index, as in ")
         + options.formatOption(
             "columns", isKnown ? head.formatSelection(example) : ColumnOrder.formatRoles(shape))
         + (shape == RowShape.EDGE ? ", or pass --weighted if the third column is a weight" : "");

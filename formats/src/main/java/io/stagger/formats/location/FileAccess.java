@@ -39,10 +39,6 @@ public final class FileAccess {
 
   private static final Pattern URI_SCHEME = Pattern.compile("[A-Za-z][A-Za-z0-9+.-]*://");
 
-  /** The suffixes that HDFS, gsutil, rclone, WinSCP and Chrome give a file while they copy it. */
-  private static final List<String> PARTIAL_COPY_SUFFIXES =
-      List.of("._COPYING_", "_.gstmp", ".partial", ".filepart", ".crdownload");
-
   private final FileStore localStore;
   private final FileStore s3Store;
 
@@ -136,23 +132,19 @@ public final class FileAccess {
     try {
       FileStore store = getStore(location);
       String root = findListingRoot(location);
-      Set<Path> uncommittedDirectories = new TreeSet<>();
+      Set<Path> hiddenPaths = new TreeSet<>();
       Consumer<Path> onHiddenPath =
           path -> {
             TransactionLogs.checkNotLog(path);
-            if (NameFilter.isUncommittedDirectory(path)) {
-              uncommittedDirectories.add(path);
-            }
+            hiddenPaths.add(path);
           };
       List<InputFile> files =
           store.listFiles(root, new NameFilter(location.substring(root.length()), onHiddenPath));
-      for (Path directory : uncommittedDirectories) {
-        checkNoUncommittedPart(resolveName(root, directory.toString()));
-      }
+      new UnfinishedWrites(store, root, files).checkHiddenPaths(hiddenPaths);
       List<InputFile> sorted =
           files.stream().sorted(Comparator.comparing(InputFile::name)).toList();
       if (!sorted.isEmpty() && !sorted.getFirst().name().equals(location)) {
-        sorted.forEach(FileAccess::checkNotPartialCopy);
+        sorted.forEach(UnfinishedWrites::checkNotTemporary);
         TransactionLogs.checkFiles(store, location, sorted);
       }
       FileFormat.checkNoCompressedCopy(sorted);
@@ -200,25 +192,6 @@ public final class FileAccess {
     }
   }
 
-  private void checkNoUncommittedPart(String directory) throws IOException {
-    for (InputFile file : getStore(directory).listFiles(directory, NameFilter.UNCOMMITTED_PARTS)) {
-      if (file.size() > 0) {
-        throw StaggerException.invalidInput(
-            ("the writer of the input has not finished, since %s is not committed; wait for it, or"
-                    + " delete %s if the other files are complete")
-                .formatted(file.name(), directory));
-      }
-    }
-  }
-
-  private static void checkNotPartialCopy(InputFile file) {
-    if (PARTIAL_COPY_SUFFIXES.stream().anyMatch(file.name()::endsWith)) {
-      throw StaggerException.invalidInput(
-          file.name()
-              + " is named like an unfinished copy; wait for it, or rename it if it is complete");
-    }
-  }
-
   /** Removes the glob, if any, from the end of {@code location}. */
   private String findListingRoot(String location) throws IOException {
     int globStart = findGlobStart(location);
@@ -227,7 +200,7 @@ public final class FileAccess {
         : location.substring(0, globStart);
   }
 
-  private static String resolveName(String directory, String relativeName) {
+  static String resolveName(String directory, String relativeName) {
     return isS3Location(directory)
         ? directory.replaceFirst("/*$", "/") + relativeName
         : Path.of(directory, relativeName).toString();

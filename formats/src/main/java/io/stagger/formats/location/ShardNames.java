@@ -1,6 +1,7 @@
 package io.stagger.formats.location;
 
 import io.stagger.api.StaggerException;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +15,10 @@ public final class ShardNames {
   private static final Pattern INDEX_AND_COUNT =
       Pattern.compile("(?<!\\d)(\\d{1,9})-of-(\\d{1,9})(?!\\d)[^/]*$");
 
+  /** BigQuery numbers its files from 0 with 12 digits and without gaps. */
+  private static final Pattern CONSECUTIVE_INDEX =
+      Pattern.compile("(?<!\\d)(0{6}\\d{6})(\\.[a-z.]*)?$");
+
   private record Sequence(String prefix, int shardCount) {}
 
   private ShardNames() {}
@@ -25,7 +30,14 @@ public final class ShardNames {
   public static void checkNoMissingShard(String location, List<String> fileNames) {
     String directory = location.replaceFirst("/*$", "/");
     Map<Sequence, Set<Integer>> indexesBySequence = new LinkedHashMap<>();
+    Map<String, BitSet> indexesByPrefix = new LinkedHashMap<>();
     for (String name : fileNames) {
+      Matcher index = CONSECUTIVE_INDEX.matcher(name);
+      if (name.startsWith(directory) && name.contains("000000") && index.find()) {
+        indexesByPrefix
+            .computeIfAbsent(name.substring(0, index.start()), _ -> new BitSet())
+            .set(Integer.parseInt(index.group(1)));
+      }
       Matcher matcher = INDEX_AND_COUNT.matcher(name);
       if (name.startsWith(directory) && name.contains("-of-") && matcher.find()) {
         var sequence =
@@ -35,12 +47,17 @@ public final class ShardNames {
             .add(Integer.valueOf(matcher.group(1)));
       }
     }
-    indexesBySequence.forEach((sequence, indexes) -> {
-      if (indexes.size() < sequence.shardCount()) {
-        throw StaggerException.invalidInput(
-            "the names of %s* state %d shards, but only %d exist; restore the others, or select the existing ones with a glob"
-                .formatted(sequence.prefix(), sequence.shardCount(), indexes.size()));
-      }
-    });
+    indexesBySequence.forEach((sequence, indexes) ->
+        checkShardCount(sequence.prefix(), sequence.shardCount(), indexes.size()));
+    indexesByPrefix.forEach(
+        (prefix, indexes) -> checkShardCount(prefix, indexes.length(), indexes.cardinality()));
+  }
+
+  private static void checkShardCount(String prefix, int expectedCount, int actualCount) {
+    if (actualCount < expectedCount) {
+      throw StaggerException.invalidInput(
+          "the names of %s* state %d shards, but only %d exist; restore the others, or select the existing ones with a glob"
+              .formatted(prefix, expectedCount, actualCount));
+    }
   }
 }

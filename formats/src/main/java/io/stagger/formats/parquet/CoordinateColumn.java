@@ -134,7 +134,13 @@ final class CoordinateColumn {
     double error = distorted < 0 ? 0 : elements.get(distorted).roundingError();
     double spread = distorted < 0 ? Column.findMinSpread(elements) : error;
     return new Column(
-        field.name(), field.kind(), field.role(), Double.isFinite(spread) ? spread : 0, error, 0);
+        field.name(),
+        field.kind(),
+        field.role(),
+        Double.isFinite(spread) ? spread : 0,
+        error,
+        0,
+        false);
   }
 
   /** Returns the median length, which a few bad rows do not change. */

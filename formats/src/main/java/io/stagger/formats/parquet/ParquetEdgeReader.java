@@ -8,6 +8,7 @@ import io.stagger.formats.edge.EdgeColumns;
 import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 
@@ -19,12 +20,15 @@ final class ParquetEdgeReader implements EdgeReader {
   private final ParquetTable table;
   private final ReadOptions options;
   private final ParquetColumn[] columns;
+  private final int paddedLength;
 
   ParquetEdgeReader(OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
     this.split = split;
     this.shape = shape;
     this.idType = idType;
     this.options = options;
+    paddedLength =
+        idType == IdType.STRING && options.checksTextIds() ? options.getPaddedIdLength() : 0;
     table = new ParquetTable(split);
     List<Integer> fields = EdgeColumns.matchColumns(table.createHead(), shape, idType, options);
     columns = new ParquetColumn[fields.size()];
@@ -89,6 +93,9 @@ final class ParquetEdgeReader implements EdgeReader {
     int idCount = shape.getIdCount();
     for (int idIndex = 0; idIndex < idCount; idIndex++) {
       columns[idIndex].readId(idType, idIndex, batch);
+      if (paddedLength > 0) {
+        checkPadding(batch, batch.count * idCount + idIndex);
+      }
     }
     if (shape.hasValue()) {
       double value = columns.length > idCount ? columns[idCount].getDouble() : 1;
@@ -99,6 +106,17 @@ final class ParquetEdgeReader implements EdgeReader {
       batch.values[batch.count] = value;
     }
     batch.count++;
+  }
+
+  private void checkPadding(EdgeBatch batch, int textIndex) {
+    int start = batch.textOffsets[textIndex];
+    int length = batch.textOffsets[textIndex + 1] - start;
+    if (length < paddedLength) {
+      String id = new String(batch.text, start, length, StandardCharsets.UTF_8);
+      if (id.matches("\\d+")) {
+        throw split.createError(options.describeUnpaddedId("'" + id + "'"));
+      }
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.stagger.formats.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.BadRowException;
@@ -16,8 +18,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Supplier;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Statistics;
 
 /** The row groups of a Parquet file that belong to a split. */
 final class ParquetTable {
@@ -122,8 +126,33 @@ final class ParquetTable {
         footer.rowCount == 0 ? FileHead.Evidence.NO_ROWS : FileHead.Evidence.ROWS,
         FileHead.Header.DECLARED,
         footer.fields.stream()
-            .map(field -> Column.of(field.name(), field.kind(), field.role()))
+            .map(field ->
+                Column.ofPaddedIds(
+                    field.name(), field.kind(), field.role(), findPaddedLength(field)))
             .toList());
+  }
+
+  /** Returns {@link Column#paddedLength}, from the extreme strings of the first row group. */
+  private int findPaddedLength(ParquetField field) {
+    if (field.kind() != Column.Kind.TEXT || footer.groups.isEmpty()) {
+      return 0;
+    }
+    ColumnMetaData chunk =
+        footer
+            .groups
+            .getFirst()
+            .getColumns()
+            .get(field.leaves().getFirst().chunkIndex())
+            .getMeta_data();
+    Statistics statistics = chunk == null ? null : chunk.getStatistics();
+    if (statistics == null || !statistics.isSetMin_value() || !statistics.isSetMax_value()) {
+      return 0;
+    }
+    String min = new String(statistics.getMin_value(), UTF_8);
+    String max = new String(statistics.getMax_value(), UTF_8);
+    return min.length() == max.length() && min.matches("0\\d+") && max.matches("\\d+")
+        ? min.length()
+        : 0;
   }
 
   /** Returns the number of rows in the split. */

@@ -10,6 +10,7 @@ import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,9 @@ import java.util.TreeSet;
 public final class PointColumns {
   /** A column this much wider than the next one decides every distance alone, as an id would. */
   private static final double MAX_SPREAD_RATIO = 100;
+
+  /** The same for a column without repeats, relative to the widest column that has some. */
+  private static final double MAX_UNIQUE_SPREAD_RATIO = 4;
 
   private PointColumns() {}
 
@@ -119,6 +123,19 @@ public final class PointColumns {
     return new InputSchema(head, selection, idType, description);
   }
 
+  /** Returns infinity unless at least half of the columns have repeated values or fractions. */
+  private static double findMaxUniqueSpread(FileHead head, List<Integer> indexes) {
+    DoubleSummaryStatistics spreads =
+        indexes.stream()
+            .map(head.columns()::get)
+            .filter(column -> !column.isUnique())
+            .mapToDouble(Column::spread)
+            .summaryStatistics();
+    return 2 * spreads.getCount() >= indexes.size() && spreads.getMax() > 0
+        ? MAX_UNIQUE_SPREAD_RATIO * spreads.getMax()
+        : Double.POSITIVE_INFINITY;
+  }
+
   /** Rejects a column that may identify or label a row, which would distort every distance. */
   private static void checkNoKeyColumn(FileHead head, List<Integer> indexes, ReadOptions options) {
     List<Column.Kind> kinds =
@@ -133,6 +150,7 @@ public final class PointColumns {
                 .skip(1)
                 .findFirst()
                 .orElse(0.0);
+    double maxUniqueSpread = findMaxUniqueSpread(head, indexes);
     SequencedMap<Integer, String> reasons = new LinkedHashMap<>();
     for (int position = 0; position < indexes.size(); position++) {
       Column column = head.columns().get(indexes.get(position));
@@ -160,6 +178,11 @@ public final class PointColumns {
           && maxSpread > 0
           && column.spread() > maxSpread) {
         reasons.put(indexes.get(position), "its integers would outweigh all other columns");
+      } else if (column.isUnique()
+          && (column.kind().isInteger() || head.hasNames())
+          && column.spread() > maxUniqueSpread) {
+        reasons.put(
+            indexes.get(position), "its integers never repeat, and outweigh the other columns");
       }
     }
     if (!reasons.isEmpty()) {

@@ -6,6 +6,7 @@ import java.nio.file.PathMatcher;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Selects the files below a directory: those that match a glob and are not hidden. */
@@ -17,7 +18,22 @@ public final class NameFilter {
   private static final Pattern UNCOMMITTED_NAME =
       Pattern.compile(UNCOMMITTED_DIRECTORY + "|\\.(hive|spark)-staging.*|__magic.*");
 
-  /** Selects the parts below an uncommitted directory, whose names may start with '_'. */
+  /** Hidden names that hold no rows: markers, descriptions, and the state of other programs. */
+  private static final Pattern METADATA_NAME =
+      Pattern.compile(
+          "(?i)[._]+(success|done|manifest|generation|readme|license|schema|(common_)?metadata)([._-].*)?"
+              + "|_(started|committed)_.*|_logs|__MACOSX|__pycache__"
+              + "|[._].*\\.(crc|md5|sha\\d*|json|ya?ml|xml|md|log|lock|py|sh|sw[op])"
+              + "|\\.(_|#|~lock|git|hg|svn|dvc|nfs|trash|stagger|pig_).*"
+              + "|\\.(DS_Store|directory|keep|ipynb_checkpoints|Rhistory|RData|Rproj\\.user|idea|vscode|v?env|cache|snapshots?|zfs)");
+
+  /** The name of a file while rsync or Flink writes it. Group 1 is its final name. */
+  private static final Pattern TEMPORARY_NAME =
+      Pattern.compile("\\.(.+?)\\.(\\p{Alnum}{6}|inprogress.*)");
+
+  private static final Pattern TRANSACTION_MARKER = Pattern.compile("_(started|committed)_\\d+");
+
+  /** Selects all files below a hidden directory, apart from metadata. */
   public static final NameFilter UNCOMMITTED_PARTS = new NameFilter("", _ -> {}, true);
 
   private final boolean acceptsUncommitted;
@@ -27,7 +43,7 @@ public final class NameFilter {
 
   /**
    * {@code onHiddenPath} gets each hidden entry of a directory that is selected as a whole, and
-   * each uncommitted directory.
+   * each one that may be an unfinished write of files that the glob selects.
    */
   public NameFilter(String relativeGlob, Consumer<Path> onHiddenPath) {
     this(relativeGlob, onHiddenPath, false);
@@ -58,7 +74,7 @@ public final class NameFilter {
       Path name = relativePath.getName(depth);
       boolean isHidden = isHidden(name.toString());
       boolean isInGlob = depth < matchersByDepth.size();
-      if (isHidden && (!isInGlob || isUncommittedDirectory(name))) {
+      if (isHidden && (!isInGlob || mayAffectGlob(name, matchersByDepth.get(depth)))) {
         onHiddenPath.accept(relativePath.subpath(0, depth + 1));
       }
       if (isHidden || (isInGlob && !matchersByDepth.get(depth).matches(name))) {
@@ -68,6 +84,18 @@ public final class NameFilter {
     return true;
   }
 
+  private static boolean mayAffectGlob(Path hiddenName, PathMatcher glob) {
+    Matcher temporary = TEMPORARY_NAME.matcher(hiddenName.toString());
+    return isUncommittedDirectory(hiddenName)
+        || TRANSACTION_MARKER.matcher(hiddenName.toString()).matches()
+        || (temporary.matches() && glob.matches(Path.of(temporary.group(1))));
+  }
+
+  /** Returns whether {@code name} is hidden and is known to hold no rows. */
+  public static boolean isMetadata(String name) {
+    return METADATA_NAME.matcher(name).matches();
+  }
+
   /** Returns whether the last name of {@code path} is that of a writer's uncommitted parts. */
   public static boolean isUncommittedDirectory(Path path) {
     return UNCOMMITTED_NAME.matcher(String.valueOf(path.getFileName())).matches();
@@ -75,7 +103,8 @@ public final class NameFilter {
 
   /** A name such as {@code _day=3} is a partition directory of a table, and holds data. */
   private boolean isHidden(String name) {
-    return name.startsWith(".")
-        || (name.startsWith("_") && !name.contains("=") && !acceptsUncommitted);
+    return acceptsUncommitted
+        ? isMetadata(name)
+        : name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
   }
 }

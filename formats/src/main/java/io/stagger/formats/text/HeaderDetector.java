@@ -49,11 +49,19 @@ record HeaderDetector(
     if (hasAddress() || Arrays.stream(numbers).distinct().count() < numbers.length) {
       return Verdict.DATA;
     }
+    boolean followsUnnamedIndex = shape == null && first.getLength(0) == 0;
+    // A data frame keeps its numbers as names if its columns are reordered, as in 0,1,10,11,2.
+    if (followsUnnamedIndex || (shape == null && numbers.length > 3)) {
+      Arrays.sort(numbers);
+    }
+    boolean hasOnlyIntegers = listColumns(first::parseInteger).length == numbers.length;
     boolean isNumbering =
-        listColumns(first::parseInteger).length == numbers.length
+        hasOnlyIntegers
             && IntStream.range(0, numbers.length).allMatch(index -> numbers[index] == index);
     if (!isNumbering) {
-      return !followsComment && mayHaveLabels() ? Verdict.AMBIGUOUS : Verdict.DATA;
+      return !followsComment && ((followsUnnamedIndex && hasOnlyIntegers) || mayHaveLabels())
+          ? Verdict.AMBIGUOUS
+          : Verdict.DATA;
     }
     Verdict verdict = numbers.length == 0 ? classifyWords() : classifyNumbering(followsComment);
     return verdict == Verdict.DATA && !followsComment && repeatsSchemaRow()

@@ -174,9 +174,7 @@ final class TextIdColumn {
       throw rows.createFieldError(column, "a non-empty id");
     }
     if (length < paddedLength && fields.parseInteger(column)) {
-      throw rows.createError(
-          "the id %s may have lost its leading zeros, since the first ids of the graph have %d digits; restore them, or pass --ids integer to ignore leading zeros, or --ids string if they distinguish ids"
-              .formatted(fields.quoteField(column), paddedLength));
+      throw rows.createError(options.describeUnpaddedId(fields.quoteField(column)));
     }
     if (length <= "#VALUE!".length()
         && "\\Nn<#".indexOf(fields.getBytes()[fields.getStart(column)]) >= 0

@@ -203,8 +203,13 @@ final class TextLayout {
 
   /** Returns {@code columnCount} names, which may follow a label such as "Columns:", or none. */
   static List<String> splitComment(Dialect dialect, String comment, int columnCount) {
-    String text = comment.replaceFirst("^[#%]+([\\w ]+: )?", "");
-    return Stream.of(dialect.delimiter(), Delimiter.COMMA, Delimiter.SPACE)
+    String words = comment.replaceFirst("^[#%]+([\\w ]+: )?", "");
+    boolean isPythonList = words.matches("\\s*[\\[(]'.*'[\\])]\\s*");
+    String text = isPythonList ? words.replaceAll("^\\s*.|.\\s*$|'", "") : words;
+    // Spaces come last, since they also split "x, y" into as many words.
+    return Stream.concat(
+            Stream.of(dialect.delimiter()).filter(delimiter -> delimiter != Delimiter.SPACE),
+            Stream.of(Delimiter.COMMA, Delimiter.SEMICOLON, Delimiter.PIPE, Delimiter.SPACE))
         .map(delimiter -> Fields.splitText(new Dialect(delimiter, dialect.quoting(), false), text))
         .filter(row ->
             columnCount > 0
@@ -222,7 +227,7 @@ final class TextLayout {
         names.size() > 1 && ((index == 0 && name.isEmpty()) || name.startsWith("Unnamed: 0"));
     Column.Role role = isRowIndex ? Column.Role.ROW_INDEX : Column.Role.DATA;
     if (shape != null && kind == Column.Kind.DIGITS) {
-      return new Column(name, kind, role, 0, 0, Numbers.findPaddedLength(dataRows, index));
+      return Column.ofPaddedIds(name, kind, role, Numbers.findPaddedLength(dataRows, index));
     }
     if (!kind.isNumeric()
         || (shape != null && dataRows.getFirst().getCount() <= shape.getColumnCount())) {

@@ -36,7 +36,7 @@ class FileAccessTest {
             "in/b.txt",
             "in/a.csv",
             "in/_SUCCESS",
-            "in/.a.crc",
+            "in/.a.csv.crc",
             "in/_logs/c.txt",
             "in/day=1/d.txt",
             "node/key",

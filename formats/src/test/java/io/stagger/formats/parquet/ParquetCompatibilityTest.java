@@ -93,6 +93,19 @@ class ParquetCompatibilityTest {
         .isEqualTo(LongStream.range(0, 4200).mapToObj(row -> "[" + row + ".0]").toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"501", "'501'", "501::DOUBLE"})
+  void rejectsAnIdThatLacksThePaddingOfTheFirstFile(String id) throws IOException, SQLException {
+    Path padded = Path.of(writeQuery("SELECT '00501' AS src, '10001' AS dst", "").name());
+    List<InputFile> files =
+        List.of(
+            createFile("first", Files.readAllBytes(padded)),
+            writeQuery("SELECT '10001' AS src, %s AS dst".formatted(id), ""));
+
+    assertThatThrownBy(() -> readEdges(files, RowShape.EDGE, ReadOptions.DEFAULT, 2000))
+        .hasMessageContaining("'501' may have lost its leading zeros");
+  }
+
   @Test
   void verifiesTheChecksumOfAGzipPage() throws IOException {
     byte[] page = compressGzip(new byte[8]);

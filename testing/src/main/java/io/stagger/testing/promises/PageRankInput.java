@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,9 @@ final class PageRankInput implements WorkloadInput {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return request.putVertexValues("teleport", JobInput.of(submittedTeleportFile.toString()));
+    return request.putVertexValues(
+        "teleport",
+        new JobInput(submittedTeleportFile.toString(), Map.of("ignore-unmatched", "true")));
   }
 
   @Override

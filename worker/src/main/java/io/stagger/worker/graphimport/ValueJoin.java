@@ -1,10 +1,12 @@
 package io.stagger.worker.graphimport;
 
 import io.stagger.api.StaggerException;
+import io.stagger.formats.ReadOptions;
 import io.stagger.worker.graphimport.ids.IdDirectory;
 import io.stagger.worker.graphimport.ids.IndexArrays;
 import io.stagger.worker.graphimport.ids.Subscription;
 import io.stagger.worker.graphimport.rows.RowChunk;
+import io.stagger.worker.input.InputListing;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
@@ -30,12 +32,14 @@ final class ValueJoin {
 
   private final IdDirectory directory;
   private final String name;
+  private final ReadOptions options;
   private final List<int[]> vertexColumns;
   private final Map<String, Double> metrics = new TreeMap<>();
 
-  ValueJoin(IdDirectory directory, String name, List<int[]> vertexColumns) {
+  ValueJoin(IdDirectory directory, String name, ReadOptions options, List<int[]> vertexColumns) {
     this.directory = directory;
     this.name = name;
+    this.options = options;
     this.vertexColumns = vertexColumns;
   }
 
@@ -85,6 +89,7 @@ final class ValueJoin {
       } else if (rowCount == 0) {
         setValue(table, index, Double.NaN);
       } else if (table[VERTEX_COUNTS][index] == 0) {
+        checkMayIgnoreId(index);
         unmatchedCount++;
       } else {
         matched.accept(getValue(table, index));
@@ -97,6 +102,18 @@ final class ValueJoin {
       metrics.put(name + ManifestCommitter.MINIMUM_SUFFIX, matched.getMin());
     }
     return Arrays.copyOf(table, HIGH_HALVES + 1);
+  }
+
+  /** An unmatched id may be a misspelled vertex. Only a warm start cannot change the result. */
+  private void checkMayIgnoreId(int index) {
+    if (!options.ignoresUnmatchedIds() && !name.equals(InputListing.WARM_START)) {
+      throw StaggerException.invalidInput(
+          "the id '%.200s' of the %s input is not in the graph; spell it as the edges do, add it with --vertices, or pass %s to drop the values of such ids"
+              .formatted(
+                  directory.ownedIds().formatId(index).replaceAll("\\p{Cc}", "?"),
+                  name,
+                  options.formatOption("ignore-unmatched", "true")));
+    }
   }
 
   private Result selectValues(int[][] table) {

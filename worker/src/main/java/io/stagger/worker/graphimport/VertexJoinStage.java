@@ -91,7 +91,7 @@ public final class VertexJoinStage extends ShuffleStage {
                 .thenCompose(_ -> rows.ids())
                 .thenCompose(ids -> IdRange.sortIds(thread, ids))
                 .thenCompose(IdDirectory::build)
-                .thenCompose(directory -> joinInputs(directory, rows, vertexColumns)));
+                .thenCompose(directory -> joinInputs(directory, listing, rows, vertexColumns)));
   }
 
   /** Merges the signs of all threads, which must not conflict. This is a collective operation. */
@@ -129,7 +129,10 @@ public final class VertexJoinStage extends ShuffleStage {
   }
 
   private CompletableFuture<Void> joinInputs(
-      IdDirectory directory, ThreadRows rows, SortedMap<Integer, int[]> vertexColumns) {
+      IdDirectory directory,
+      InputListing listing,
+      ThreadRows rows,
+      SortedMap<Integer, int[]> vertexColumns) {
     Manifest template =
         Manifest.newBuilder().setPartitionCount(dataset.getPartitionCount()).build();
     ManifestCommitter committer = createCommitter(directory.thread(), _ -> template);
@@ -138,10 +141,11 @@ public final class VertexJoinStage extends ShuffleStage {
     CompletableFuture<Void> joined = CompletableFuture.completedFuture(null);
     int inputIndex = 0;
     for (String name : inputs.keySet()) {
+      var options = listing.getReadOptions(inputIndex);
       var chunks = rows.chunksByInput().get(inputIndex++);
       joined =
           joined
-              .thenCompose(_ -> new ValueJoin(directory, name, columns).joinValues(chunks))
+              .thenCompose(_ -> new ValueJoin(directory, name, options, columns).joinValues(chunks))
               .thenAccept(result -> addBlocks(committer, name, ordinals, result));
     }
     return joined.thenCompose(_ -> committer.commitFinal());

@@ -93,6 +93,9 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
       if (index > 0 && assignment.getKind() != StageKind.STAGE_KIND_JOIN) {
         options = options.withMainOptions(formats.getFirst().options);
       }
+      if (format.shape == RowShape.VERTEX) {
+        EdgeColumns.checkVertexIds(schema, formats.getFirst().getSchema(), options);
+      }
       formats.add(new InputFormat(format.name, format.shape, options));
     }
     return formats;
@@ -127,7 +130,8 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
               .setRole(column.role().name())
               .setSpread(column.spread())
               .setRoundingError(column.roundingError())
-              .setPaddedLength(column.paddedLength()));
+              .setPaddedLength(column.paddedLength())
+              .setIsUnique(column.isUnique()));
     }
     return encoded.build();
   }
@@ -149,7 +153,8 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
                     Column.Role.valueOf(column.getRole()),
                     column.getSpread(),
                     column.getRoundingError(),
-                    column.getPaddedLength()))
+                    column.getPaddedLength(),
+                    column.getIsUnique()))
             .toList(),
         head.getDelimiter().isEmpty() ? null : Delimiter.valueOf(head.getDelimiter()),
         head.getRowHashesList(),

@@ -30,19 +30,35 @@ class VertexJoinStageTest {
   void joinsValuesWithMissingAndUnmatchedIds(String prefix) throws IOException {
     importChain(prefix);
     addValues("teleport", List.of(prefix + "0 0.25", prefix + "999 0.5", prefix + "5000 8"));
-    addValues("init", List.of(prefix + "500 -1e-300"));
+    fixture.spec.putVertexValues(
+        "teleport",
+        fixture.spec.getVertexValuesOrThrow("teleport").toBuilder()
+            .putOptions("ignore-unmatched", "true")
+            .build());
+    addValues("warm-start", List.of(prefix + "500 -1e-300", prefix + "5000 1"));
 
     startJoin();
     Manifest joined = fixture.harness.awaitFinalCommit();
 
     assertThat(readValues(joined, "teleport"))
         .isEqualTo(Map.of(prefix + "0", 0.25, prefix + "999", 0.5));
-    assertThat(readValues(joined, "init")).isEqualTo(Map.of(prefix + "500", -1e-300));
+    assertThat(readValues(joined, "warm-start")).isEqualTo(Map.of(prefix + "500", -1e-300));
     assertThat(joined.getSummary().getMetricsMap())
         .containsEntry("teleport.sum", 0.75)
         .containsEntry("teleport.min", 0.25)
         .containsEntry("teleport.matchedCount", 2.0)
         .containsEntry("teleport.unmatchedCount", 1.0);
+  }
+
+  @Test
+  void rejectsAnIdThatIsNotInTheGraph() throws IOException {
+    importChain("page-");
+    addValues("teleport", List.of("page-7 0.5", "page-08 0.5"));
+
+    startJoin();
+
+    assertThat(fixture.harness.awaitFailure().getMessage())
+        .contains("'page-08'", "--file-option teleport.ignore-unmatched=true");
   }
 
   @Test
