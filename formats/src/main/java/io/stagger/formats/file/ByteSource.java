@@ -9,6 +9,12 @@ public interface ByteSource extends Closeable {
   /** Fills {@code target} from {@code position}. Stops early only at the end of the content. */
   void read(long position, ByteBuffer target) throws IOException;
 
+  /**
+   * Declares that the next reads go through the positions from {@code start} to {@code end} in
+   * order, so a remote source may prefetch them. {@code end} may exceed the size.
+   */
+  default void declareSequentialRange(long start, long end) {}
+
   @Override
   default void close() throws IOException {}
 }

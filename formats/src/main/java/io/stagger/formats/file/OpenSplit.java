@@ -79,6 +79,12 @@ public final class OpenSplit implements ByteSource {
   }
 
   @Override
+  public void declareSequentialRange(long start, long end) {
+    stored.declareSequentialRange(
+        isCompressed() ? 0 : start, isCompressed() ? getStoredSize() : end);
+  }
+
+  @Override
   public void read(long position, ByteBuffer target) {
     try {
       content.read(position, target);

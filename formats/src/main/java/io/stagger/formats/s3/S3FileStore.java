@@ -8,7 +8,6 @@ import io.stagger.formats.store.NameFilter;
 import io.stagger.formats.store.PendingFile;
 import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An S3-compatible object store. Connects on first use. */
 public final class S3FileStore implements FileStore {
-  private static final int MIN_REQUEST_BYTES = 256 * 1024;
-  private static final int MAX_READ_AHEAD_BYTES = 4 << 20;
-
   private final List<S3Location> allowedRoots;
   private final Map<String, String> environment;
   private @Nullable S3Objects objects;
@@ -76,15 +72,12 @@ public final class S3FileStore implements FileStore {
 
   private InputFile describeFile(S3Objects.Entry entry) {
     return new InputFile(
-        entry.location().toString(),
-        entry.size(),
-        entry.fingerprint(),
-        () -> new ObjectSource(entry));
+        entry.location().toString(), entry.size(), entry.fingerprint(), () -> openObject(entry));
   }
 
   @Override
   public ByteSource openFile(String location, long size, int fingerprint) {
-    return new ObjectSource(new S3Objects.Entry(parseAllowed(location), size, fingerprint));
+    return openObject(new S3Objects.Entry(parseAllowed(location), size, fingerprint));
   }
 
   @Override
@@ -140,35 +133,8 @@ public final class S3FileStore implements FileStore {
     return objects;
   }
 
-  /** Reads through range requests, which grow while the reads are sequential. */
-  private final class ObjectSource implements ByteSource {
-    private final S3Objects.Entry object;
-    private ByteBuffer window = ByteBuffer.allocate(0);
-    private long windowStart;
-
-    ObjectSource(S3Objects.Entry object) {
-      this.object = object;
-    }
-
-    @Override
-    public void read(long position, ByteBuffer target) throws IOException {
-      while (target.hasRemaining() && position < object.size()) {
-        long windowEnd = windowStart + window.limit();
-        if (position < windowStart || position >= windowEnd) {
-          long readAheadBytes = position == windowEnd ? 4L * window.limit() : 0;
-          int length =
-              Math.max(
-                  target.remaining(),
-                  Math.clamp(readAheadBytes, MIN_REQUEST_BYTES, MAX_READ_AHEAD_BYTES));
-          window =
-              getObjects().readRange(object, position, Math.min(object.size(), position + length));
-          windowStart = position;
-        }
-        int offset = (int) (position - windowStart);
-        int length = Math.min(target.remaining(), window.limit() - offset);
-        target.put(window.slice(offset, length));
-        position += length;
-      }
-    }
+  private ByteSource openObject(S3Objects.Entry object) {
+    return new S3ObjectSource(
+        (start, end) -> getObjects().readRange(object, start, end), object.size());
   }
 }

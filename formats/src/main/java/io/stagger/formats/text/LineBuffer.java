@@ -44,6 +44,11 @@ final class LineBuffer {
     isExhausted = Math.max(start, dataStart) >= end;
   }
 
+  /** Lets the file prefetch the range, for a caller that will read all of its lines. */
+  void declareSequentialRange() {
+    file.declareSequentialRange(origin, Math.min(end, file.getStoredSize()) + WINDOW_BYTES);
+  }
+
   static boolean isTerminator(int character) {
     return character == '\n' || character == '\r';
   }

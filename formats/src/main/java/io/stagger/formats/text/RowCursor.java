@@ -43,6 +43,7 @@ final class RowCursor {
             || (columnCount > 0 && head.columns().getFirst().kind() == Column.Kind.TEXT);
     this.options = options;
     lines = new LineBuffer(split, dataStart, split.getStart(), split.getEnd());
+    lines.declareSequentialRange();
     fields = new Fields(dialect);
   }
 
