@@ -8,16 +8,24 @@ import io.stagger.formats.store.NameFilter;
 import io.stagger.formats.store.PendingFile;
 import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An S3-compatible object store. Connects on first use. */
 public final class S3FileStore implements FileStore {
+  private static final int MAX_CACHED_RANGE_COUNT = 8;
+
+  /** {@code object} has the fingerprint, so a replaced object has other ranges. */
+  private record ObjectRange(S3Objects.Entry object, long start, long end) {}
+
+  private final Map<ObjectRange, ByteBuffer> cachedRanges = new ConcurrentHashMap<>();
   private final List<S3Location> allowedRoots;
   private final Map<String, String> environment;
   private @Nullable S3Objects objects;
@@ -135,6 +143,22 @@ public final class S3FileStore implements FileStore {
 
   private ByteSource openObject(S3Objects.Entry object) {
     return new S3ObjectSource(
-        (start, end) -> getObjects().readRange(object, start, end), object.size());
+        (start, end) -> readRange(new ObjectRange(object, start, end)), object.size());
+  }
+
+  /** Every split of an object reads its head, and in Parquet its footer, so those are cached. */
+  private ByteBuffer readRange(ObjectRange range) throws IOException {
+    ByteBuffer content = cachedRanges.get(range);
+    if (content == null) {
+      content = getObjects().readRange(range.object(), range.start(), range.end());
+      if (content.limit() == S3ObjectSource.MIN_REQUEST_BYTES
+          && (range.start() == 0 || range.end() == range.object().size())) {
+        if (cachedRanges.size() >= MAX_CACHED_RANGE_COUNT) {
+          cachedRanges.clear();
+        }
+        cachedRanges.put(range, content);
+      }
+    }
+    return content;
   }
 }

@@ -14,7 +14,7 @@ import java.util.concurrent.FutureTask;
  * elsewhere grow while the reads are sequential. See journal/input-shapes.md.
  */
 final class S3ObjectSource implements ByteSource {
-  private static final int MIN_REQUEST_BYTES = 256 * 1024;
+  static final int MIN_REQUEST_BYTES = 256 * 1024;
   private static final int MAX_READ_AHEAD_BYTES = 4 << 20;
   private static final int MAX_PREFETCH_COUNT = 3;
 
@@ -51,11 +51,12 @@ final class S3ObjectSource implements ByteSource {
   public void read(long position, ByteBuffer target) throws IOException {
     while (target.hasRemaining() && position < size) {
       if (position < windowStart || position >= windowStart + window.limit()) {
-        window =
-            position >= declaredStart && position < declaredEnd
-                ? readDeclaredWindow(position)
-                : readWindow(position, target.remaining());
-        windowStart = position;
+        if (position >= declaredStart && position < declaredEnd) {
+          window = readDeclaredWindow(position);
+          windowStart = position;
+        } else {
+          moveWindow(position, target.remaining());
+        }
       }
       int offset = (int) (position - windowStart);
       int length = Math.min(target.remaining(), window.limit() - offset);
@@ -64,11 +65,14 @@ final class S3ObjectSource implements ByteSource {
     }
   }
 
-  private ByteBuffer readWindow(long position, int minLength) throws IOException {
+  private void moveWindow(long position, int minLength) throws IOException {
     long readAheadBytes = position == windowStart + window.limit() ? 4L * window.limit() : 0;
     int length =
         Math.max(minLength, Math.clamp(readAheadBytes, MIN_REQUEST_BYTES, MAX_READ_AHEAD_BYTES));
-    return reader.readRange(position, Math.min(size, position + length));
+    // The last bytes of a Parquet file locate its footer, which the same request then includes.
+    long start = Math.clamp(size - MIN_REQUEST_BYTES, 0, position);
+    window = reader.readRange(start, Math.min(size, position + length));
+    windowStart = start;
   }
 
   private ByteBuffer readDeclaredWindow(long position) throws IOException {

@@ -100,6 +100,19 @@ class S3FileStoreTest {
   }
 
   @Test
+  void readsTheNewHeadOfAnObjectThatWasReplacedWithTheSameSize() throws IOException {
+    String location = ROOT + "/replaced.tsv";
+    for (String row : List.of("5\t6\n", "7\t8\n")) {
+      Path file = Files.writeString(directory.resolve("replaced.tsv"), row.repeat(200_000));
+      new S3Objects(server.getEnvironment()).putObject(S3Location.parse(location), file);
+
+      try (ByteSource source = files.listFiles(location).getFirst().opener().open()) {
+        assertThat(file).hasBinaryContent(new SourceInputStream(source).readAllBytes());
+      }
+    }
+  }
+
+  @Test
   void publicationDeletesOtherStagingAreasAndFailsTheirExports() {
     try (StagedOutput other = StagedOutput.create(files, ROOT + "/shared", true, "other")) {
       publishTable(ROOT + "/shared", OutputFormat.TSV, 1, 1);
