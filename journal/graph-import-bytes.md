@@ -1,5 +1,7 @@
 # Importing hashed ids with fewer bytes
 
+The steps for hashed ids have since been [redesigned](graph-import-redesign.md).
+
 ## Problem
 
 With hashed ids and shuffled lines, import at 637f048 took 28-37 s on 200 one-core machines and sent 96 bytes an edge.

@@ -116,3 +116,40 @@ alternating, verified runs of each gave:
 | Id ranges | 30.7 (26.8-35.5) | 6.3 (5.9-6.9) | 22.1 (18.5-26.2) | 37 | 51-57 |
 
 The cluster's first two jobs, both with clusters, took 42.9 and 23.6 s.
+
+## Merge early, then refine
+
+Since 1fee7dbc, [a vertex's owner has its out-edges](graph-import-redesign.md). A one-process model compared schedules on a sample of about 7 out-edges a vertex.
+`i` sends labels to the targets, which vote; `o` sends them back to the sources; `b` does both at once; a capital letter sends without a vote. `M` runs three
+rounds of label propagation on the graph of clusters, and a schedule without `M` ends with it. Unless stated, a vertex starts with the largest random label
+among itself and all its targets. The table has the cut on 24 or 25 workers, one run each.
+
+| Schedule | Labels sent a vertex (web) | web 30M | sparse 5M | cnr-2000 |
+|---|--:|--:|--:|--:|
+| Crawl order | | 0.198 | 0.166 | 0.336 |
+| `iO` | 13 | 0.358 | 0.373 | 0.313 |
+| `ioiO` | 19 | 0.271 | 0.252 | 0.288 |
+| `ioioiO` | 22 | 0.258 | 0.227 | 0.278 |
+| `ioiO`, sampling the targets with the largest labels, and assigning dangling vertices last | 13 | 0.297 | 0.296 | 0.293 |
+| `ioMo` | 19 | 0.262 | 0.298 | 0.412 |
+| **`ioMb`** | 25 | 0.224 | 0.210 | 0.402 |
+| `ioMio` | 25 | 0.220 | 0.201 | 0.384 |
+| `ioMio`, 4 edges a vertex | 15 | 0.246 | 0.258 | 0.371 |
+| `ioMio`, one round in `M` | 25 | 0.373 | 0.388 | 0.435 |
+| `ioioMio` | 33 | 0.206 | 0.209 | 0.294 |
+
+- One round after the merge gains more than two before it.
+- The min-hash start matters on a planted graph: 0.27, against 0.64 from each vertex's own label with one more exchange. Preferring popular targets in it made a smaller
+  planted graph worse: 0.80 against 0.56.
+- Hubs are a trade-off. When they vote, cnr-2000 improves from 0.384 to 0.298, and the planted graph worsens from 0.218 to 0.317. The product drops edges into targets that
+  are frequent in a thread's own sample, which also protects their owners. Raising the smallest such count from 32 to 256 gave cnr-2000 a quarter more remote targets.
+- Ordering a site by the labels of the first merge round, instead of the small clusters, gave it a tenth more.
+
+| The product's cut; remote targets an edge | Before | After |
+|---|---|---|
+| 375 million hashed edges on 100 machines (different seeds) | 0.295; 0.251 | 0.284; 0.224 |
+| 20 million on 48 simulated workers | 0.255; 0.220 | 0.275-0.282; 0.222 |
+| Hashed cnr-2000 on 24 | 0.294; 0.060 | 0.402; 0.074 |
+
+So the real crawl is partitioned worse than before; its effect on time was not measured. The early stop on graphs without locality is gone, because the short search
+ends before it could tell.

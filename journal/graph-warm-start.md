@@ -30,3 +30,17 @@ The last warm result was verified. A warm start takes about 0.85 times as long, 
 The ids are still exchanged and the edges shuffled, and the ranks are still joined in a stage of their own, after the dataset is durable.
 
 Old vertices keep their positions, so the cut may grow over many nights. That was not measured.
+
+## After clustering became cheap
+
+Since 1fee7dbc, label propagation takes about 1 s of a 7 s import, and reading and testing the hints takes as long. Iteration is also shorter. **A warm start no
+longer beats a cold one.**
+
+| Cluster | Cold | Warm |
+|---|---|---|
+| 4 pinned workers, 15 million edges, 2% changed, 19ee9e06 | 2.88, 2.99, 2.97 | 3.25, 3.14, 2.78 |
+| 100 machines under `rotating`, the unchanged graph, about ca0f0c66 | 14.3, 12.1, 13.0 | 16.6, the JVMs' first warm start |
+
+In that run the join began 0.8 s after the last build, since it waits for the durable dataset, and took 2.2 s. Iteration then needed 2 exchanges instead of 13.
+The remedy is to carry the ranks with the vertices during import, so that no join stage is needed. Starting the join on the import's layout would gain little,
+because its first commit waits for the import's last.
