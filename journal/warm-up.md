@@ -60,8 +60,11 @@ A safepoint log then showed one cause. While the heap was being touched, each yo
 0.4 to 0.5 s on the build machine; the virtual machines are slower. Since 31b6581c only one chunk in eight survives, and the longest such pause is 0.1 s.
 
 The same commit removed nice 19. I suspect it as a second cause, since such a thread can hold the one malloc arena's lock while it gets no CPU, but did not reproduce that.
-The private cluster now has one event loop and one task thread, and starts no task after the cancellation. One job that arrived 15 s into the warm-up ran without a
-restart on two local workers, but so did one before the change. The series with stragglers was not repeated.
+The private cluster now has one event loop and one task thread, and starts no task after the cancellation.
+
+With a hashed PageRank after 22 idle seconds on 9 machines under `rotating`, the first job took 13.8 and 16.4 s, against 26.4 s in one run without a warm-up.
+All were verified, and no stage restarted. The six jobs of that series recorded two silences, of 1.1 and 1.5 s. I did not learn in which jobs, so a silence
+from the warm-up is not excluded.
 
 ## Page faults
 
