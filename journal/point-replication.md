@@ -1,5 +1,7 @@
 # Replicating points between one-core machines
 
+When a transfer runs, and which holders are spared, has since been replaced by [background replication](background-replication.md).
+
 ## Problem
 
 Each worker sends and receives 320 MB. On separate one-core machines that took 18 to 38 s, and in the first full pass nearly all workers waited for the few whose
