@@ -62,6 +62,21 @@ class BackgroundWriteTest {
   }
 
   @Test
+  void pauseOutlastsTheIdleTimeoutOfTheReceiver() {
+    cluster.getNode(2).taskDuration = Duration.ofHours(1);
+    List<CompletableFuture<BlockRef>> stalledWrites =
+        IntStream.range(0, 6).mapToObj(_ -> cluster.startBackgroundWrite(1000, 1, 2)).toList();
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    CompletableFuture<BlockRef> write = cluster.startBackgroundWrite(LENGTH, 0, 1);
+
+    cluster.simulator.runFor(Duration.ofSeconds(50));
+
+    assertThat(write).isNotDone();
+    assertHoldersWithin(Duration.ofSeconds(15), write, 0, 1);
+    assertThat(stalledWrites).anyMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
   void receiverThatFallsSilentWhileBusyIsReplaced() {
     cluster.getNode(1).isComputing = true;
     List<CompletableFuture<BlockRef>> writes = startScatteredWrites(6);

@@ -26,7 +26,7 @@ final class ReplicationQueue {
   /** With fewer transfers, one slow holder leaves this worker idle. */
   private static final int MAX_STREAMING_COUNT = 6;
 
-  private static final int SPARE_COUNT = 2;
+  private static final int FALLBACK_HOLDER_COUNT = 2;
 
   /** Streaming retains this fraction of the bytes that could be cached without it. */
   private static final int RETAINED_DIVISOR = 3;
@@ -157,7 +157,7 @@ final class ReplicationQueue {
   private int[] listCandidates(BlockRef block) {
     int localWorker = topology.getLocalWorker();
     IntStream spares =
-        IntStream.range(0, SPARE_COUNT)
+        IntStream.range(0, FALLBACK_HOLDER_COUNT)
             .map(spare ->
                 (localWorker + block.getId().getIndex() + spare)
                     % PartitionProducer.PARTITIONS_PER_WORKER)
