@@ -69,7 +69,7 @@ The first 3 s are one straggler's work on its own rows: about 0.8 s of a healthy
 | Grouping edges into 128 blocks of sources before counting and sorting | On every other worker of three runs: sorting 250-283 to 68-84 ms, counting 36-45 to 66-68 | Yes |
 | Merging ids and storing edges as they arrive (3871bac1) | 0.4 s slower, see above. Tasks and the network evicting each other's cache lines is the likely cause. | No |
 | Shares that fall from 80% of the median speed, measured after indexing too | The busiest worker: 3.8-4.8 to 3.3-3.6 s of tasks | Yes |
-| No splitter sample from a late worker | Not distinguishable from the noise: parse to final ids took 2.6-3.7 s without it, and 2.6-3.2 s in the last row | Yes |
+| No splitter sample from a late worker | Not distinguishable from the noise: parse to final ids took 2.6-3.7 s before it, and 2.6-3.2 s in the last row | Yes |
 
 Time in parsing and indexing predicts the next phase with a correlation of 0.6, and the last phase with 0 to 0.3. So shares help only for a second or two.
 
