@@ -56,6 +56,9 @@ final class NodeCommandLine {
     } else {
       command.addAll(List.of("-XX:MaxRAMPercentage=25", "-Xms64m", "-XX:ActiveProcessorCount=4"));
     }
+    if (hasLowPriority) {
+      command.add(toOptionFileArgument("oversubscribed-worker.options"));
+    }
     command.addAll(settings.getList(isWorker ? "worker-java-option" : "coordinator-java-option"));
     command.addAll(
         List.of(
