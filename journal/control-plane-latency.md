@@ -47,3 +47,26 @@ In a profile of that simulation, parsing assignments had 292 of 1,445 samples, a
 | Submit the export together with the job | It would save about 80 ms, but changes the HTTP API and who owns the staging directory. |
 | Send each worker only its own partitions | Takeover and export read the whole manifest. |
 | Compress the two commits of an import | They take 14 ms each to send, and the log would need a new format. |
+
+## Listing 12,800 files
+
+At 300 machines and 4,800 files, the median worker began to read after 0.45 to 0.5 s. At 800 there are 12,800 files in two copies, and a `_MANIFEST` on every machine.
+
+| Change | Its own gain |
+|---|---|
+| Hosts send their manifest's checksum. Only the root parses one, unless copies differ. | Not measured. It takes a parse of 12,800 lines off each worker, and 770 kB of text off each message. |
+| The root merges with one sort instead of rebuilding a map for each child, and plans once instead of twice | Not measured |
+| No regular expression for compression suffixes (4f0c80e1) | 36 to 3 ms a worker, in a profile of 800 simulated machines |
+
+The sort introduced a wrong result: it also reordered uploaded files, which are found by their index. A review found that, and daa6f366 has the fix.
+
+In that simulation, with one machine dead, both jobs completed. Planning the splits still takes 14 ms of warm code on each worker, and grows with the file count.
+With 16 partitions a worker, the simulation ran out of its 10 GiB while decoding the assignment, so listing and manifest take a worker about 12 MB or more.
+
+The import's manifest remains one Raft entry, and each worker still sends the leader two heartbeats a second. On 1,000 workers the busiest coordinator used 0.4 to 0.45 cores,
+compilers included.
+
+## Clocks
+
+The clocks of 300 machines differed by -120 to +170 ms, more than many steps take. The leader now shifts each worker's spans by the least difference between the arrival and the
+send time of its last 32 heartbeats (09803660). The remaining error is the least one-way delay.

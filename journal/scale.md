@@ -117,3 +117,35 @@ Resident memory still rose after 700 small nightlies, so a leak was suspected. H
 
 Job records stop at their retention limit, and the heap then follows the Raft log, which is purged a segment at a time. The rest is the JVM's:
 C2's code alone grew from 2.7 to 8.2 MiB between nightlies 53 and 744.
+
+## The nightly's model on 1,000 workers
+
+With k = 2,000 and 128 dimensions, the median of 60 workers peaked at 132 MiB of anonymous memory. The machine has room for about 115.
+One worker had 61 MiB of heap, of which 22 to 25 were live, 25 of `malloc`, 23 of written pages in the AOT cache, and 10 of compiled code. oneDNN's library had 1.
+
+Peak of the mean worker, in MiB, one run each:
+
+| Configuration | Workers | Peak | Kept |
+|---|--:|--:|---|
+| Before, with `--worker-memory 104m` | 9 | 123 | |
+| No replay of AOT profiles, and trimming `malloc` every 2 s | 9 | 121 | In the last row |
+| An AOT cache without linked classes | 9 | 124 | No. It writes 7 MiB less, and metaspace and code take that back. |
+| A full collection from 40 MiB below the limit, and a heap that shrinks (ac301c40) | 16 | 103 | Yes. The collector alone fills the heap before it collects. |
+| That, the second row, and C1 thresholds five to ten times higher (0f7dc9a9) | 16 | 98 | Above 8 workers a core |
+
+The first run of 1,000, at 5f973770, did not fail for memory. PageRank was still iterating after six minutes, with 4,500 logged handshake timeouts. Reading the code gave two causes,
+which were fixed together, so their shares are unknown:
+
+- With such noisy times, many workers counted as slow, and the substitutes of their relays opened connections off the grid.
+- Any worker restarted the step after a neighbor's silence of under a second, and each restart loads every worker. The delay now doubles with each restart (7d48e892).
+
+One run with both fixes, on an otherwise idle machine: 10 million edges, 1 million points, 3 rounds after seeding. The cluster started in 85 s. Both results matched the references,
+no worker was declared down, and at least 19 GiB stayed available.
+
+| Job | Import + iterate s | Sockets | MiB | Frames a round | Largest entry KB | Leader CPU s |
+|---|--:|--:|--:|--:|--:|--:|
+| PageRank, cold | 149 + 120 | 117/215 | 78/85 | 143 | 347 | 118 |
+| k-means, cold | 17 + 228 | 102/217 | 105/114 | 2,587 | 366 | 103 |
+
+Each worker had 7 CPU seconds for each job, so these are times of cold JVMs. The run still logged 814 failed handshakes and 21 restarts of a step, and an export restarted.
+The frames of k-means are divided by 3 rounds, although they include seeding; their kinds were not counted.
