@@ -232,6 +232,17 @@ class InputSchemaTest {
   }
 
   @Test
+  void suggestsADelimiterForVertexIdsWithSpaces() {
+    String lines = "The Page 0~Title 1~Title 2";
+    ReadOptions unstated = ReadOptions.parseSideInput("vertices", Map.of(), Map.of());
+    assertThatThrownBy(() -> readEdges(createFiles(lines), RowShape.VERTEX, unstated, 100))
+        .hasMessageContaining("--file-option vertices.delimiter=tab");
+    ReadOptions stated = ReadOptions.parse(Map.of("delimiter", "tab", "header", "false"));
+    assertThat(readEdges(createFiles(lines), RowShape.VERTEX, stated, 100))
+        .containsExactly("The Page 0", "Title 1", "Title 2");
+  }
+
+  @Test
   void appliesTheMainHeaderOptionOnlyToAnAmbiguousSideInput() {
     ReadOptions options =
         ReadOptions.parseSideInput("vertices", Map.of(), Map.of("header", "true"));

@@ -4,6 +4,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.formats.Column;
 import io.stagger.formats.ColumnNames;
 import io.stagger.formats.ColumnSelection;
+import io.stagger.formats.Delimiter;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
 import io.stagger.formats.InputSchema;
@@ -186,6 +187,12 @@ public final class EdgeColumns {
           ? "; pass %s to give each id the value 1"
               .formatted(options.formatOption("columns", head.formatSelection(indexes)))
           : "";
+    }
+    if (shape == RowShape.VERTEX && head.delimiter() == Delimiter.SPACE) {
+      return "; pass %s if each line is one id with spaces, or else select a column with %s"
+          .formatted(
+              options.formatOption("delimiter", "tab"),
+              options.formatOption("columns", ColumnOrder.formatRoles(shape)));
     }
     List<Integer> example =
         ColumnOrder.moveNamedIdsFirst(head, shape, indexes).subList(0, shape.getColumnCount());

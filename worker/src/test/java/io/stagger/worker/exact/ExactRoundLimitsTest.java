@@ -79,5 +79,11 @@ class ExactRoundLimitsTest {
             assertThat(delivery.steal().getGrant().getUnitsList())
                 .filteredOn(unit -> unit.getStateBytes() > 0)
                 .hasSize(3));
+    // A thief can return slices whose states it never received.
+    assertThat(scenario.deliveries)
+        .allSatisfy(delivery ->
+            assertThat(delivery.steal().getGrant().getUnitsList())
+                .filteredOn(unit -> unit.getStateBytes() > 0)
+                .hasSizeLessThanOrEqualTo(3));
   }
 }
