@@ -69,8 +69,12 @@ Fewer bits a value were not tried: eight already cost a step against lossless ex
 |---|---|--:|--:|--:|
 | 1f13bf8 | 1e-6 | 3,430 | 2,255 | 2,839 |
 | 455425e | 1e-6 | 1,472 | 1,472 | 1,854 |
+| 615aa98 | 1e-6 | 1,333 | 1,215 | 1,400 |
 | Shortly before 615aa98 | 1e-9 | 3,001 | 1,994 | 2,147 |
 | Shortly before 615aa98 | 1e-10 | 3,562 | 2,203 | 2,338 |
 
-With the new solve, two thirds of the barrier's time at 1e-6 end before the worker slows down. The test now uses 1e-10, the tolerance that best restores the barrier's length, and it runs both settings.
-The default passes by 2%, and would fail at 1e-9. It gained from dropping a costly sweep on unchanged inputs, and from a worker that omits its second sweep as soon as its first was slow.
+With the new solve, two thirds of the barrier's time at 1e-6 end before the worker slows down. Two tests replace it, each with both settings. One keeps the workload and the former limit of
+2,286 ms. The other keeps the ratio, at the tolerance that best restores the barrier's length, 1e-10.
+The default passes that by 2%, and would fail at 1e-9. It gained from dropping a costly sweep on unchanged inputs, and from a worker that omits its second sweep as soon as its first was slow.
+
+`PartialPublishTest` began to drop messages at the sixth on one link, and then needed six on three others. With fewer messages a step, those were sent only by chance. It now begins to drop once all four links have six.

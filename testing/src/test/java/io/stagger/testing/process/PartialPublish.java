@@ -26,7 +26,10 @@ final class PartialPublish implements WorkerDebugger.Condition {
 
   private static final int UNFED_MEMBER = 2;
 
-  /** The ordinal of the first lost payload on a link. Earlier ones include the stage's set-up. */
+  /**
+   * No payload is lost until all four links have reached this ordinal. Earlier ones include the
+   * stage's set-up.
+   */
   private static final int FIRST_LOST_PAYLOAD = 6;
 
   /**
@@ -86,7 +89,9 @@ final class PartialPublish implements WorkerDebugger.Condition {
         requiredMessageCounts[receiver] = sentMessageCounts[receiver];
       }
     }
-    if (receiver == UNFED_MEMBER && sentPayloadCounts[receiver] >= FIRST_LOST_PAYLOAD) {
+    if (receiver == UNFED_MEMBER
+        && sentPayloadCounts[receiver] >= FIRST_LOST_PAYLOAD
+        && FED_MEMBERS.stream().allMatch(fed -> sentPayloadCounts[fed] >= FIRST_LOST_PAYLOAD)) {
       if (firstLossTime == null) {
         firstLossTime = Instant.now();
       }

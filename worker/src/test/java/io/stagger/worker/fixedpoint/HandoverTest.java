@@ -9,9 +9,7 @@ import io.stagger.worker.fixedpoint.proto.Directive;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -60,28 +58,46 @@ class HandoverTest {
   @ParameterizedTest
   @ValueSource(strings = {"1", "2"})
   void slowWorkerAddsFewExchangesAndLessTimeThanWithBarrier(String groupRounds) {
-    Map<SyncMode, Long> exchanges = new EnumMap<>(SyncMode.class);
-    Map<SyncMode, Long> nanos = new EnumMap<>(SyncMode.class);
-    for (SyncMode mode : List.of(SyncMode.SYNC_MODE_BARRIER, SyncMode.SYNC_MODE_PARTIAL)) {
-      FixedPointFixture fixture = createFixture(1, generateGraph(1), groupRounds);
-      fixture.spec.setSyncMode(mode).putTuning("checkpoint-interval-millis", "1000000");
-      // With this tolerance, the barrier has nine steps left when the worker slows down.
-      fixture.spec.putParameters("tolerance", "1e-10");
-      fixture.startAttempt();
-      fixture.harness.getSimulator().runFor(Duration.ofSeconds(1));
-      fixture.setSlowdown(SLOW_WORKER, 4);
-      exchanges.put(
-          mode,
-          (long)
-              fixture.awaitCertifiedRanks().getSummary().getMetricsOrThrow("crossGroupExchanges"));
-      StageStatistics statistics = fixture.harness.getStatistics(0);
-      nanos.put(mode, statistics.getComputeNanos() + statistics.getWaitNanos());
-    }
+    FixedPointFixture fixture = createFixture(1, generateGraph(1), groupRounds);
+    FixedPointFixture barrier = createFixture(1, generateGraph(1), groupRounds);
+    // With this tolerance, the barrier has nine steps left when the worker slows down.
+    fixture.spec.putParameters("tolerance", "1e-10");
+    barrier.spec.putParameters("tolerance", "1e-10");
 
-    assertThat(exchanges.get(SyncMode.SYNC_MODE_PARTIAL))
-        .isLessThanOrEqualTo(exchanges.get(SyncMode.SYNC_MODE_BARRIER) + 2);
-    assertThat(nanos.get(SyncMode.SYNC_MODE_PARTIAL))
-        .isLessThan(nanos.get(SyncMode.SYNC_MODE_BARRIER) * 2 / 3);
+    long exchangeCount = runWithSlowWorker(fixture, SyncMode.SYNC_MODE_PARTIAL);
+
+    assertThat(exchangeCount)
+        .isLessThanOrEqualTo(runWithSlowWorker(barrier, SyncMode.SYNC_MODE_BARRIER) + 2);
+    assertThat(getDuration(fixture)).isLessThan(getDuration(barrier).multipliedBy(2).dividedBy(3));
+  }
+
+  /** The limit is two thirds of 3,430 ms, which a barrier takes without a solve in every step. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2"})
+  void jobWithSlowWorkerMeetsTimeLimitAtDefaultTolerance(String groupRounds) {
+    FixedPointFixture fixture = createFixture(1, generateGraph(1), groupRounds);
+    FixedPointFixture barrier = createFixture(1, generateGraph(1), groupRounds);
+
+    long exchangeCount = runWithSlowWorker(fixture, SyncMode.SYNC_MODE_PARTIAL);
+
+    assertThat(exchangeCount)
+        .isLessThanOrEqualTo(runWithSlowWorker(barrier, SyncMode.SYNC_MODE_BARRIER) + 2);
+    assertThat(getDuration(fixture)).isLessThan(Duration.ofMillis(3430 * 2 / 3));
+  }
+
+  /** Slows a worker after one second, and returns the number of exchanges of the certified job. */
+  private static long runWithSlowWorker(FixedPointFixture fixture, SyncMode mode) {
+    fixture.spec.setSyncMode(mode).putTuning("checkpoint-interval-millis", "1000000");
+    fixture.startAttempt();
+    fixture.harness.getSimulator().runFor(Duration.ofSeconds(1));
+    fixture.setSlowdown(SLOW_WORKER, 4);
+    return (long)
+        fixture.awaitCertifiedRanks().getSummary().getMetricsOrThrow("crossGroupExchanges");
+  }
+
+  private static Duration getDuration(FixedPointFixture fixture) {
+    StageStatistics statistics = fixture.harness.getStatistics(0);
+    return Duration.ofNanos(statistics.getComputeNanos() + statistics.getWaitNanos());
   }
 
   @ParameterizedTest
