@@ -54,6 +54,9 @@ One cluster of each build, in this order, with 8 rounds; all verified. The slow 
 **The mean gain under `rotating` is about 2 s, and 4 s with a slow machine, against an aim of 6 s.** It removes the bad runs and hardly changes the good ones, because about two thirds of the
 replication still runs in time that the first pass could use. The price is a later acceptance: for about 5 s longer, a death restarts the import or needs the input.
 
+On two sets of 100 machines, the first night's third pass ended at 15.8 and 17.2 s, and the second night's at 14.7 and 17.0 s. The points were durable at 15.4 to 16.8 s.
+Earlier first nights, on other machines and with one more seeding round, had reached that pass's end at 17.9 and 18.4 s.
+
 On one host, 3 pinned workers with k = 500 and 4 rounds took 7.4 to 9.4 s against 7.8 to 9.4 s. Such a short job is now accepted only just before it completes.
 
 ## Smaller changes
