@@ -66,6 +66,10 @@ With 16 partitions a worker, the simulation ran out of its 10 GiB while decoding
 The import's manifest remains one Raft entry, and each worker still sends the leader two heartbeats a second. On 1,000 workers the busiest coordinator used 0.4 to 0.45 cores,
 compilers included.
 
+On 100 separate machines, the leader's one loop thread was busy for 10 to 13% of a PageRank, which would nearly saturate it at 800. Nearly every heartbeat caused a reconciliation,
+which visits every worker: 15% of the loop's samples even at 30 workers. Now only an answer to a probe, a first heartbeat in a term or a final report does. Routine heartbeats
+leave it to the tick, so 800 workers cause 10 a second instead of up to 125. The gain was not timed.
+
 ## Clocks
 
 The clocks of 300 machines differed by -120 to +170 ms, more than many steps take. The leader now shifts each worker's spans by the least difference between the arrival and the

@@ -46,9 +46,12 @@ half files. Such a file now goes to the host that sees the most adjacent files.
 | Ranks lie on their machines' disks during the whole k-means, before their digest. | If rows are missing after a loss, the durable result is exported again. Without a loss, missing rows are an error. |
 | `SIGKILL` closes connections, so the leader learns of it in milliseconds. | `destroy` stops the process instead. Its kernel still acknowledges packets, which a destroyed machine does not. |
 | With three inputs in two copies, k-means sometimes took 4.5 to 5.2 s instead of 2.5 s to start iterating. I suspect the page cache. | Each machine reads its shard before each night, for every build alike: 2.6 to 3.8 s in three nights. Earlier series left this to chance. |
-| The cause of the losses is unknown. | Each heartbeat carries the machine's available memory. |
+| The cause of the losses is unknown. | Each heartbeat carries the machine's available memory. The next machine that vanished had 2.1 GiB. |
 | 300 machines needed 3.5 minutes before their idle time. | The AOT caches are recorded once and copied with the installation, at the same path and with the jars' times. Inputs are generated in the plan's own JVM. Ten machines were up after 36 s, with three inputs in two copies. |
 
 The barrier night's k-means is the reference, since it must match bit for bit. Its PageRank is not: two results that are each within 1e-6 prove only 2e-6.
 
 The plan's JVM now has C2. With C1 alone, one machine's hashed graph and points took 6.5 and 4.5 s, against 3.9 and 3.1 s.
+
+The full plan ran twice on 9 workers. In the first run a machine was really destroyed during a graph import: the night took 65.8 s against 57.0 and 64.9, and all 11 results verified within
+about 9 minutes. In the second, one machine never started, `destroy` took a PageRank from 10.1 to 17.8 s, and a limit of 8 minutes ended the plan after 488 s with its 7 complete results verified.

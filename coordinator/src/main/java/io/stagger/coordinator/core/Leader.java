@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.Peer;
+import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.BlockList;
 import io.stagger.transport.proto.Heartbeat;
 import io.stagger.transport.proto.LeaderMessage;
@@ -132,13 +133,25 @@ final class Leader {
   private void onHeartbeat(Peer sender, Heartbeat heartbeat) {
     if (!term.getState().getWorkers().isUp(sender.incarnation())) {
       directives.requestRegistration(sender, heartbeat.getNodeId());
-    } else if (sessions.recordHeartbeat(sender.incarnation(), heartbeat)) {
+      return;
+    }
+    Heartbeat previous = sessions.getLastHeartbeat(sender.incarnation());
+    if (sessions.recordHeartbeat(sender.incarnation(), heartbeat)) {
       monitor.recordReports(sender.incarnation(), heartbeat);
       scheduler.handleReports(sender.incarnation(), heartbeat.getAttemptsList());
       repair.recordLostBlocks(sender.incarnation(), heartbeat.getLostBlocksList());
       directives.answerHeartbeat(sender, heartbeat);
-      requestReconcile();
+      if (isAwaited(heartbeat, previous)) {
+        requestReconcile();
+      }
     }
+  }
+
+  /** A reconciliation visits every worker, so a routine heartbeat leaves it to the next tick. */
+  private static boolean isAwaited(Heartbeat heartbeat, Heartbeat previous) {
+    return heartbeat.getTerm() != previous.getTerm()
+        || heartbeat.getProbe() != previous.getProbe()
+        || heartbeat.getAttemptsList().stream().anyMatch(AttemptReport::getClosed);
   }
 
   private void locateBlock(Peer sender, LocateRequest request) {
