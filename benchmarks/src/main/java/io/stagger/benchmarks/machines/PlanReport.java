@@ -36,7 +36,10 @@ final class PlanReport {
   Optional<ResultDigest> findBarrierDigest(PlannedJob job) {
     return runs.stream()
         .filter(run -> run.job().equals(job))
-        .filter(run -> run.status() != null && run.status().sync() == Sync.BARRIER)
+        .filter(run ->
+            run.status() != null
+                && run.status().sync() == Sync.BARRIER
+                && run.digest().hasAllRows(run.status()))
         .map(JobRun::digest)
         .findFirst();
   }
