@@ -76,7 +76,7 @@ The times do not separate them at this size. Direct links were not run at 300 or
 | 30 | 0.9 | 392 | 342 | 38 | 823 |
 | 50 | 2.2 | 397 | 357 | 40 | 1,148 |
 
-Ratis purges whole 4 MB segments, so this run ends before the first purge and does not show the log's plateau. [A longer run](../docs/scaling.md#many-nightlies) does.
+Ratis purges whole 4 MB segments, so this run ends before the first purge and does not show the log's plateau. A longer run, in `docs/scaling.md` at 637f048, does.
 
 ## Admission
 

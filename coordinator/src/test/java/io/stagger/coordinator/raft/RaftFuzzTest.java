@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Injects about one fault a second into members that take a snapshot every 16 entries. It finds
  * bugs that need a fault near a snapshot (journal/fault-tests.md). It is off by default because it
- * takes minutes; run it after a change to this package, as docs/guarantees.md shows.
+ * takes minutes; run it after a change to this package, as docs/internals/fault-testing.md shows.
  */
 @EnabledIfSystemProperty(named = "fuzz.seed", matches = ".+")
 class RaftFuzzTest {

@@ -11,8 +11,8 @@ import java.util.zip.CRC32C;
 
 /**
  * A block file is the content, zero padding and a trailer. The content comes first so that its
- * mapping is page-aligned. docs/storage.md gives the layout. Methods with a {@link Disk} parameter
- * do blocking I/O.
+ * mapping is page-aligned. docs/internals/storage.md gives the layout. Methods with a {@link Disk}
+ * parameter do blocking I/O.
  */
 public final class BlockFormat {
   private static final int MAGIC = 0x53544742; // "STGB"

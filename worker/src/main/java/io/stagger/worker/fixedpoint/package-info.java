@@ -1,2 +1,2 @@
-/** Runs fixed-point jobs on the shared runtime. docs/fixed-point-runtime.md has the design. */
+/** Runs fixed-point jobs on the shared runtime; see docs/internals/fixed-point-runtime.md. */
 package io.stagger.worker.fixedpoint;
