@@ -36,6 +36,15 @@ gave 5.8 s and 22 steps. The graph with 6 edges a vertex took 6.1 s and 13 steps
 
 **The target is missed.** Later nights of the last two rows have a median of 3.4 s, and the barrier 3.6 s. Runs differ by more than most single changes gain, and it is not known whether the last row is really slower than the one before.
 
+Two sets of 100 workers then ran 74dfa84 and 637f048 for two nights each. The new build took 13 or 14 steps, with 24 or 26 rounds.
+
+| Iterate seconds, first nights; second nights | 637f048 | 74dfa84 |
+|---|---|---|
+| Crawl order | 8.8, 9.1; 8.4, 8.4 | 4.0, 4.5; 4.3, 4.3 |
+| Hashed ids | 16.5, 16.6; 10.4, 9.9 | 3.8, 4.5; 4.5, 4.6 |
+
+A step there takes about 250 ms. Its largest part is the slowest worker's publishing, 80 to 110 ms.
+
 ## Each change by itself
 
 | Change | Own gain | Measured in |
