@@ -33,8 +33,8 @@ Old vertices keep their positions, so the cut may grow over many nights. That wa
 
 ## After clustering became cheap
 
-Since 1fee7dbc, label propagation takes about 1 s of a 7 s import, and reading and testing the hints takes as long. Iteration is also shorter. **A warm start no
-longer beats a cold one.**
+Since 1fee7dbc, label propagation takes about 1 s of a 7 s import, and reading and testing the hints takes as long. Iteration is also shorter. A warm start no
+longer beat a cold one.
 
 | Cluster | Cold | Warm |
 |---|---|---|
@@ -44,3 +44,22 @@ longer beats a cold one.**
 In that run the join began 0.8 s after the last build, since it waits for the durable dataset, and took 2.2 s. Iteration then needed 2 exchanges instead of 13.
 The remedy is to carry the ranks with the vertices during import, so that no join stage is needed. Starting the join on the import's layout would gain little,
 because its first commit waits for the import's last.
+
+## Ranks travel with the import
+
+The rows already go to the owners of their ids for their positions. Now they take their values along, and one more exchange moves those to the partitions.
+They stay in memory. Storing them would need a second kind of entry in the dataset's manifest, and a run to a tolerance does not depend on them.
+
+Total seconds for 30 million hashed edges with 2% of the links changed, on eight pinned one-thread workers of a loaded host. Each cell has six runs in the order
+cold, warm, warm, cold, after twelve runs that warm the JVMs. The last warm result of each series matched the reference.
+
+| Version | Cold | Warm | Ratio of medians |
+|---|---|---|--:|
+| No join stage | 2.46 (2.42-2.61) | 2.43 (2.34-2.51) | 0.99 |
+| Also sampling one old vertex in eight | 2.70 (2.46-2.77) | 2.36 (2.30-2.53) | 0.87 |
+
+Import differs by only 0.1 s in the second row, so some of the difference between the rows is noise. The ranks save 4 to 6 of 24 rounds. The aim of half the cold
+time is out of reach while every edge is parsed and moved again. This version was not timed on separate machines.
+
+The smaller sample cannot estimate in-degrees, so each long edge counts as 0.6 remote targets. On 48 simulated workers, the largest modelled work rose from 1.19 to 1.28
+times the mean. The warm runs of the second row cut 0.19 to 0.21 of the edges, against 0.16 to 0.19 cold; the cause was not isolated.

@@ -19,6 +19,9 @@ record Night(
     boolean destroysMachine) {
   static final String BARRIER_OPTION = "--sync=barrier";
 
+  /** Lacks its value, which is the output of the last PageRank. */
+  static final String WARM_START_OPTION = "--warm-start=";
+
   /** Parses a comma-separated list of a sync mode, a schedule, tunings, options and jobs. */
   static Night parseNight(String text) {
     StragglerSchedule schedule = StragglerSchedule.ROTATING;
@@ -26,7 +29,9 @@ record Night(
     List<PlannedJob> jobs = new ArrayList<>();
     List<String> items = List.of(text.split(",", -1));
     for (String item : items) {
-      if (item.startsWith("--")) {
+      if (item.equals("warm-start")) {
+        options.add(WARM_START_OPTION);
+      } else if (item.startsWith("--")) {
         options.add(item);
       } else if (item.contains("=")) {
         options.add("--tuning=" + item);

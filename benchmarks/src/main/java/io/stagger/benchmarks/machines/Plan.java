@@ -58,7 +58,7 @@ final class Plan {
       converter = NightConverter.class,
       description =
           "The nights of each new cluster: 'default' (partial, rotating), or a comma-separated"
-              + " list of a sync mode, a schedule or 'destroy', tuning switches, and jobs that"
+              + " list of a sync mode, a schedule or 'destroy', 'warm-start', tunings, and jobs that"
               + " replace --jobs; later items may be job options. Default: one night.")
   List<Night> nights = new ArrayList<>();
 

@@ -52,6 +52,10 @@ record ResultVerifier(
     Path output = client.getOutput(name);
     ResultDigest digest =
         Files.exists(output) ? ResultDigest.readDirectory(output) : ResultDigest.EMPTY;
+    if (name.contains("-pagerank-") && Files.exists(output)) {
+      FileOperations.deleteTree(client.getLastRanks());
+      Files.move(output, client.getLastRanks());
+    }
     FileOperations.deleteTree(output);
     return ResultDigest.mergeDigests(barrier.gatherValues(digest, ResultDigest.class)).sumParts();
   }

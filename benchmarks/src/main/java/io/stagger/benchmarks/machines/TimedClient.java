@@ -30,13 +30,19 @@ record TimedClient(Plan plan, Machine machine, PlanClock clock, Path directory) 
     return machine.getOutputDirectory().resolve(name);
   }
 
+  Path getLastRanks() {
+    return getOutput("last-ranks");
+  }
+
   /** Runs a job whose idempotency key and file names are {@code name}. */
   Outcome runJob(String name, Build build, PlannedJob job, Path input, List<String> options)
       throws IOException, InterruptedException {
     List<String> arguments =
         new ArrayList<>(List.of(job.algorithm(), "--input=" + input, "--idempotency-key=" + name));
     arguments.addAll(plan.listParameters(job));
-    arguments.addAll(options);
+    for (String option : options) {
+      arguments.add(option.equals(Night.WARM_START_OPTION) ? option + getLastRanks() : option);
+    }
     return runCommand(name, build, arguments);
   }
 

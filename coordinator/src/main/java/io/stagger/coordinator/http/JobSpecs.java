@@ -96,6 +96,13 @@ final class JobSpecs {
     }
     job.attachments().forEach((name, handle) -> spec.putAttachments(name, decodeHandle(handle)));
     job.vertexValues().forEach((name, input) -> spec.putVertexValues(name, convertInput(input)));
+    // Only a run to a tolerance has the same result from any initial ranks.
+    spec.setWarmStartIsHint(
+        spec.hasInput()
+            && spec.getAlgorithm().equals("pagerank")
+            && spec.getAttachmentsCount() == 0
+            && !spec.containsParameters("rounds")
+            && job.vertexValues().keySet().equals(Set.of("warm-start")));
     return spec.build();
   }
 

@@ -87,7 +87,7 @@ final class JobSubmission {
       checkDatasetNameIsFree(spec.getDatasetName());
       return;
     }
-    if (spec.getVertexValuesCount() > 0) {
+    if (spec.getVertexValuesCount() > 0 && !spec.getWarmStartIsHint()) {
       addStage(job, StageKind.STAGE_KIND_JOIN);
     }
     addStage(job, StageKind.STAGE_KIND_ITERATE);

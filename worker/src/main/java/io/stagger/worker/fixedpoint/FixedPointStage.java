@@ -8,7 +8,7 @@ import io.stagger.api.fixedpoint.FixedPointAlgorithm;
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.fixedpoint.GraphSummary;
 import io.stagger.api.graph.GraphMetadata;
-import io.stagger.transport.proto.JobSummary;
+import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.fixedpoint.acceleration.VertexActivity;
@@ -26,6 +26,7 @@ import io.stagger.worker.fixedpoint.proto.Report;
 import io.stagger.worker.fixedpoint.proto.Solution;
 import io.stagger.worker.fixedpoint.proto.SolverRound;
 import io.stagger.worker.fixedpoint.proto.Versions;
+import io.stagger.worker.input.InputListing;
 import io.stagger.worker.runtime.OwnershipTable;
 import io.stagger.worker.runtime.RuntimeStage;
 import io.stagger.worker.runtime.WorkStealer;
@@ -36,6 +37,7 @@ import io.stagger.worker.stage.TuningSwitches;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -114,9 +116,10 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
             routes,
             tasks,
             messenger.getChannel(Envelope.Channel.EXCHANGE),
-            assignment.getVertexValues().getEntriesCount()
-                    + assignment.getCheckpoint().getEntriesCount()
-                > 0);
+            assignment.getSpec().getWarmStartIsHint()
+                || assignment.getVertexValues().getEntriesCount()
+                        + assignment.getCheckpoint().getEntriesCount()
+                    > 0);
     transfers = new ValueTransfers(messenger.getChannel(Envelope.Channel.SNAPSHOT));
     workload =
         new PartitionWorkload(
@@ -139,15 +142,19 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
   }
 
   private static GraphSummary summarizeGraph(StageAssignment assignment) {
-    JobSummary joinSummary = assignment.getVertexValues().getSummary();
+    boolean isHint = assignment.getSpec().getWarmStartIsHint();
+    Manifest manifest = isHint ? assignment.getSource() : assignment.getVertexValues();
+    List<String> names =
+        isHint
+            ? List.of(InputListing.WARM_START)
+            : manifest.getEntriesList().stream().map(ManifestEntry::getRole).distinct().toList();
     Map<String, GraphSummary.ValueStatistics> statistics = new HashMap<>();
-    for (ManifestEntry entry : assignment.getVertexValues().getEntriesList()) {
-      statistics.computeIfAbsent(
-          entry.getRole(),
-          name ->
-              new GraphSummary.ValueStatistics(
-                  joinSummary.getMetricsOrDefault(name + ".sum", 0),
-                  joinSummary.getMetricsOrDefault(name + ".min", 0)));
+    for (String name : names) {
+      statistics.put(
+          name,
+          new GraphSummary.ValueStatistics(
+              manifest.getSummary().getMetricsOrDefault(name + ".sum", 0),
+              manifest.getSummary().getMetricsOrDefault(name + ".min", 0)));
     }
     return new GraphSummary(
         GraphMetadata.decode(assignment.getSource().getMetadata().asReadOnlyByteBuffer()),

@@ -10,9 +10,11 @@ import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.fixedpoint.kernel.ActivePartition;
 import io.stagger.worker.fixedpoint.kernel.Kernel;
+import io.stagger.worker.input.InputListing;
 import io.stagger.worker.runtime.PartitionLoader;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.stage.StageBlocks;
+import io.stagger.worker.stage.WarmStartCache;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,7 @@ final class PartitionStore {
   private final StageAssignment assignment;
   private final StageBlocks blocks;
   private final TaskExecutor executor;
+  private final WarmStartCache warmStart;
   private final Kernel kernel;
   private final MemoryBudget budget;
   private final PartitionLoader<GraphPartition> edgeLoader;
@@ -50,6 +53,7 @@ final class PartitionStore {
     this.executor = executor;
     this.kernel = kernel;
     this.budget = budget;
+    warmStart = new WarmStartCache(jobCache);
     edgeLoader =
         new PartitionLoader<>(
             blocks,
@@ -137,6 +141,9 @@ final class PartitionStore {
     Runnable continueIfComplete =
         () -> {
           if (vertexValues.size() == valueLoaders.size()) {
+            warmStart
+                .removeValues(getEdgeBlock(partition).getId())
+                .ifPresent(values -> vertexValues.put(InputListing.WARM_START, values));
             restorePartition(
                 partition,
                 () ->

@@ -8,6 +8,7 @@ import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdType;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.storage.BlockClient;
+import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.JobSummary;
@@ -23,8 +24,11 @@ import io.stagger.worker.graphimport.layout.EdgeCollector;
 import io.stagger.worker.graphimport.layout.EdgeShuffle;
 import io.stagger.worker.graphimport.layout.GraphOptions;
 import io.stagger.worker.graphimport.layout.IndexedGraph;
+import io.stagger.worker.graphimport.layout.OwnedEdges;
 import io.stagger.worker.graphimport.layout.RangeCutter;
 import io.stagger.worker.graphimport.layout.ThreadPartitions;
+import io.stagger.worker.graphimport.layout.ValueShuffle;
+import io.stagger.worker.graphimport.layout.VertexKeys;
 import io.stagger.worker.graphimport.layout.VertexShuffle;
 import io.stagger.worker.graphimport.rows.RowChunk;
 import io.stagger.worker.graphimport.rows.RowLoader.RowFormat;
@@ -33,6 +37,7 @@ import io.stagger.worker.input.InputListing;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
 import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.WarmStartCache;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,6 +46,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Imports edge files: parses, indexes and orders the vertices, then builds and stores partitions.
@@ -48,6 +54,9 @@ import java.util.concurrent.Executors;
 public final class GraphImportStage extends ShuffleStage {
   private static final String GRAPH_ROLE = "graph";
   private static final int MEMORY_PER_INPUT_BYTE = 2;
+
+  /** The part of a warm start that one thread passes to iteration. */
+  private record WarmStart(Map<Integer, double[]> valuesByPartition, Map<String, Double> metrics) {}
 
   private final JobSpec spec;
   private final Partitioner partitioner;
@@ -126,8 +135,16 @@ public final class GraphImportStage extends ShuffleStage {
                     .head()
                     .checkDeclaredSize(
                         metadata.getVertexCount(), spec.hasVertexList(), rowCount + badRowCount);
-                return commitPartitions(
-                    thread, result, listing.getEstimate(), rowCount, badRowCount);
+                return partitioning
+                    .moveWarmStart(result)
+                    .thenCompose(warmStart ->
+                        commitPartitions(
+                            thread,
+                            result,
+                            warmStart,
+                            listing.getEstimate(),
+                            rowCount,
+                            badRowCount));
               });
         });
   }
@@ -140,6 +157,7 @@ public final class GraphImportStage extends ShuffleStage {
     private final GraphOptions options;
     private final OrderHints hints;
     private final EdgeCollector collector;
+    private @Nullable CompletableFuture<OrderHints.Matches> matches;
 
     ThreadPartitioning(
         ShuffleThread thread, ThreadRows rows, GraphOptions options, OrderHints hints) {
@@ -198,15 +216,43 @@ public final class GraphImportStage extends ShuffleStage {
       }
       thread.reportProgress(0.65);
       checkOutDegrees(graph);
+      if (hints.hasFiles() && (prefersClusters || spec.getWarmStartIsHint())) {
+        matches = hints.matchRows(graph.directory());
+      }
       if (!prefersClusters) {
         return partitionByIds(graph, options);
       }
       if (!partitioner.confirmsClusters(vertexCount, graph.allThreadsFit())) {
         return collector.discardEdges().thenCompose(_ -> partitionByIds(graph, options));
       }
-      return Partitioner.clusterVertices(graph, collector.collectEdges(graph), hints, options)
-          .thenCompose(new VertexShuffle(graph.directory(), options)::buildPartitions);
+      CompletableFuture<OwnedEdges> collected = collector.collectEdges(graph);
+      CompletableFuture<VertexKeys> keys =
+          matches == null
+              ? collected.thenCompose(Partitioner::clusterVertices)
+              : matches.thenCompose(rows ->
+                  collected.thenCompose(
+                      owned -> Partitioner.reuseOrder(owned, rows.positions(), options)));
+      return keys.thenCompose(new VertexShuffle(graph.directory(), options)::buildPartitions);
     }
+
+    /** Moves the values to their partitions, unless a join stage does. Collective. */
+    CompletableFuture<WarmStart> moveWarmStart(ThreadPartitions graph) {
+      if (matches == null || !spec.getWarmStartIsHint()) {
+        return CompletableFuture.completedFuture(new WarmStart(Map.of(), Map.of()));
+      }
+      return matches
+          .thenCompose(rows -> new ValueShuffle(thread, graph).moveValues(rows.values()))
+          .thenCombine(
+              thread.computeAfter(matches, "match hints", GraphImportStage::summarizeMatches),
+              WarmStart::new);
+    }
+  }
+
+  private static Map<String, Double> summarizeMatches(OrderHints.Matches matches) {
+    return ValueJoin.createMetrics(
+        InputListing.WARM_START,
+        Arrays.stream(matches.values()).filter(value -> !Double.isNaN(value)).summaryStatistics(),
+        matches.unmatchedCount());
   }
 
   private void checkOutDegrees(IndexedGraph graph) {
@@ -219,17 +265,19 @@ public final class GraphImportStage extends ShuffleStage {
   private CompletableFuture<ThreadPartitions> partitionByIds(
       IndexedGraph graph, GraphOptions options) {
     graph.getThread().reportProgress(0.8);
+    int[] ownedIndexes = graph.idOrder().ownedIndexes();
     return new RangeCutter(graph, options)
         .cutRanges()
         .thenCompose(layout ->
             edgeShuffle
                 .buildPartitions(graph, layout)
-                .thenApply(partitions -> new ThreadPartitions(layout, partitions)));
+                .thenApply(partitions -> new ThreadPartitions(layout, partitions, ownedIndexes)));
   }
 
   private CompletableFuture<Void> commitPartitions(
       ShuffleThread thread,
       ThreadPartitions result,
+      WarmStart warmStart,
       ResourceEstimate estimate,
       long rowCount,
       long badRowCount) {
@@ -260,13 +308,19 @@ public final class GraphImportStage extends ShuffleStage {
                     .build());
     int[] workerPartitions = result.layout().listWorkerPartitions(thread.getShuffle());
     for (GraphPartition partition : result.partitions()) {
-      committer.addBlock(
-          GRAPH_ROLE,
-          partition.index(),
-          Arrays.binarySearch(workerPartitions, partition.index()),
-          partition,
-          () -> limits.encodePartition(partition));
+      BlockId block =
+          committer.addBlock(
+              GRAPH_ROLE,
+              partition.index(),
+              Arrays.binarySearch(workerPartitions, partition.index()),
+              partition,
+              () -> limits.encodePartition(partition));
+      double[] values = warmStart.valuesByPartition.get(partition.index());
+      if (values != null) {
+        new WarmStartCache(context.getJobCache()).putValues(block, values);
+      }
     }
+    committer.addMetrics(warmStart.metrics);
     committer.addMetrics(
         CutStatistics.computeMetrics(metadata, workerPartitions, result.partitions()));
     return CompletableFuture.allOf(committer.commitLayout(), committer.commitFinal());

@@ -69,7 +69,7 @@ final class ManifestCommitter {
    *
    * @param ordinal the position of {@code partition} among those of this worker
    */
-  void addBlock(
+  BlockId addBlock(
       String role, int partition, int ordinal, Object decoded, Callable<MemorySegment> encoder) {
     int owner = topology.getLocalWorker();
     int[] holders = {owner, store.chooseReplicaWorker(owner, ordinal)};
@@ -81,6 +81,7 @@ final class ManifestCommitter {
     }
     jobCache.put(id, decoded);
     blocks.add(new Block(entry.build(), holders, encoder));
+    return id;
   }
 
   void addMetrics(Map<String, Double> metrics) {

@@ -95,13 +95,21 @@ final class ValueJoin {
         matched.accept(getValue(table, index));
       }
     }
+    metrics.putAll(createMetrics(name, matched, unmatchedCount));
+    return Arrays.copyOf(table, HIGH_HALVES + 1);
+  }
+
+  /** Returns one thread's terms of the metrics of the input {@code name}. */
+  static Map<String, Double> createMetrics(
+      String name, DoubleSummaryStatistics matched, int unmatchedCount) {
+    Map<String, Double> metrics = new TreeMap<>();
     metrics.put(name + ".sum", matched.getSum());
     metrics.put(name + ".matchedCount", (double) matched.getCount());
     metrics.put(name + ".unmatchedCount", (double) unmatchedCount);
     if (matched.getCount() > 0) {
       metrics.put(name + ManifestCommitter.MINIMUM_SUFFIX, matched.getMin());
     }
-    return Arrays.copyOf(table, HIGH_HALVES + 1);
+    return metrics;
   }
 
   /** An unmatched id may be a misspelled vertex. Only a warm start cannot change the result. */

@@ -167,8 +167,13 @@ record InputCompleteness(
           "%s is unreadable or outside the allowed roots on host %s, so shards may be missing"
               .formatted(location, input.getForbiddingHost()));
     }
+    // A worker without partitions writes no ranks, and missing hints cost only time.
+    boolean isHint =
+        assignment.getSpec().getWarmStartIsHint()
+            && spec.equals(assignment.getSpec().getVertexValuesOrThrow(InputListing.WARM_START))
+            && !spec.equals(assignment.getSpec().getInput());
     for (String host : input.getMissingHostsList()) {
-      if (!isSingleFile() && !listAcceptedHosts().contains(host)) {
+      if (!isHint && !isSingleFile() && !listAcceptedHosts().contains(host)) {
         throw StaggerException.invalidInput(
             ("%s does not exist on host %s, so shards may be missing; mount it there, create it empty if"
                     + " that host has no shard, or pass --upload always")

@@ -60,7 +60,7 @@ final class ClusterOrdering {
   }
 
   private EdgeSample sampleEdges() {
-    EdgeSample sample = new EdgeSample(edges);
+    EdgeSample sample = new EdgeSample(edges, _ -> true);
     for (int vertex = 0; vertex < labels.length; vertex++) {
       int label = findLargestLabel(vertex);
       if (sample.isHub(vertexLabels.getVertex(label))) {

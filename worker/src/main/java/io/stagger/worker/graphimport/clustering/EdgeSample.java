@@ -3,6 +3,7 @@ package io.stagger.worker.graphimport.clustering;
 import io.stagger.worker.graphimport.layout.OwnedEdges;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntPredicate;
 
 /**
  * A few out-edges of each owned vertex, and all of a vertex that has few. Edges into hubs are left
@@ -27,12 +28,13 @@ final class EdgeSample {
   private final IntArrayList sources;
   private final IntArrayList targets;
 
-  EdgeSample(OwnedEdges edges) {
+  /** Samples the owned vertices that {@code isSource} accepts. */
+  EdgeSample(OwnedEdges edges, IntPredicate isSource) {
     int capacity =
         (int) Math.min(edges.targets().length, EDGES_PER_VERTEX * edges.getVertexCount());
     sources = new IntArrayList(capacity);
     targets = new IntArrayList(capacity);
-    selectEdges(edges);
+    selectEdges(edges, isSource);
     hubCount = Math.max(MIN_HUB_COUNT, targets.size() / HUB_SHARE_DIVISOR);
     removeHubEdges();
   }
@@ -51,7 +53,7 @@ final class EdgeSample {
     return targetCounts[getSlot(vertex)] > hubCount;
   }
 
-  private void selectEdges(OwnedEdges edges) {
+  private void selectEdges(OwnedEdges edges, IntPredicate isSource) {
     int sourceCount = 0;
     for (int vertex = 0; vertex < edges.getVertexCount(); vertex++) {
       sourceCount += Math.min(1, edges.getDegree(vertex));
@@ -60,7 +62,7 @@ final class EdgeSample {
     double countPerSource = halfCount / sourceCount;
     double countPerEdge = halfCount / edges.targets().length;
     for (int vertex = 0; vertex < edges.getVertexCount(); vertex++) {
-      int degree = edges.getDegree(vertex);
+      int degree = isSource.test(vertex) ? edges.getDegree(vertex) : 0;
       selectOutEdges(
           edges, vertex, Math.min(degree, (int) (countPerSource + countPerEdge * degree)));
     }

@@ -16,6 +16,12 @@ final class HintOrdering {
   /** Exceeds the largest sites. A random order has 12% of such edges. */
   private static final int MAX_SHORT_SPAN = Integer.MAX_VALUE / 16;
 
+  /** One old vertex in this many tests the order and estimates the work. */
+  private static final int SAMPLE_STRIDE = 8;
+
+  /** Above this share of new vertices all are sampled, since a new one may have only in-edges. */
+  private static final double MAX_NEW_FRACTION = 0.01;
+
   private final OwnedEdges edges;
   private final ShuffleThread thread;
   private final int[] positions;
@@ -25,6 +31,8 @@ final class HintOrdering {
   /** The number of positions of a partition. */
   private final double partitionSpan;
 
+  private int stride;
+  private long testedEdgeCount;
   private long shortEdgeCount;
 
   /** Takes the {@code positions} of the owned vertices. */
@@ -40,7 +48,7 @@ final class HintOrdering {
   /** This is a collective operation. */
   CompletableFuture<VertexKeys> orderVertices() {
     return thread
-        .compute("sample edges", () -> new EdgeSample(edges))
+        .compute("sample edges", this::sampleEdges)
         .thenCompose(sample -> neighbors.sendEdges(sample, positions))
         .thenCompose(_ -> neighbors.sendToSources(positions))
         .thenCompose(_ -> thread.compute("position vertices", this::positionVertices))
@@ -51,11 +59,22 @@ final class HintOrdering {
                 : CompletableFuture.completedFuture(result));
   }
 
+  private EdgeSample sampleEdges() {
+    int newCount = 0;
+    for (int position : positions) {
+      newCount += position == OrderHints.NO_POSITION ? 1 : 0;
+    }
+    stride = newCount > MAX_NEW_FRACTION * positions.length ? 1 : SAMPLE_STRIDE;
+    return new EdgeSample(
+        edges, vertex -> vertex % stride == 0 || positions[vertex] == OrderHints.NO_POSITION);
+  }
+
   private Fraction positionVertices() {
     neighbors.visitVertices((vertex, neighborPositions, from, middle, to) -> {
       int position = positions[vertex];
+      testedEdgeCount += vertex % stride == 0 ? middle - from : 0;
       if (position != OrderHints.NO_POSITION) {
-        measureEdges(vertex, neighborPositions, from, middle, to);
+        measureEdges(vertex, neighborPositions, from, middle);
       } else if (from < to) {
         Arrays.sort(neighborPositions, from, to);
         position = neighborPositions[(from + to) >>> 1];
@@ -65,35 +84,23 @@ final class HintOrdering {
               ? HashCommon.murmurHash3(edges.directory().getFirstIndex() + vertex) >>> 1
               : position;
     });
-    return new Fraction(shortEdgeCount, neighbors.getEdgeCount());
+    return new Fraction(shortEdgeCount, testedEdgeCount);
   }
 
   /** Counts the vertex's short out-edges, and estimates the remote targets that it causes. */
-  private void measureEdges(int vertex, int[] neighborPositions, int from, int middle, int to) {
-    int shortCount = 0;
-    for (int i = from; i < middle; i++) {
-      shortCount += getSpan(vertex, neighborPositions[i]) < MAX_SHORT_SPAN ? 1 : 0;
-    }
-    shortEdgeCount += shortCount;
-    int inDegree = 0;
-    int maxSpan = 0;
-    for (int i = middle; i < to; i++) {
+  private void measureEdges(int vertex, int[] neighborPositions, int from, int to) {
+    int remoteCount = 0;
+    for (int i = from; i < to; i++) {
       int span = getSpan(vertex, neighborPositions[i]);
-      if (span > partitionSpan / 2 && span < MAX_SHORT_SPAN) {
-        inDegree++;
-        maxSpan = Math.max(maxSpan, span);
-      }
+      shortEdgeCount += span < MAX_SHORT_SPAN ? 1 : 0;
+      remoteCount += span > partitionSpan / 2 ? 1 : 0;
     }
-    double longEdgeCount =
-        (double) (middle - from - shortCount)
-            * edges.getDegree(vertex)
-            / Math.max(1, middle - from);
-    double edgesPerSample = (double) edges.targets().length / Math.max(1, neighbors.getEdgeCount());
     result.remoteTargetCounts()[vertex] =
-        (float)
-            (VertexKeys.TARGETS_PER_LONG_EDGE * longEdgeCount
-                + VertexKeys.estimateRemoteCopies(
-                    edgesPerSample * inDegree, 1 + 2.0 * maxSpan / partitionSpan));
+        VertexKeys.TARGETS_PER_LONG_EDGE
+            * stride
+            * remoteCount
+            * edges.getDegree(vertex)
+            / Math.max(1, to - from);
   }
 
   private int getSpan(int vertex, int neighborPosition) {

@@ -1,9 +1,7 @@
 package io.stagger.worker.graphimport.clustering;
 
 import io.stagger.api.StaggerException;
-import io.stagger.worker.graphimport.ids.OrderHints;
 import io.stagger.worker.graphimport.layout.GraphOptions;
-import io.stagger.worker.graphimport.layout.IndexedGraph;
 import io.stagger.worker.graphimport.layout.OwnedEdges;
 import io.stagger.worker.graphimport.layout.RangeCutter;
 import io.stagger.worker.graphimport.layout.VertexKeys;
@@ -45,21 +43,16 @@ public enum Partitioner {
     return this == CLUSTER || (fitsInMemory && vertexCount >= MIN_CLUSTERED_VERTEX_COUNT);
   }
 
-  /** Orders the vertices of {@code graph} by its {@code collected} edges. Collective. */
-  public static CompletableFuture<VertexKeys> clusterVertices(
-      IndexedGraph graph,
-      CompletableFuture<OwnedEdges> collected,
-      OrderHints hints,
-      GraphOptions options) {
-    if (!hints.hasFiles()) {
-      return collected.thenCompose(edges -> new ClusterOrdering(edges).orderVertices());
-    }
+  /** Orders the vertices by their {@code edges}. This is a collective operation. */
+  public static CompletableFuture<VertexKeys> clusterVertices(OwnedEdges edges) {
+    return new ClusterOrdering(edges).orderVertices();
+  }
+
+  /** Like {@link #clusterVertices}, but prefers the {@code positions} of an earlier result. */
+  public static CompletableFuture<VertexKeys> reuseOrder(
+      OwnedEdges edges, int[] positions, GraphOptions options) {
     int partitionCount =
-        RangeCutter.getTargetPartitionCount(graph.getThread().getShuffle(), options);
-    return collected
-        .thenCombine(
-            hints.findPositions(graph.directory()),
-            (edges, positions) -> new HintOrdering(edges, positions, partitionCount))
-        .thenCompose(HintOrdering::orderVertices);
+        RangeCutter.getTargetPartitionCount(edges.directory().thread().getShuffle(), options);
+    return new HintOrdering(edges, positions, partitionCount).orderVertices();
   }
 }

@@ -4,13 +4,18 @@ import io.stagger.api.graph.GraphPartition;
 import io.stagger.formats.IdSigns;
 import java.util.List;
 
-/** The partitions that one thread stores, and the layout of all. */
-public record ThreadPartitions(PartitionLayout layout, List<GraphPartition> partitions) {
+/**
+ * The partitions that one thread stores, and the layout of all.
+ *
+ * @param ownedIndexes the final index of each id that the thread owns
+ */
+public record ThreadPartitions(
+    PartitionLayout layout, List<GraphPartition> partitions, int[] ownedIndexes) {
   /** Marks the ids as unsigned if the input's {@code signs} say so. */
   public ThreadPartitions applySigns(IdSigns signs) {
     return signs == IdSigns.UNSIGNED
         ? new ThreadPartitions(
-            layout, partitions.stream().map(ThreadPartitions::markUnsigned).toList())
+            layout, partitions.stream().map(ThreadPartitions::markUnsigned).toList(), ownedIndexes)
         : this;
   }
 

@@ -46,6 +46,7 @@ public final class VertexShuffle {
   private final int[] rangeStarts;
 
   private int shareCount;
+  private int[] ownedIndexes = IntArrays.EMPTY_ARRAY;
 
   public VertexShuffle(IdDirectory directory, GraphOptions options) {
     this.directory = directory;
@@ -174,14 +175,14 @@ public final class VertexShuffle {
 
   /** Returns the final index of each owned vertex. */
   private int[] decodeIndexes(List<Packet> replies) {
-    int[] indexes = new int[sentVertices.length];
+    ownedIndexes = new int[sentVertices.length];
     for (Packet reply : replies) {
       int[] positions = new ColumnReader(reply.content()).readPackedInts();
       IndexArrays.addOffset(positions, 0, positions.length, rangeStarts[reply.thread()]);
       IndexArrays.storeValues(
-          positions, sentVertices, sentEnds[reply.thread()] - positions.length, indexes);
+          positions, sentVertices, sentEnds[reply.thread()] - positions.length, ownedIndexes);
     }
-    return indexes;
+    return ownedIndexes;
   }
 
   private ThreadPartitions buildRange(
@@ -202,7 +203,7 @@ public final class VertexShuffle {
           builder.buildPartition(
               partition, List.of(createFragment(partition, firstVertex, rows, finalIndexes))));
     }
-    return new ThreadPartitions(layout, partitions);
+    return new ThreadPartitions(layout, partitions, ownedIndexes);
   }
 
   private static PartitionFragment createFragment(

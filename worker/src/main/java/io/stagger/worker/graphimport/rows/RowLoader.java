@@ -8,6 +8,7 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.EdgeBatch;
 import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.FileSplit;
 import io.stagger.worker.graphimport.ids.IdDictionary;
 import io.stagger.worker.graphimport.ids.IdSegment;
 import io.stagger.worker.graphimport.ids.OrderHints;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses splits for one thread until none is left. A thread that has to read far more than its
@@ -165,29 +167,30 @@ public final class RowLoader {
       RowBatch rows =
           RowBatch.wrap(split.inputIndex(), batch, format.shape, format.idType, runBuffer);
       boolean exceedsShare = distributesRows && claimedBytes > MAX_SHARE_FACTOR * shareBytes;
-      if (format.hints.isPresent()) {
-        // Hints are optional, so a thread drops those that could exceed its memory.
-        if (!exceedsShare) {
-          format.hints.get().addRows(split.fileSplit(), rows.sources(), rows.sourceCount());
-        }
-      } else if (exceedsShare) {
+      if (exceedsShare) {
         nextTargetThread = (nextTargetThread + 1) % thread.getShuffle().getThreadCount();
         packets.add(new Packet(nextTargetThread, rows.encode()));
       } else {
-        addRows(rows);
+        addRows(split.fileSplit(), rows);
       }
     }
     return true;
   }
 
-  private void addRows(RowBatch rows) {
+  /** {@code split} is null for rows that another thread has read. */
+  private void addRows(@Nullable FileSplit split, RowBatch rows) {
+    Optional<OrderHints> hints = formats.get(rows.inputIndex()).hints;
+    if (hints.isPresent()) {
+      hints.get().addRows(split, rows.sources(), rows.values());
+      return;
+    }
     sample.addRows(rows);
     chunksByInput.get(rows.inputIndex()).add(rows.addTo(dictionary));
   }
 
   private IdDictionary addReceivedRows(List<Packet> receivedRows) {
     for (Packet packet : receivedRows) {
-      addRows(RowBatch.decode(packet.content()));
+      addRows(null, RowBatch.decode(packet.content()));
     }
     return dictionary;
   }
