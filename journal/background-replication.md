@@ -57,6 +57,9 @@ replication still runs in time that the first pass could use. The price is a lat
 On two sets of 100 machines, the first night's third pass ended at 15.8 and 17.2 s, and the second night's at 14.7 and 17.0 s. The points were durable at 15.4 to 16.8 s.
 Earlier first nights, on other machines and with one more seeding round, had reached that pass's end at 17.9 and 18.4 s.
 
+On 800 machines, in one first night, it ended at 17.5 s; the old design had needed 21.9 s on 300. The slowest reader took until about 4 s, but that wait cost little:
+the others replicated in it, and their first pass took 4.3 s instead of 7 to 8.
+
 On one host, 3 pinned workers with k = 500 and 4 rounds took 7.4 to 9.4 s against 7.8 to 9.4 s. Such a short job is now accepted only just before it completes.
 
 ## Smaller changes
