@@ -331,6 +331,7 @@ class PointImportStageTest {
         new GZIPOutputStream(Files.newOutputStream(directory.resolve("points.npy.gz")))) {
       Files.copy(plain, output);
     }
+    Files.delete(plain);
   }
 
   private void startImportOfJob() {
