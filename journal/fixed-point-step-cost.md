@@ -45,6 +45,13 @@ Two sets of 100 workers then ran 74dfa84 and 637f048 for two nights each. The ne
 
 A step there takes about 250 ms. Its largest part is the slowest worker's publishing, 80 to 110 ms.
 
+## 800 machines
+
+The first job with 3 billion edges and hashed ids iterated for 18.0 s, in 15 steps. A step took 0.8 to 1.6 s, of which the median worker computed for 0.1. The step with the selection took 2.9 s, and one snapshot missed.
+
+Nearly every phase had one worker whose task paused for about 200 ms. Short tasks show 113 such pauses, each on a different worker, so each worker probably paused once, for a full collection of import's garbage.
+No collector log confirms that. Traces of 100 workers show few such pauses. From 256 workers on, a worker whose heap is over half full now collects it at the start of iteration, where all pauses overlap.
+
 ## Each change by itself
 
 | Change | Own gain | Measured in |

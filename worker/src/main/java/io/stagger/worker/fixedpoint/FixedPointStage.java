@@ -48,6 +48,11 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
 
   private static final int DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 15_000;
 
+  /**
+   * Fewer workers import with less garbage, and rarely pause; see journal/fixed-point-step-cost.md.
+   */
+  private static final int MIN_COLLECTING_WORKER_COUNT = 256;
+
   private final FixedPointJob job;
   private final int vertexCount;
   private final OwnershipTable ownership;
@@ -163,6 +168,7 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
 
   @Override
   public void start() {
+    collectGarbageIfDue();
     onStep(tree.getStep());
     messenger.setReceiver(
         Envelope.Channel.CONTROL, Empty.parser(), (_, _, payload) -> tree.onMessage(payload));
@@ -182,6 +188,18 @@ public final class FixedPointStage extends RuntimeStage implements ControlTree.L
         });
     stealer.start(stealer::requestWork);
     detector.start(recovery);
+  }
+
+  /**
+   * A heap that import has nearly filled needs a full collection during iteration. At the start,
+   * the pauses of all workers overlap. Later, each of them would delay a phase of a step.
+   */
+  private void collectGarbageIfDue() {
+    Runtime runtime = Runtime.getRuntime();
+    if (topology.getWorkerCount() >= MIN_COLLECTING_WORKER_COUNT
+        && runtime.freeMemory() < runtime.totalMemory() / 2) {
+      context.releaseNativeMemory();
+    }
   }
 
   private void continueStep() {
