@@ -5,8 +5,9 @@
 At 1f13bf8, the root solved the most active 1% of the graph in every fourth step, while all others waited. The three solves of a job with hashed ids took 0.85 s on 100 warm
 workers, 3.0 s on new JVMs, and 6.1 s of an 18.9 s iteration on 300 workers.
 
-Up to that commit, `crossGroupExchanges` counted a solve as an exchange, so its 17 to 22 were 15 to 19 steps. It now counts steps. `solverRounds` counts the
+Up to that commit, `crossGroupExchanges` counted a solve as an exchange, so its 17 to 22 were 15 to 19 steps. That commit counted only steps. `solverRounds` counts the
 solvers' own messages, which also cross groups: about 55 rounds a job. Gathering and all control messages together are about a tenth of the bytes of the exchanges.
+That broke the field's definition, which includes the solves, and was reverted. This entry's exchanges are steps; the field is 8 or 9 higher.
 
 ## Options
 

@@ -48,14 +48,14 @@ public final class Convergence {
 
   /** Returns the directive of an attempt's first step. {@code checkpoint} may be empty. */
   public static Directive planFirstStep(JobSummary checkpoint, int roundCount) {
-
+    long solveCount = (long) checkpoint.getMetricsOrDefault(GATHERED_SOLVES, 0);
     Progress.Builder progress =
         Progress.newBuilder()
             .setRounds(checkpoint.getRounds())
             .setGlobalRounds(checkpoint.getGlobalRounds())
-            .setGatheredSolves((long) checkpoint.getMetricsOrDefault(GATHERED_SOLVES, 0))
+            .setGatheredSolves(solveCount)
             .setSolverRounds((long) checkpoint.getMetricsOrDefault(SOLVER_ROUNDS, 0))
-            .setExchanges((long) checkpoint.getMetricsOrDefault(EXCHANGES, 0) + 1);
+            .setExchanges((long) checkpoint.getMetricsOrDefault(EXCHANGES, 0) - solveCount + 1);
     if (checkpoint.containsMetrics(ERROR_BOUND)) {
       progress.setErrorBound(checkpoint.getMetricsOrThrow(ERROR_BOUND));
     }
@@ -206,7 +206,8 @@ public final class Convergence {
         JobSummary.newBuilder()
             .setRounds(progress.getRounds())
             .setGlobalRounds(progress.getGlobalRounds())
-            .putMetrics(EXCHANGES, (double) progress.getExchanges())
+            .putMetrics(
+                EXCHANGES, (double) (progress.getExchanges() + progress.getGatheredSolves()))
             .putMetrics(SOLVER_ROUNDS, (double) progress.getSolverRounds())
             .putMetrics(GATHERED_SOLVES, (double) progress.getGatheredSolves());
     return progress.hasErrorBound()
