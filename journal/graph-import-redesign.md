@@ -85,6 +85,24 @@ Beyond 256 workers nearly everything passes a relay. With direct links turned of
 
 Wrong guess: that a relayed megabyte costs 10 ms or more of the core. 44 MB more cost the worker's event loop 0.13 s. Much of the network's cost is for each message.
 
+## 800 machines
+
+The first night with 3 billion edges reached iteration after 19.0 s, and the whole job sent 58 bytes an edge. A worker's tasks took 3.5 s in the median and 6.6 s at most.
+
+| Phase | Seconds | Its slowest worker |
+|---|--:|---|
+| List, parse and index | 4.5 | One took 1.5 s to plan splits and 1.7 s to parse, and ended 2 s after the 99th percentile |
+| Exchange ids and indexes | 4.9 | Merged for 1.5 s, against a median of 0.27 |
+| Collect edges and sample them | 2.6 | |
+| Cluster | 1.9 | |
+| Choose ranges and move vertices | 1.9 | |
+| Resolve targets | 1.6 | Indexed for 0.95 s, against 0.17 |
+| Build and commit the layout | 1.6 | Built for 1.0 s, against 0.13 |
+
+Wrong guess: that the relay test above predicted this size. The slowest of 800 is 5 to 8 times the median, and the collector took 0.48 s a worker instead of 0.2.
+Two changes followed, which were not timed by themselves. Beyond 256 workers, all collect garbage together once the edges have arrived. A slow worker whose index is
+ready when parsing ends everywhere no longer defers its counting.
+
 ## Balance without an exchange
 
 A partition inside a huge site has several times as many remote targets. The earlier design counted them in three exchanges. Now thread 0 estimates them from

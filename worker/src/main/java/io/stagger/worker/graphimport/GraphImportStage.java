@@ -36,6 +36,7 @@ import io.stagger.worker.graphimport.rows.ThreadRows;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.shuffle.ShuffleThread;
+import io.stagger.worker.stage.PartitionGroups;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.WarmStartCache;
 import java.util.ArrayList;
@@ -225,7 +226,13 @@ public final class GraphImportStage extends ShuffleStage {
       if (!partitioner.confirmsClusters(vertexCount, graph.allThreadsFit())) {
         return collector.discardEdges().thenCompose(_ -> partitionByIds(graph, options));
       }
-      CompletableFuture<OwnedEdges> collected = collector.collectEdges(graph);
+      CompletableFuture<OwnedEdges> collected =
+          collector
+              .collectEdges(graph)
+              .thenApply(owned -> {
+                collectRelayGarbage();
+                return owned;
+              });
       CompletableFuture<VertexKeys> keys =
           matches == null
               ? collected.thenCompose(Partitioner::clusterVertices)
@@ -233,6 +240,17 @@ public final class GraphImportStage extends ShuffleStage {
                   collected.thenCompose(
                       owned -> Partitioner.reuseOrder(owned, rows.positions(), options)));
       return keys.thenCompose(new VertexShuffle(graph.directory(), options)::buildPartitions);
+    }
+
+    /**
+     * Relayed bytes make the heap outgrow its touched pages. Each worker would then pause at other
+     * times, and delay another exchange, so all collect once now that most of the heap is garbage.
+     */
+    private void collectRelayGarbage() {
+      if (topology.getWorkerCount() > PartitionGroups.MAX_MESH_WORKER_COUNT
+          && thread.getIndex() == thread.getShuffle().getFirstThread(topology.getLocalWorker())) {
+        context.releaseNativeMemory();
+      }
     }
 
     /** Moves the values to their partitions, unless a join stage does. Collective. */

@@ -54,6 +54,7 @@ public record IndexedGraph(
     // Without locality all threads have similar ids, so the ranges need not wait for a slow one.
     boolean isLate =
         listener.prefersClusters()
+            && !ids.isDone()
             && thread.getShuffle().getThreadSpeed(thread.getIndex()) < MAX_LATE_SPEED;
     if (listener.prefersClusters()) {
       // Unlike parsing, indexing shows a slow memory system, which also limits clustering.
