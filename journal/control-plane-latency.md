@@ -70,6 +70,22 @@ On 100 separate machines, the leader's one loop thread was busy for 10 to 13% of
 which visits every worker: 15% of the loop's samples even at 30 workers. Now only an answer to a probe, a first heartbeat in a term or a final report does. Routine heartbeats
 leave it to the tick, so 800 workers cause 10 a second instead of up to 125. The gain was not timed.
 
+## 800 separate machines
+
+One first night, with three coordinators. All workers were up 57 s after the plan's start, input generation included, and 11 s after the cluster's.
+
+| Seconds | PageRank | k-means |
+|---|--:|--:|
+| Whole command | 38.6 | 48.9 |
+| The leader's loop thread, CPU | 8.5 | 14.2 |
+| Listing and merging, behind the slowest host | 0.54 | 0.39 |
+| Validating on the root | 0.25 | 0.22 |
+| Planning the splits: mean; on the workers that finished reading last | 0.15; 0.4-1.5 | 0.20; 0.5-0.6 |
+| Last import task to the first of the iteration | 0.5 | 0.6 |
+
+So the leader was far from saturated, but planning took ten times as long as in the warm simulation, and slow workers then spent up to 0.2 s more before their first read.
+The root now sends each file's readers and whether it is compressed, so that no other worker derives them. That change was not timed alone.
+
 ## Clocks
 
 The clocks of 300 machines differed by -120 to +170 ms, more than many steps take. The leader now shifts each worker's spans by the least difference between the arrival and the

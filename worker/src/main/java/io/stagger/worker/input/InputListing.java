@@ -8,6 +8,7 @@ import io.stagger.formats.file.FileFormat;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.ListedFile;
+import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.stage.TuningSwitches;
 import java.security.MessageDigest;
@@ -53,8 +54,8 @@ public final class InputListing {
   private final List<List<FileRange>> rangesByWorker = new ArrayList<>();
 
   InputListing(
-      Listing listing, ListingRules rules, Function<InputListing, ResourceEstimate> estimator) {
-    this.listing = listing;
+      Listing merged, ListingRules rules, Function<InputListing, ResourceEstimate> estimator) {
+    listing = merged.getIsAnnotated() ? merged : annotateFiles(merged, rules.hosts());
     this.rules = rules;
     this.estimator = estimator;
     formats = InputFormat.resolveFormats(rules.assignment(), rules.specs(), listing);
@@ -64,19 +65,35 @@ public final class InputListing {
         Math.max(1, tuning.getLong("split-bytes", hasPartitionCount ? 1 : DEFAULT_MIN_SPLIT_BYTES));
     rules.assignment().getMembersList().forEach(_ -> rangesByWorker.add(new ArrayList<>()));
     Map<ByteString, List<FileRange>> filesByHostSet = new LinkedHashMap<>();
-    Iterator<ByteString> readerHosts =
-        ReaderHosts.selectHostSets(streamFiles().toList(), rules.hosts()).iterator();
     for (int input = 0; input < listing.getInputsCount(); input++) {
       for (int index = 0; index < listing.getInputs(input).getFilesCount(); index++) {
         ListedFile file = listing.getInputs(input).getFiles(index);
         FileRange.Builder range = FileRange.newBuilder().setInputIndex(input).setFileIndex(index);
         filesByHostSet
-            .computeIfAbsent(readerHosts.next(), _ -> new ArrayList<>())
+            .computeIfAbsent(file.getReaderHosts(), _ -> new ArrayList<>())
             .add(range.setEnd(file.getSize()).build());
       }
     }
     filesByHostSet.forEach((hosts, files) -> assignFiles(files, rules.hosts().listWorkers(hosts)));
     rangesByWorker.forEach(ranges -> ranges.sort(RANGE_ORDER));
+  }
+
+  private static Listing annotateFiles(Listing merged, Hosts hosts) {
+    List<ListedFile> files =
+        merged.getInputsList().stream().flatMap(input -> input.getFilesList().stream()).toList();
+    Iterator<ByteString> readerHosts = ReaderHosts.selectHostSets(files, hosts).iterator();
+    Listing.Builder annotated = merged.toBuilder().setIsAnnotated(true);
+    for (ListedInput.Builder input : annotated.getInputsBuilderList()) {
+      for (ListedFile.Builder file : input.getFilesBuilderList()) {
+        file.setReaderHosts(readerHosts.next()).setIsEncoded(FileFormat.isEncoded(file.getName()));
+      }
+    }
+    return annotated.build();
+  }
+
+  /** Returns the listing for other workers, which then need not select readers or match names. */
+  Listing getAnnotatedListing() {
+    return listing;
   }
 
   private void assignFiles(List<FileRange> files, int[] workers) {
@@ -146,11 +163,10 @@ public final class InputListing {
 
   /** A reader of an uploaded Parquet file fetches all of it, so it has only one. */
   private boolean isSplittable(FileRange range) {
-    String name = getFile(range).getName();
+    ListedFile file = getFile(range);
     return rules.specs().get(range.getInputIndex()).getUploadedFilesCount() > 0
-        ? !FileFormat.isEncoded(name)
-            && !listing.getInputs(range.getInputIndex()).getNeedsWholeFiles()
-        : !FileFormat.hasCompressionSuffix(name);
+        ? !file.getIsEncoded() && !listing.getInputs(range.getInputIndex()).getNeedsWholeFiles()
+        : !(file.getIsEncoded() && FileFormat.hasCompressionSuffix(file.getName()));
   }
 
   /** Returns how to read every file of the input at {@code inputIndex}. */
@@ -181,7 +197,7 @@ public final class InputListing {
   /** Returns whether a range of the first input may hold far more rows than its size suggests. */
   public boolean hasUnevenSplits() {
     return listing.getInputs(0).getNeedsWholeFiles()
-        || listFileNames().stream().anyMatch(FileFormat::isEncoded);
+        || listing.getInputs(0).getFilesList().stream().anyMatch(ListedFile::getIsEncoded);
   }
 
   /** Returns the SHA-256 of every file's name, size, fingerprint and modification time. */
@@ -236,9 +252,7 @@ public final class InputListing {
   /** Estimates the size of all inputs as uncompressed text. */
   public long estimateDecodedBytes() {
     return streamFiles()
-        .mapToLong(file ->
-            file.getSize()
-                * (FileFormat.isEncoded(file.getName()) ? ESTIMATED_COMPRESSION_RATIO : 1))
+        .mapToLong(file -> file.getSize() * (file.getIsEncoded() ? ESTIMATED_COMPRESSION_RATIO : 1))
         .sum();
   }
 

@@ -200,7 +200,8 @@ public final class StageInput {
                 JobSummary.newBuilder().putAllSchemas(planned.plan().describeSchemas()).build())
             .setEstimate(planned.plan().getEstimate())
             .build();
-    return new Validated(planned, checkpoint, encodeWithoutManifests(merged));
+    return new Validated(
+        planned, checkpoint, encodeWithoutManifests(planned.plan().getAnnotatedListing()));
   }
 
   private void commitListing(Validated validated) {
