@@ -48,7 +48,9 @@ final class BreadthFirstWorkload implements Workload {
         .setAlgorithm("bfs")
         .putParameters("source", "0")
         .setDatasetKind(DatasetKind.DATASET_KIND_GRAPH)
-        .setInput(InputSpec.newBuilder().setLocation(file.toString()));
+        // A repeated first edge "0 1" is indistinguishable from a pandas header above that edge.
+        .setInput(
+            InputSpec.newBuilder().setLocation(file.toString()).putOptions("header", "false"));
   }
 
   @Override
