@@ -345,6 +345,42 @@ a two-way and a one-way cut, power loss twice on one machine, and once on all. E
 The six histories with job counts had no violation. The job of 252 s spent the whole fault period repeating its upload, so no fault of seed 1151
 hit a large iteration. `record --large` therefore now runs its large jobs on a stored dataset.
 
+## The independent check of 8923a05b
+
+A model that had written none of the code ran each seed once. No history had a violation. Each one-machine run had three or four cores.
+
+| Arguments of `bin/check-promises` | Seed | Faults | Complete jobs | Share of the admitted size | Seconds of the large jobs |
+|---|--:|--:|--:|--:|---|
+| `record` on seven machines | 1350 | 7 | 69 | | |
+| `record --large LARGE_HASHED` | 1351 | 7 | 30 | 93% | 24, 12, 42, 7, 8, 115, 40, 23, 11, 9, 9, 8 |
+| `record --large LARGE_KMEANS` | 1352 | 4 | 8 | 77% | 73, 81, 52 |
+| `--faults 20` | 1301 | 20 | 242 | | |
+| `--faults 12 --workers 4 --worker-threads 2 --s3` | 1302 | 12 | 171 | | |
+| `--faults 20 --workers 3 --coordinators 5 --coordinator-faults` | 1303 | 30 | 300 | | |
+| `--faults 6 --workers 4 --large LARGE_UNIFORM` | 1304 | 6 | 57 | 91% | 36, 7, 21, 10 |
+| The same with `LARGE_SPARSE` | 1305 | 6 | 89 | 83% | 10, 16, 12, 9, 35, 8 |
+| The same with `LARGE_HASHED` | 1306 | 6 | 17 | 94% | 7, 9, 15, 6 |
+| The same with `LARGE_WEB` | 1307 | 6 | 34 | 72% | 8, 11, 6, 5, 4, 6, 11, 5 |
+| The same with `LARGE_KMEANS --worker-mib 300` | 1308 | 7 | 20 | 84% | 21, 27, 17, 20, 17, 22, 14 |
+
+The separate machines had the seven faults of the previous section. The clients of seed 1352 started after the first three, and so ran under both
+cuts, the power loss on all machines, and the last one on a single machine. The large jobs of seeds 1306 and 1307 are again shorter than intended.
+
+**`bin/simulate 7000000 1000` failed on seed 7,000,711.** The other 999 seeds passed, with 8,422 faults. That seed's `bfs` input starts with the edge
+`0 1` twice, and the import refuses it as a possible pandas header. The refusal needs no fault, and the release's `verify` reads the same file.
+It is intended, since a header above that edge has the same bytes. Commit fb2dccf9 therefore passes `header=false` in that workload, and all 1,000 seeds
+then pass, with 8,442 faults. A model that had not written the change accepted it: inputs, limits and assertions are the same, and the PageRank workload
+still uses header detection.
+
+The checker has no rule or workload for these statements of the [guarantees](../docs/guarantees.md):
+
+| Promise | Not checked in a history |
+|---|---|
+| P1 | Two synced copies at the time of completion, which it infers from reads after faults. The error that names a lost block. |
+| P2 | `--rounds` and `--overwrite`. Seeding is compared with a fault-free job, not with an independent reference. |
+| P4 | Waiting for memory, the deletion of an accepted job's input other than its teleport file, S3 outages of 16 to 30 s, and the reuse of a deleted job's key |
+| P5 | Refusal for lack of disk, the numbers in a refusal, that bad input leaves nothing, and the exit codes, since it calls the Java client |
+
 ## Not covered
 
 - The destruction of a machine in a recorded history since 6f9dbbb, and `RaftFuzzTest` since b9482cc.
