@@ -7,7 +7,7 @@ workers, 3.0 s on new JVMs, and 6.1 s of an 18.9 s iteration on 300 workers.
 
 Up to that commit, `crossGroupExchanges` counted a solve as an exchange, so its 17 to 22 were 15 to 19 steps. That commit counted only steps. `solverRounds` counts the
 solvers' own messages, which also cross groups: about 55 rounds a job. Gathering and all control messages together are about a tenth of the bytes of the exchanges.
-That broke the field's definition, which includes the solves, and was reverted. This entry's exchanges are steps; the field is 8 or 9 higher.
+That broke the field's definition, which includes the solves, and was reverted. This entry's exchanges are steps; the field is 8 to 11 higher.
 
 ## Options
 

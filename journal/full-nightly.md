@@ -36,6 +36,20 @@ The first night's gain overstates the changes. In the second run, the virtual ma
 PageRank, and nothing in all. The listing got no faster: parsing began at 1.5 s, against 0.7 s in a later night before. Both collections apply only from about 256 workers, which is
 a threshold where less garbage would be the real fix.
 
+## The series on 100 machines
+
+Seconds of each command, this build / 637f048. Seeds 81 and 82 ran 74dfa843, and the others 8923a05b. All 48 results verified. With seed 84, the release had 99 workers.
+
+| Seed | Hashed, night 1 | Night 2 | k-means, night 1 | Night 2 | Crawl order, night 1 | Night 2 |
+|---|---|---|---|---|---|---|
+| 81 | 14.0 / 58.4 | 12.7 / 39.3 | 40.9 / 99.4 | 40.6 / 84.9 | 7.3 / 14.9 | 8.4 / 13.2 |
+| 82 | 15.5 / 53.7 | 16.0 / 34.8 | 44.3 / 92.8 | 42.9 / 82.9 | 8.8 / 15.2 | 8.5 / 13.7 |
+| 83 | 14.0 / 57.0 | 13.9 / 30.6 | 44.8 / 83.3 | 42.5 / 70.5 | 7.1 / 13.5 | 8.6 / 12.3 |
+| 84 | 14.0 / 45.9 | 14.0 / 29.6 | 45.0 / 85.8 | 40.4 / 70.7 | 7.3 / 13.5 | 7.0 / 11.0 |
+
+The first pair alone suggested that the second night was 2.1x as fast for k-means and 3.1x for hashed ids. The medians of four are 1.84x and 2.19x: the release's times vary
+more between sets of machines than this build's do. Slices two and four times as large changed k-means by under 3% on four local workers, in single runs.
+
 ## Tasks of the second run's first night
 
 ```
