@@ -13,8 +13,8 @@ Two stray quotes in two bad rows have the same bytes, so the error names `--quot
 
 **Test.** `BadRowTest.rejectsAQuotedFieldThatSpansLinesAndExceedsTheRowLimit`, `rejectsAQuotedFieldThatSpansLinesAfterItsOnlyEscapedQuote` and `UploadedQuotesTest.rejectsAQuotedFieldThatSpansSeveralSplits` failed before.
 
-**What remains.** Either kind of field is still read as rows in these cases.
+**What remained** until a [later fix](quotes-matched-across-splits.md). Either kind of field was still read as rows in these cases.
 
-- Its last line is a valid row too. `BadRowTest.rejectsAQuotedFieldThatSpansLinesAndEndsInAValidRow` is expected to fail, and `followsNeitherAClosedFieldWithEscapedQuotesNorAValidRow` has the same two lines as valid rows.
-- It exceeds 8 MiB in an uncompressed upload. A reader cannot fetch a block, and fetching all earlier ones for each split would be quadratic. `UploadedQuotesTest.rejectsAQuotedFieldThatStartsBeforeTheFetchedBlocks` is expected to fail. Merging each split's quote state at the root was not tried.
+- Its last line is a valid row too. `BadRowTest.rejectsAQuotedFieldThatSpansLinesAndEndsInAValidRow` was expected to fail, and `followsNeitherAClosedFieldWithEscapedQuotesNorAValidRow` has the same two lines as valid rows.
+- It exceeds 8 MiB in an uncompressed upload. A reader cannot fetch a block, and fetching all earlier ones for each split would be quadratic. `UploadedQuotesTest.rejectsAQuotedFieldThatStartsBeforeTheFetchedBlocks` was expected to fail. Merging each split's quote state at the root was not tried.
 - The job has `--quotes double`.

@@ -80,6 +80,7 @@ public final class TestFiles {
     IdType idType = schema.idType();
     List<String> rows = new ArrayList<>();
     EdgeBatch batch = new EdgeBatch();
+    SplitQuotes quotes = new SplitQuotes();
     DeclaredRowCounts rowCounts = new DeclaredRowCounts();
     for (FileSplit split : listSplits(files, splitBytes)) {
       try (EdgeReader reader =
@@ -90,8 +91,10 @@ public final class TestFiles {
             rows.add(formatRow(batch, row, shape, idType));
           }
         }
+        quotes.addSplit(files.indexOf(split.file()), split.start(), reader.getQuoteSummary());
       }
     }
+    quotes.checkFiles(index -> files.get(index).name(), options);
     rowCounts.checkComplete();
     return rows;
   }
@@ -121,6 +124,7 @@ public final class TestFiles {
     ReadOptions options = ReadOptions.parse(optionValues);
     options = options.withSchema(PointReader.resolveSchema(files, options));
     List<String> rows = new ArrayList<>();
+    SplitQuotes quotes = new SplitQuotes();
     for (FileSplit split : listSplits(files, splitBytes)) {
       try (PointReader reader = PointReader.open(split, options)) {
         int length = reader.getDimensionCount();
@@ -132,8 +136,10 @@ public final class TestFiles {
                     + Arrays.toString(Arrays.copyOfRange(batch, row * length, (row + 1) * length)));
           }
         }
+        quotes.addSplit(files.indexOf(split.file()), split.start(), reader.getQuoteSummary());
       }
     }
+    quotes.checkFiles(index -> files.get(index).name(), options);
     return rows;
   }
 

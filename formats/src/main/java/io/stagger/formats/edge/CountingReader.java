@@ -1,5 +1,6 @@
 package io.stagger.formats.edge;
 
+import io.stagger.formats.QuoteSummary;
 import io.stagger.formats.edge.DeclaredRowCounts.FileRows;
 
 /** Adds the rows of {@code reader}, which reads a split of {@code fileName}, to {@code counts}. */
@@ -13,6 +14,11 @@ public record CountingReader(EdgeReader reader, String fileName, DeclaredRowCoun
         fileName,
         new FileRows(getDeclaredRowCount(), batch.count + batch.badRowCount - earlierBadRowCount));
     return hasRows;
+  }
+
+  @Override
+  public QuoteSummary getQuoteSummary() {
+    return reader.getQuoteSummary();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.stagger.formats.edge;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
 import io.stagger.formats.InputSchema;
+import io.stagger.formats.QuoteSummary;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
@@ -65,6 +66,11 @@ public interface EdgeReader extends AutoCloseable {
 
   /** Replaces the rows of {@code batch}. Returns false, with an empty batch, after the last row. */
   boolean read(EdgeBatch batch);
+
+  /** Returns the quotes that other splits may match. Call it after the last row. */
+  default QuoteSummary getQuoteSummary() {
+    return QuoteSummary.EMPTY;
+  }
 
   /** Returns the number of rows that the whole file declares, or 0. */
   default long getDeclaredRowCount() {

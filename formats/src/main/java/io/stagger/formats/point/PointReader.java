@@ -7,6 +7,7 @@ import io.stagger.formats.FileHead;
 import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdType;
 import io.stagger.formats.InputSchema;
+import io.stagger.formats.QuoteSummary;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.DeclaredRowCounts.FileRows;
 import io.stagger.formats.file.FileSplit;
@@ -100,6 +101,11 @@ public final class PointReader implements AutoCloseable {
   /** Returns the rows read or skipped so far, and the number that the whole file declares. */
   public FileRows getFileRows() {
     return new FileRows(decoder.getDeclaredRowCount(), readRowCount + getBadRowCount());
+  }
+
+  /** Returns the quotes that other splits may match. Call it after the last row. */
+  public QuoteSummary getQuoteSummary() {
+    return decoder.getQuoteSummary();
   }
 
   /** Returns a copy of the {@link ReadOptions#idColumn} of the rows of the last read. */

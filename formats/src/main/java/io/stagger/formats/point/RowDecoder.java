@@ -2,6 +2,7 @@ package io.stagger.formats.point;
 
 import io.stagger.api.points.PointDataset;
 import io.stagger.formats.IdSink;
+import io.stagger.formats.QuoteSummary;
 import io.stagger.formats.file.OpenSplit;
 import java.util.List;
 
@@ -28,6 +29,11 @@ public interface RowDecoder {
    * is an id column, to {@code ids}. Returns 0 after the last row.
    */
   int decodeRows(float[] target, int maxRowCount, IdSink ids);
+
+  /** Returns the quotes that other splits may match. Call it after the last row. */
+  default QuoteSummary getQuoteSummary() {
+    return QuoteSummary.EMPTY;
+  }
 
   /** Returns the number of rows that the header of a text file states for all splits, or 0. */
   default long getDeclaredRowCount() {

@@ -11,6 +11,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -234,6 +235,12 @@ final class Fields {
   /** Returns whether the line would end inside a field if a backslash escaped a quote. */
   boolean isOpenWithBackslashQuoting() {
     return isOpenWithBackslashQuoting;
+  }
+
+  /** Returns whether the line has a quote that a writer of CSV would have enclosed in quotes. */
+  boolean hasQuoteInUnquotedField() {
+    return IntStream.range(0, count)
+        .anyMatch(field -> !quotedFlags[field] && getText(field).contains("\""));
   }
 
   /** Skips blanks, and the byte order mark that starts each of several concatenated files. */

@@ -151,20 +151,31 @@ final class LineBuffer {
    * Throws if the window has a NUL byte from {@code from} to {@code to}, as a crash leaves them.
    */
   void checkNoNulByte(int from, int to) {
+    int index = findByte((byte) 0, from, to);
+    if (index < to) {
+      throw createError(
+          origin + index,
+          "found a NUL byte; the file is damaged, or is not UTF-8 text, .npy, .fvecs or Parquet, or gzip, zstd or bzip2");
+    }
+  }
+
+  /**
+   * Returns the first index of the ASCII {@code value} at or after {@code from}, at most {@code
+   * to}.
+   */
+  int findByte(byte value, int from, int to) {
     int index = from;
     for (; index + Long.BYTES <= to; index += Long.BYTES) {
-      long word = (long) WORDS.get(bytes, index);
-      if (((word - ONES) & ~word & (ONES << 7)) != 0) {
-        break;
+      long word = (long) WORDS.get(bytes, index) ^ (value * ONES);
+      long matches = (word - ONES) & ~word & (ONES << 7);
+      if (matches != 0) {
+        return index + (Long.numberOfTrailingZeros(matches) >>> 3);
       }
     }
-    for (; index < to; index++) {
-      if (bytes[index] == 0) {
-        throw createError(
-            origin + index,
-            "found a NUL byte; the file is damaged, or is not UTF-8 text, .npy, .fvecs or Parquet, or gzip, zstd or bzip2");
-      }
+    while (index < to && bytes[index] != value) {
+      index++;
     }
+    return index;
   }
 
   /** Returns the index after the first terminator at or after {@code index}. */

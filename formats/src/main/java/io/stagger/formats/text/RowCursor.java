@@ -8,6 +8,7 @@ import io.stagger.formats.Column;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
+import io.stagger.formats.QuoteSummary;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
 import java.util.List;
@@ -50,7 +51,7 @@ final class RowCursor {
     lines = new LineBuffer(split, layout.getDataStart(), split.getStart(), split.getEnd());
     lines.declareSequentialRange();
     fields = new Fields(dialect);
-    unclosedQuote = new UnclosedQuote(split, dialect, layout.getDataStart(), options);
+    unclosedQuote = new UnclosedQuote(split, lines, dialect, options);
   }
 
   /** Returns whether the split has a further line. */
@@ -58,13 +59,17 @@ final class RowCursor {
     if (lines.hasLine()) {
       return true;
     }
-    unclosedQuote.checkLaterLines();
+    unclosedQuote.finishSplit();
     return false;
   }
 
   /** Returns the underlying lines, which a specialized parser may consume between rows. */
   LineBuffer getLines() {
     return lines;
+  }
+
+  QuoteSummary getQuoteSummary() {
+    return unclosedQuote.getSummary();
   }
 
   /** Returns the fields of the current row. */
@@ -74,19 +79,19 @@ final class RowCursor {
 
   /** Consumes the next line, which must exist. Returns false if it is blank or a comment. */
   boolean readLine() {
-    unclosedQuote.checkLine(lines);
+    unclosedQuote.prepareLine();
     ambiguity = null;
     rowPosition = lines.getFilePosition();
     int start = lines.getPosition();
     boolean isComment = isComment(fields, lines, options);
     int next = fields.splitLine(lines.getBytes(), start);
     lines.setPosition(next < 0 ? lines.findNextLine(start) : next);
+    unclosedQuote.observeLine(rowPosition, fields, next < 0, isComment);
     if (isComment) {
       checkColumnOrder(new String(lines.getBytes(), start, lines.getPosition() - start, UTF_8));
       checkComment();
       return false;
     }
-    unclosedQuote.observeRow(rowPosition, fields, next < 0);
     if (next < 0 && fields.getDefect() == Fields.Defect.MISSING_BRACKET) {
       throw new BadRowException("the row is not enclosed in brackets, unlike the first rows");
     }
@@ -183,7 +188,7 @@ final class RowCursor {
     if (badRowCount > options.maxBadRowCount()) {
       throw createError(cause.describeProblem(options));
     }
-    unclosedQuote.checkSkippedRow(lines, rowPosition);
+    unclosedQuote.checkSkippedRow(rowPosition);
   }
 
   /** Records a {@code problem} of a value of the current row that is harmless if it is skipped. */

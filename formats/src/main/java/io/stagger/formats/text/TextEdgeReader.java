@@ -4,6 +4,7 @@ import io.stagger.formats.BadRowException;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
+import io.stagger.formats.QuoteSummary;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.UnmatchedIdException;
 import io.stagger.formats.edge.EdgeBatch;
@@ -118,6 +119,11 @@ final class TextEdgeReader implements EdgeReader {
     }
     rows.checkNotAmbiguous();
     batch.completeRow();
+  }
+
+  @Override
+  public QuoteSummary getQuoteSummary() {
+    return rows.getQuoteSummary();
   }
 
   @Override

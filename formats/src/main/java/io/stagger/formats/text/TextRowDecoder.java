@@ -5,6 +5,7 @@ import io.stagger.formats.Column;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.IdSink;
 import io.stagger.formats.IdType;
+import io.stagger.formats.QuoteSummary;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.point.PointColumns;
@@ -58,6 +59,11 @@ final class TextRowDecoder implements RowDecoder {
   @Override
   public int getDimensionCount() {
     return columns.length;
+  }
+
+  @Override
+  public QuoteSummary getQuoteSummary() {
+    return rows.getQuoteSummary();
   }
 
   @Override

@@ -1,163 +1,145 @@
 package io.stagger.formats.text;
 
+import static io.stagger.formats.QuoteSummary.NONE;
+import static io.stagger.formats.QuoteSummary.UNCHANGED;
+
+import io.stagger.formats.QuoteSummary;
 import io.stagger.formats.Quoting;
 import io.stagger.formats.ReadOptions;
-import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.OpenSplit;
 
-/**
- * Follows a quote that its line does not close. If a later line closes it, the lines in between are
- * one field, and skipping the first or the last as a bad row would read the others as rows.
- *
- * <p>A skipped first line is sufficient evidence within the row limit, and a skipped last line at
- * any distance.
- */
+/** Finds the lines of a split that leave a quote open or close one, for a {@link QuoteSummary}. */
 final class UnclosedQuote {
-  private static final long NONE = -1;
-
-  /** No line so far has shown whether a field from before the first line is open. */
-  private static final long UNKNOWN = -2;
-
-  private static final long SEARCH_WINDOW_BYTES = 4 << 20;
-
-  private static final String PROBLEM =
-      "a quoted field spans lines, which is not supported; remove its line breaks, or write the file as Parquet";
-
-  private final OpenSplit split;
-  private final Dialect dialect;
-  private final long dataStart;
+  private final LineBuffer lines;
   private final ReadOptions options;
   private final byte separator;
-  private final boolean checksLastLines;
+  private final boolean isWholeFile;
+  private QuoteSummary summary = QuoteSummary.EMPTY;
 
-  /** The file position of the row that opened the current field. */
-  private long rowPosition;
+  /** The file position of the next quote, or of the last byte of a window without one. */
+  private long quotePosition;
 
-  private boolean isFirstLineSkipped;
+  /** Whether the line of that quote would end an open field. */
+  private boolean hasClosingQuote;
 
-  /** The {@link #rowPosition} of the field that the last checked line closed. */
-  private long closedRowPosition = NONE;
+  /** Whether that line has a quote that cannot be inside a quoted field. */
+  private boolean hasUnescapedQuote;
 
-  UnclosedQuote(OpenSplit split, Dialect dialect, long dataStart, ReadOptions options) {
-    this.split = split;
-    this.dialect = dialect;
-    this.dataStart = dataStart;
+  /** The file position of the last line, until it is in {@link #summary}; or else NONE. */
+  private long linePosition = NONE;
+
+  private boolean isClosingLine;
+
+  /** The {@link QuoteSummary#openPosition} of that line alone. */
+  private long openPosition = UNCHANGED;
+
+  UnclosedQuote(OpenSplit split, LineBuffer lines, Dialect dialect, ReadOptions options) {
+    this.lines = lines;
     this.options = options;
     separator = dialect.delimiter().getCharacter();
-    checksLastLines =
-        options.maxBadRowCount() > 0
-            && options.quoting() != Quoting.DOUBLE
-            && dialect.quoting() != Quoting.NONE
-            && !dialect.hasBrackets();
-    rowPosition = checksLastLines && split.getStart() > dataStart ? UNKNOWN : NONE;
+    isWholeFile = split.getStart() == 0 && split.getEnd() >= split.getStoredSize();
+    quotePosition =
+        dialect.quoting() == Quoting.NONE || dialect.hasBrackets() ? Long.MAX_VALUE : NONE;
+  }
+
+  /** Call it before {@link Fields#splitLine}, which overwrites the next line's quotes. */
+  void prepareLine() {
+    appendLine(0);
+    if (quotePosition < lines.getFilePosition()) {
+      scanNextQuotes();
+    }
   }
 
   /**
-   * Starts to follow a quote that the row at the file position {@code position} leaves open, with
-   * or without backslashes as escapes.
+   * Records the line at the file position {@code position}, which has just been consumed.
    *
-   * @param isMalformed whether {@link Fields#splitLine} rejected the row
+   * @param isMalformed whether {@link Fields#splitLine} rejected the line
    */
-  void observeRow(long position, Fields fields, boolean isMalformed) {
-    if (((isMalformed && fields.getDefect() == Fields.Defect.UNCLOSED_QUOTE)
-            || fields.isOpenWithBackslashQuoting())
-        && options.maxBadRowCount() > 0
-        && !dialect.hasBrackets()) {
-      rowPosition = position;
-      isFirstLineSkipped = false;
-    }
-  }
-
-  /** Throws if the bad row at {@code position}, which is the last checked line, ends a field. */
-  void checkSkippedRow(LineBuffer lines, long position) {
-    isFirstLineSkipped |= rowPosition == position;
-    long firstLinePosition =
-        closedRowPosition == UNKNOWN ? findOpenRowBeforeSplit() : closedRowPosition;
-    if (checksLastLines && firstLinePosition >= 0) {
-      throw lines.createError(
-          firstLinePosition,
-          "%s; pass %s if its lines are separate rows"
-              .formatted(PROBLEM, options.formatOption("quotes", "double")));
-    }
-  }
-
-  /**
-   * Throws if the next line of {@code lines}, which stays unconsumed, closes the quote of a skipped
-   * row within the row limit.
-   */
-  void checkLine(LineBuffer lines) {
-    closedRowPosition = NONE;
-    if (rowPosition == NONE) {
+  void observeLine(long position, Fields fields, boolean isMalformed, boolean isComment) {
+    if (quotePosition >= lines.getFilePosition()) {
       return;
     }
+    boolean isOpen =
+        (isMalformed && fields.getDefect() == Fields.Defect.UNCLOSED_QUOTE)
+            || fields.isOpenWithBackslashQuoting();
+    isClosingLine = hasClosingQuote && (isMalformed || fields.hasQuoteInUnquotedField());
+    // A well-formed field such as ",x" would close a field and open the next.
+    boolean reopensField = hasClosingQuote && !isClosingLine;
+    if (isOpen && !isComment) {
+      openPosition = position;
+    } else if (hasUnescapedQuote && !reopensField && summary.openPosition() != NONE) {
+      openPosition = NONE;
+    }
+    if (isClosingLine || openPosition != UNCHANGED) {
+      linePosition = position;
+    }
+  }
+
+  /** Records that the last line, at {@code position}, is a bad row. Throws if it ends a field. */
+  void checkSkippedRow(long position) {
+    linePosition = position;
+    appendLine(lines.getFilePosition() - position);
+  }
+
+  /** Call it after the last line. A whole file leaves nothing to compare with other splits. */
+  void finishSplit() {
+    appendLine(0);
+    if (isWholeFile) {
+      summary.checkFile(options, lines::createError);
+      summary = QuoteSummary.EMPTY;
+    }
+  }
+
+  QuoteSummary getSummary() {
+    return summary;
+  }
+
+  private void appendLine(long skippedBytes) {
+    if (linePosition != NONE) {
+      summary = summary.append(summarizeLine(skippedBytes), options, lines::createError);
+      linePosition = NONE;
+      isClosingLine = false;
+      openPosition = UNCHANGED;
+    }
+  }
+
+  private QuoteSummary summarizeLine(long skippedBytes) {
+    boolean isSkipped = skippedBytes > 0;
+    int flags = isSkipped && openPosition >= 0 ? QuoteSummary.SKIPPED_OPENING : 0;
+    if (isClosingLine) {
+      flags |= isSkipped ? QuoteSummary.SKIPPED_CLOSING : QuoteSummary.VALID_CLOSING;
+    }
+    // A valid row is open only if a backslash escapes a quote, which this option rules out.
+    boolean isClosed = openPosition >= 0 && !isSkipped && options.quoting() == Quoting.DOUBLE;
+    return new QuoteSummary(
+        isClosingLine ? linePosition : NONE,
+        isClosed ? NONE : openPosition,
+        skippedBytes,
+        NONE,
+        flags);
+  }
+
+  /** Classifies the window's next line with a quote, as if it started inside a quoted field. */
+  private void scanNextQuotes() {
     byte[] bytes = lines.getBytes();
-    for (int index = findQuote(bytes, lines.getPosition());
-        bytes[index] == '"';
-        index = findQuote(bytes, index)) {
+    int index = lines.findByte((byte) '"', lines.getPosition(), lines.getLimit() - 1);
+    quotePosition = lines.getFilePosition() + index - lines.getPosition();
+    hasClosingQuote = false;
+    hasUnescapedQuote = false;
+    while (bytes[index] == '"') {
       int start = index;
       while (bytes[index] == '"') {
         index++;
       }
       boolean isOdd = (index - start) % 2 == 1;
       boolean mayBeEscaped = start > 0 && bytes[start - 1] == '\\';
-      if ((isOdd || mayBeEscaped) && endsField(bytes, index)) {
-        if (isFirstLineSkipped
-            && lines.getFilePosition() - rowPosition <= FileSplit.MAX_ROW_BYTES) {
-          throw lines.createError(rowPosition, PROBLEM);
-        }
-        closedRowPosition = rowPosition;
-      }
+      hasClosingQuote |= (isOdd || mayBeEscaped) && endsField(bytes, index);
       if (isOdd && !mayBeEscaped) {
-        rowPosition = NONE;
+        hasUnescapedQuote = true;
         return;
       }
+      index = findQuote(bytes, index);
     }
-  }
-
-  /** Checks the lines after the split, whose readers cannot know that they start inside a field. */
-  void checkLaterLines() {
-    if (rowPosition >= 0 && isFirstLineSkipped && split.getEnd() < split.getStoredSize()) {
-      LineBuffer lines =
-          new LineBuffer(split, 0, split.getEnd(), rowPosition + FileSplit.MAX_ROW_BYTES + 1);
-      while (rowPosition != NONE && lines.hasLine()) {
-        checkLine(lines);
-        lines.setPosition(lines.findNextLine(lines.getPosition()));
-      }
-    }
-    rowPosition = NONE;
-  }
-
-  /** Reads backwards, window by window, to the last quote that decides whether a field is open. */
-  private long findOpenRowBeforeSplit() {
-    long readableStart = split.findReadableStart(split.getStart());
-    // A LineBuffer also reads the byte before its range.
-    long searchStart = readableStart > 0 ? readableStart + 1 : dataStart;
-    UnclosedQuote earlier = new UnclosedQuote(split, dialect, dataStart, options);
-    Fields fields = new Fields(dialect);
-    for (long end = split.getStart();
-        end > searchStart && earlier.rowPosition == UNKNOWN;
-        end -= SEARCH_WINDOW_BYTES) {
-      LineBuffer lines =
-          new LineBuffer(split, dataStart, Math.max(searchStart, end - SEARCH_WINDOW_BYTES), end);
-      while (lines.hasLine()) {
-        byte[] bytes = lines.getBytes();
-        int start = lines.getPosition();
-        int quoteIndex = findQuote(bytes, start);
-        int next = lines.findNextLine(quoteIndex);
-        if (bytes[quoteIndex] == '"') {
-          earlier.checkLine(lines);
-          if (!RowCursor.isComment(fields, lines, options)) {
-            earlier.observeRow(lines.getFilePosition(), fields, fields.splitLine(bytes, start) < 0);
-          }
-        }
-        lines.setPosition(next);
-      }
-    }
-    // The caller throws unless no field is open, so no later row needs to repeat the search.
-    if (rowPosition == UNKNOWN) {
-      rowPosition = NONE;
-    }
-    return earlier.rowPosition;
   }
 
   /** Returns the index of the first quote or line terminator at or after {@code index}. */

@@ -7,6 +7,7 @@ import static io.stagger.formats.TestFiles.readPoints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
@@ -17,6 +18,8 @@ import io.stagger.formats.file.InputFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,7 +50,7 @@ class BadRowTest {
         int size = splitBytes;
         assertThatThrownBy(
                 () -> readEdges(createFile("part", content), RowShape.EDGE, options, size))
-            .hasMessageContaining("part, line 3: a quoted field spans lines");
+            .hasMessageFindingMatch("part, line (3|at byte offset 21): a quoted field spans lines");
       }
     }
   }
@@ -72,7 +75,8 @@ class BadRowTest {
       for (int splitBytes : new int[] {700_000, Integer.MAX_VALUE}) {
         assertThatThrownBy(
                 () -> readEdges(createFile("part", content), RowShape.EDGE, OPTIONS, splitBytes))
-            .hasMessageContaining("part, line 42: a quoted field spans lines");
+            .hasMessageFindingMatch(
+                "part, line (42|at byte offset 168): a quoted field spans lines");
       }
     }
   }
@@ -86,12 +90,104 @@ class BadRowTest {
     for (int splitBytes = 1; splitBytes <= file.size(); splitBytes++) {
       int size = splitBytes;
       assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, options, size))
-          .hasMessageContainingAll("line 3: a quoted field spans lines", "--quotes double");
+          .hasMessageFindingMatch(
+              "line (3|at byte offset 21): a quoted field spans lines.*--quotes double");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"end\"", "a,5\""})
+  void rejectsAQuotedFieldWhoseSkippedLinesExceedTheRowLimit(String lastLine) {
+    String lines = ("x".repeat(1000) + "\nred,green\n").repeat(3000);
+    InputFile file =
+        createFile("src,dst\n" + "a,b\n".repeat(400) + "b,\"c\n" + lines + lastLine + "\n");
+    Map<String, String> options = Map.of("max-bad-rows", "9999", "quotes", "double");
+
+    for (int splitBytes : new int[] {300_000, Integer.MAX_VALUE}) {
+      assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, options, splitBytes))
+          .hasMessageContaining("a quoted field spans lines");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "1"})
+  void requiresTheQuotingIfValidRowsAreOneRowOfSpark(String maxBadRowCount) {
+    InputFile file = createFile("src,dst\na,b\nd,\"C:\\\"\nb,a\ne,6\"\n");
+    Map<String, String> options = Map.of("max-bad-rows", maxBadRowCount);
+    Map<String, String> statedOptions = Map.of("max-bad-rows", maxBadRowCount, "quotes", "double");
+
+    for (int splitBytes = 1; splitBytes <= file.size(); splitBytes++) {
+      int size = splitBytes;
+      assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, options, size))
+          .hasMessageContainingAll("a quoted field spans lines", "--quotes double");
+      assertThat(readEdges(file, RowShape.EDGE, statedOptions, size))
+          .containsExactly("a|b", "d|C:\\", "b|a", "e|6\"");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\",x\"", "\"\"\",\"", "\"D:\\\"", "\"\"", "6\"\ne,a,7\""})
+  void readsRowsAfterAFinalBackslashThatAreNoRowOfSpark(String field) {
+    InputFile file = createFile("src,dst,anchor\na,b,x\nd,e,\"C:\\\"\ne,a," + field + "\n");
+
+    for (int splitBytes = 1; splitBytes <= file.size(); splitBytes++) {
+      assertThat(readEdges(file, RowShape.EDGE, Map.of("columns", "src,dst"), splitBytes))
+          .startsWith("a|b", "d|e", "e|a");
     }
   }
 
   @Test
-  @ExpectedToFail("each line is also a valid row")
+  void skipsAStrayQuoteBeforeAQuotedFieldThatStartsWithTheDelimiter() {
+    InputFile file = createFile("src,dst\na,b\nb,\"c\na,\",x\"\nc,a\n");
+
+    for (int splitBytes = 1; splitBytes <= file.size(); splitBytes++) {
+      assertThat(readEdges(file, RowShape.EDGE, OPTIONS, splitBytes))
+          .containsExactly("a|b", "a|,x", "c|a");
+    }
+  }
+
+  @Test
+  void matchesQuotesIndependentlyOfTheSplitBoundaries() {
+    List<String> lines =
+        List.of(
+            "a,b",
+            "x",
+            "a,\"b",
+            "a,5\"",
+            "x\"",
+            "a,\"C:\\\"",
+            "a,6\\\"",
+            "a,\"b\"",
+            "a,\",b\"",
+            "# x\"",
+            "a,\"");
+    Random random = new Random(1);
+    for (int trial = 0; trial < 300; trial++) {
+      StringBuilder text = new StringBuilder("src,dst\n" + "a,b\n".repeat(6));
+      random.ints(5, 0, lines.size()).forEach(index -> text.append(lines.get(index)).append('\n'));
+      InputFile file = createFile(text.toString());
+
+      assertThat(
+              IntStream.of(3, 11, 17, 1000)
+                  .mapToObj(size ->
+                      catchThrowable(() -> readEdges(file, RowShape.EDGE, OPTIONS, size)) == null)
+                  .distinct())
+          .as("%s", text)
+          .hasSize(1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a stray quote, more than 1 MiB of rows and the id 5\" have the same bytes")
+  void rejectsAQuotedFieldWhoseValidLinesExceedTheRowLimit() {
+    String lines = "a,b\n".repeat(FileSplit.MAX_ROW_BYTES / 4 + 1);
+    InputFile file = createFile("src,dst\nb,\"c\n" + lines + "a,5\"\n");
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, OPTIONS, 700_000))
+        .hasMessageContaining("spans lines");
+  }
+
+  @Test
   void rejectsAQuotedFieldThatSpansLinesAndEndsInAValidRow() {
     InputFile file = createFile("src,dst,anchor\na,b,x\nd,e,\"C:\\\"\ne,a,6\"\n");
     Map<String, String> options = Map.of("max-bad-rows", "1", "columns", "src,dst");
@@ -139,7 +235,8 @@ class BadRowTest {
       assertThat(readEdges(file, RowShape.EDGE, options, splitBytes).size()).isEqualTo(rowCount);
       // Without the option, the same bytes may be one field.
       assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, OPTIONS, splitBytes))
-          .hasMessageContainingAll("line 2: a quoted field spans lines", "--quotes double");
+          .hasMessageFindingMatch(
+              "line (2|at byte offset 8): a quoted field spans lines.*--quotes double");
     }
   }
 

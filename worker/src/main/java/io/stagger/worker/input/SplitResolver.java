@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 final class SplitResolver {
   private static final int MAX_CACHED_BLOCK_COUNT = 4;
 
-  /** The bytes before a split of an upload, in which a reader can search for an opening quote. */
+  /** The bytes before a split of an uploaded result table, which may have an opening quote. */
   private static final long QUOTE_SEARCH_BYTES = 8L * FileSplit.MAX_ROW_BYTES;
 
   private final EventLoop loop;
@@ -76,8 +76,7 @@ final class SplitResolver {
 
   private void fetchUpload(
       UploadedFile file, FileRange range, ReadOptions options, Consumer<InputFile> onFile) {
-    long precedingBytes =
-        options.isResultTable() || options.maxBadRowCount() > 0 ? QUOTE_SEARCH_BYTES : 1;
+    long precedingBytes = options.isResultTable() ? QUOTE_SEARCH_BYTES : 1;
     // The listing reads the head of a file through an empty range, before the options are known.
     long maxRowBytes =
         options.isResultTable() || range.getEnd() == 0

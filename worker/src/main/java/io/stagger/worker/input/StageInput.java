@@ -140,7 +140,8 @@ public final class StageInput {
         result.listing(),
         range,
         result.plan().getReadOptions(range.getInputIndex()),
-        split -> onSplit.accept(new InputSplit(range.getInputIndex(), split)));
+        split ->
+            onSplit.accept(new InputSplit(range.getInputIndex(), range.getFileIndex(), split)));
   }
 
   private void sendToChildren(InputMessage message, ByteBuffer payload) {

@@ -5,6 +5,7 @@ import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
 import io.stagger.formats.IdSigns;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.SplitQuotes;
 import io.stagger.formats.edge.DeclaredRowCounts;
 import io.stagger.formats.edge.DeclaredRowCounts.FileRows;
 import io.stagger.formats.point.PointSchema;
@@ -29,6 +30,9 @@ record LayoutAssembler(
   }
 
   Manifest createManifest(PartitionReport report, long sequence) {
+    SplitQuotes quotes = new SplitQuotes();
+    quotes.addSplits(report.getSplitQuotesList().stream().mapToLong(Long::longValue).toArray());
+    quotes.checkFiles(fileNames::get, options);
     long badRowCount = report.getBadRowCountsList().stream().mapToLong(Long::longValue).sum();
     options.checkBadRowCount(badRowCount);
     DeclaredRowCounts rowCounts = new DeclaredRowCounts();

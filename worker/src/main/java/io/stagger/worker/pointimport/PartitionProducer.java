@@ -1,6 +1,7 @@
 package io.stagger.worker.pointimport;
 
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.SplitQuotes;
 import io.stagger.formats.edge.DeclaredRowCounts;
 import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.file.FileSplit;
@@ -19,6 +20,7 @@ import io.stagger.worker.stage.StageControl;
 import io.stagger.worker.stage.TuningSwitches;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -63,6 +65,7 @@ final class PartitionProducer {
   private long producedBytes;
   private long badRowCount;
   private final DeclaredRowCounts rowCounts = new DeclaredRowCounts();
+  private final SplitQuotes quotes = new SplitQuotes();
 
   PartitionProducer(
       StageAssignment assignment,
@@ -211,8 +214,13 @@ final class PartitionProducer {
         .toList();
   }
 
+  List<Long> encodeSplitQuotes() {
+    return Arrays.stream(quotes.encodeSplits()).boxed().toList();
+  }
+
   private void finishRun(RunReader reader) {
     reader.addRowCounts(rowCounts);
+    reader.addQuotes(quotes);
     badRowCount += reader.getBadRowCount();
     double fraction = Math.min(1, (double) ++finishedRunCount / initialRunCount);
     control.reportProgress(StageProgress.newBuilder().setFraction(fraction).build());

@@ -267,6 +267,7 @@ public final class PointImportStage extends InputStage {
         .addBadRowCounts(Objects.requireNonNull(producer).getBadRowCount())
         // A later report lacks the counts of lost workers.
         .addAllFileRowCounts(isLayoutCommitted ? List.of() : producer.listFileRowCounts())
+        .addAllSplitQuotes(isLayoutCommitted ? List.of() : producer.encodeSplitQuotes())
         .build();
   }
 

@@ -7,6 +7,7 @@ import io.stagger.api.points.PointDataset;
 import io.stagger.api.points.PointPartition;
 import io.stagger.formats.IdSigns;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.SplitQuotes;
 import io.stagger.formats.edge.DeclaredRowCounts;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.point.PointReader;
@@ -41,6 +42,7 @@ final class RunReader implements AutoCloseable {
   private long nextRunRow;
   private long badRowCount;
   private final DeclaredRowCounts rowCounts = new DeclaredRowCounts();
+  private final SplitQuotes quotes = new SplitQuotes();
 
   /** The rows that have been read for the current partition. */
   private long partitionRowCount;
@@ -159,10 +161,17 @@ final class RunReader implements AutoCloseable {
     rowCounts.getRowsByFile().forEach(target::addRows);
   }
 
+  /** Adds the quotes of the splits that have been read to their end to {@code target}. */
+  synchronized void addQuotes(SplitQuotes target) {
+    target.addSplits(quotes.encodeSplits());
+  }
+
   private void closeReader() {
     if (reader != null) {
       badRowCount += reader.getBadRowCount();
       rowCounts.addRows(splits.get(nextSplit - 1).file().name(), reader.getFileRows());
+      FileRange range = run.get(nextSplit - 1);
+      quotes.addSplit(range.getFileIndex(), range.getStart(), reader.getQuoteSummary());
       reader.close();
       reader = null;
     }

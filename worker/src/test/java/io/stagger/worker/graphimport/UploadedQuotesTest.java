@@ -14,9 +14,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A reader searches for an opening quote before its split of an uploaded file. */
+/** A quote opens and closes in different splits of an uploaded file. */
 class UploadedQuotesTest {
   private static final int BLOCK_BYTES = 256 * 1024;
   private static final String HEAD = "src,dst,anchor\n" + "a,b,x\n".repeat(40);
@@ -32,7 +31,6 @@ class UploadedQuotesTest {
   }
 
   @Test
-  @ExpectedToFail("a worker fetches only 8 MiB of an upload before its split")
   void rejectsAQuotedFieldThatStartsBeforeTheFetchedBlocks() {
     assertRejectsField(10);
   }

@@ -292,6 +292,20 @@ class PointImportStageTest {
     assertThat(harness.awaitFailure().getMessage()).contains("changed during the import");
   }
 
+  @Test
+  void rejectsAQuotedFieldThatSpansTheSplitsOfSeveralWorkers() throws IOException {
+    String rows = "0.5,a\n".repeat(1000);
+    Files.writeString(
+        directory.resolve("points.csv"), "x,id\n" + rows + "1.5,\"b\n" + rows + "2.5,c\"\n");
+
+    startImport(
+        createAssignment(
+            createInput().putOptions("max-bad-rows", "9").putOptions("id-column", "id")));
+
+    assertThat(harness.awaitFailure().getMessage())
+        .contains("points.csv, line at byte offset 6005: a quoted field spans lines");
+  }
+
   private void assertImportFails(FailureKind expectedKind, String expectedMessage) {
     startImport(createAssignment(createInput()));
     Failure failure = harness.awaitFailure();

@@ -3,6 +3,7 @@ package io.stagger.worker.graphimport.rows;
 import io.stagger.formats.edge.EdgeBatch;
 import io.stagger.formats.edge.EdgeReader;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,11 @@ public final class CancellableReader {
   /**
    * Fills {@code batch} from the open split, or else from the result of {@code opener}. Returns
    * false at the end of that split, and after {@link #cancel}. One thread at a time calls this.
+   *
+   * @param onExhausted gets the reader after its last row, before it is closed
    */
-  boolean readBatch(Supplier<EdgeReader> opener, EdgeBatch batch) {
+  boolean readBatch(
+      Supplier<EdgeReader> opener, EdgeBatch batch, Consumer<EdgeReader> onExhausted) {
     EdgeReader reader = idleReader.getAndSet(null);
     if (reader == null) {
       if (cancelled) {
@@ -31,6 +35,9 @@ public final class CancellableReader {
     boolean hasRows = false;
     try {
       hasRows = reader.read(batch);
+      if (!hasRows) {
+        onExhausted.accept(reader);
+      }
     } finally {
       idleReader.set(reader);
       if (!hasRows || cancelled) {

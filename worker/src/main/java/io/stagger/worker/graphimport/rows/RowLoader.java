@@ -5,6 +5,7 @@ import io.stagger.api.graph.ColumnWriter;
 import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.SplitQuotes;
 import io.stagger.formats.edge.CountingReader;
 import io.stagger.formats.edge.DeclaredRowCounts;
 import io.stagger.formats.edge.DeclaredRowCounts.FileRows;
@@ -52,6 +53,7 @@ public final class RowLoader {
   private final ShuffleThread thread;
 
   private final StageInput input;
+  private final InputListing listing;
   private final List<RowFormat> formats;
   private final long shareBytes;
 
@@ -66,6 +68,7 @@ public final class RowLoader {
   private final CancellableReader reader;
   private final LocalitySample sample;
   private final DeclaredRowCounts edgeCounts = new DeclaredRowCounts();
+  private final List<SplitQuotes> quotesByInput;
   private final long[] unmatchedRowCounts;
   private long claimedBytes;
   private long rowCount;
@@ -81,6 +84,7 @@ public final class RowLoader {
       CancellableReader reader) {
     this.thread = thread;
     this.input = input;
+    this.listing = listing;
     this.formats = formats;
     this.dictionary = dictionary;
     this.reader = reader;
@@ -88,6 +92,7 @@ public final class RowLoader {
     shareBytes = Math.max(1, listing.getTotalBytes() / thread.getShuffle().getThreadCount());
     distributesRows = listing.computeMaxThreadBytes() > MAX_SHARE_FACTOR * shareBytes;
     formats.forEach(_ -> chunksByInput.add(new ArrayList<>()));
+    quotesByInput = formats.stream().map(_ -> new SplitQuotes()).toList();
     unmatchedRowCounts = new long[formats.size()];
     nextTargetThread = thread.getIndex();
   }
@@ -117,6 +122,7 @@ public final class RowLoader {
             .writeLong(batch.badRowCount)
             .writeInt(SIGNS.indexOf(batch.idSigns));
     writeEdgeCounts(summary);
+    quotesByInput.forEach(quotes -> summary.writeLongs(quotes.encodeSplits()));
     CompletableFuture<List<Packet>> summaries = thread.allGather(summary.toBuffer());
     CompletableFuture<IdSegment> ids = dictionary.sortSharedIds(thread);
     return CompletableFuture.allOf(summaries, locality, thread.awaitSpeeds())
@@ -129,12 +135,17 @@ public final class RowLoader {
     long badRowCount = 0;
     IdSigns signs = IdSigns.NONE;
     DeclaredRowCounts allEdgeCounts = new DeclaredRowCounts();
-    for (Packet summary : summaries) {
-      ColumnReader columns = new ColumnReader(summary.content());
+    List<ColumnReader> readers =
+        summaries.stream().map(summary -> new ColumnReader(summary.content())).toList();
+    for (ColumnReader columns : readers) {
       edgeRowCount += columns.readLong();
       badRowCount += columns.readLong();
       signs = signs.merge(SIGNS.get(columns.readInt()));
       readEdgeCounts(columns, allEdgeCounts);
+    }
+    // No import completes without this thread, so the others need not decode every split.
+    if (thread.getIndex() == 0) {
+      checkQuotes(readers);
     }
     allEdgeCounts.checkComplete();
     formats.getFirst().options().checkBadRowCount(badRowCount);
@@ -146,6 +157,17 @@ public final class RowLoader {
         badRowCount,
         LongStream.of(unmatchedRowCounts).boxed().toList(),
         locality);
+  }
+
+  private void checkQuotes(List<ColumnReader> summaries) {
+    for (int index = 0; index < formats.size(); index++) {
+      int inputIndex = index;
+      SplitQuotes quotes = new SplitQuotes();
+      summaries.forEach(summary -> quotes.addSplits(summary.readLongs()));
+      quotes.checkFiles(
+          fileIndex -> listing.listFileNames(inputIndex).get(fileIndex),
+          formats.get(index).options);
+    }
   }
 
   private void writeEdgeCounts(ColumnWriter summary) {
@@ -194,7 +216,8 @@ public final class RowLoader {
     RowFormat format = formats.get(split.inputIndex());
     for (long limit = rowCount + MAX_TASK_ROW_COUNT; rowCount < limit; rowCount += batch.count) {
       batch.unmatchedRowCount = 0;
-      boolean hasRows = reader.readBatch(() -> openReader(split), batch);
+      boolean hasRows =
+          reader.readBatch(() -> openReader(split), batch, opened -> addQuotes(split, opened));
       unmatchedRowCounts[split.inputIndex()] += batch.unmatchedRowCount;
       format.hints.ifPresent(hints -> hints.addUnmatchedRows(batch.unmatchedRowCount));
       if (!hasRows) {
@@ -211,6 +234,12 @@ public final class RowLoader {
       }
     }
     return true;
+  }
+
+  private void addQuotes(InputSplit split, EdgeReader opened) {
+    quotesByInput
+        .get(split.inputIndex())
+        .addSplit(split.fileIndex(), split.fileSplit().start(), opened.getQuoteSummary());
   }
 
   private EdgeReader openReader(InputSplit split) {

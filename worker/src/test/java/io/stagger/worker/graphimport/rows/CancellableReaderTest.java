@@ -46,7 +46,7 @@ class CancellableReaderTest {
 
   /** A split that this call opens runs {@code onRead} for each of its batches. */
   private boolean readBatch(BooleanSupplier onRead) {
-    return reader.readBatch(() -> openReader(onRead), new EdgeBatch());
+    return reader.readBatch(() -> openReader(onRead), new EdgeBatch(), _ -> {});
   }
 
   private EdgeReader openReader(BooleanSupplier onRead) {
