@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats commands after their jobs, outputs or datasets have changed. */
 class RepeatedCommandTest {
@@ -175,25 +174,56 @@ class RepeatedCommandTest {
         .isEqualTo(report.findValue("id"));
   }
 
-  @Test
-  @ExpectedToFail("the repeated export changes the modification times of files that the glob lists")
-  void runSkipsAJobThatReadsARewrittenOutputByAGlob() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"auto", "always"})
+  void runSkipsAJobThatReadsARewrittenOutputByAGlob(String uploadMode) throws IOException {
+    Path runDirectory = directory.resolve("glob-" + uploadMode);
+    Path otherTable = Files.createDirectories(runDirectory.resolve("runs/2026-12-31/components"));
+    Path otherPart = Files.writeString(otherTable.resolve("rows.tsv"), "7\t7\n8\t7\n");
     Files.writeString(
-        directory.resolve("glob.toml"),
+        runDirectory.resolve("glob.toml"),
         """
         [wcc]
-        input = 'edges.csv'
+        input = '../edges.csv'
         output = 'runs/{date}'
         output-on-workers = true
         [merged]
         command = 'wcc'
         input = 'runs/*/components'
+        upload = '%s'
         output = 'merged'
-        """);
-    String command = "run @glob.toml --date 2027-01-01";
+        """
+            .formatted(uploadMode));
+    String command = "run @glob-" + uploadMode + "/glob.toml --date 2027-01-01";
     JsonNode jobId = runOnCluster(command).requireSuccess().requiredAt("/jobs/merged/id");
 
     assertThat(runOnCluster(command).requireSuccess().at("/jobs/merged/id")).isEqualTo(jobId);
+    Files.setLastModifiedTime(otherPart, FileTime.fromMillis(1000));
+    runOnCluster(command).requireError(2, "merged already exists");
+  }
+
+  @Test
+  void runDoesNotSkipAJobThatImportedOtherFilesThanItListed() throws IOException {
+    Files.writeString(
+        directory.resolve("raced.toml"),
+        """
+        [wcc]
+        input = 'edges.csv'
+        output = 'raced/1'
+        output-on-workers = true
+        [pagerank]
+        input = 'raced/*/components'
+        output = 'raced-ranks'
+        """);
+    String command = "run @raced.toml --run-id 1";
+    JsonNode job = runOnCluster(command).requireSuccess().requiredAt("/jobs/pagerank");
+    runOnCluster("job delete " + job.get("id").asText()).requireSuccess();
+    runOnCluster(command).requireSuccess();
+    // The job.json of an import that followed another command's --overwrite of raced/1.
+    job.withObject("/inputVersions").put("input", "0000000000000000");
+    Files.writeString(directory.resolve("raced-ranks/job.json"), job.toString());
+
+    runOnCluster(command).requireError(2, "raced-ranks already exists");
   }
 
   @Test

@@ -127,7 +127,7 @@ public final class StaggerClient {
 
   /** Like {@link #computeInputDigest(String)}, without the shards of {@code acceptedLostHosts}. */
   public OptionalLong computeInputDigest(String location, List<String> acceptedLostHosts) {
-    return getInputDigest(runListing(location, acceptedLostHosts).orElse(null));
+    return getInputDigest(runListing(location, acceptedLostHosts, List.of()).orElse(null));
   }
 
   /**
@@ -149,12 +149,20 @@ public final class StaggerClient {
   /**
    * Returns the listing job behind {@link #computeInputDigest(String, List, JobStatus)}. Empty if
    * no worker sees {@code location}.
+   *
+   * @param checksumDirectories local directories whose files the listing's version identifies by a
+   *     checksum of all bytes instead of their modification times
    */
   public Optional<JobStatus> listInput(
-      String location, List<String> acceptedLostHosts, @Nullable JobStatus unfinishedJob) {
+      String location,
+      List<String> acceptedLostHosts,
+      List<String> checksumDirectories,
+      @Nullable JobStatus unfinishedJob) {
+    Supplier<Optional<JobStatus>> listing =
+        () -> runListing(location, acceptedLostHosts, checksumDirectories);
     return unfinishedJob == null
-        ? runListing(location, acceptedLostHosts)
-        : watcher.retryThroughRefusal(unfinishedJob, () -> runListing(location, acceptedLostHosts));
+        ? listing.get()
+        : watcher.retryThroughRefusal(unfinishedJob, listing);
   }
 
   public static OptionalLong getInputDigest(@Nullable JobStatus listing) {
@@ -163,11 +171,17 @@ public final class StaggerClient {
         : OptionalLong.of((long) listing.findMetric("inputDigest").orElseThrow());
   }
 
-  private Optional<JobStatus> runListing(String location, List<String> acceptedLostHosts) {
+  private Optional<JobStatus> runListing(
+      String location, List<String> acceptedLostHosts, List<String> checksumDirectories) {
+    List<String> directories =
+        checksumDirectories.isEmpty()
+            ? null
+            : checksumDirectories.stream().map(JobSubmitter::resolveLocation).toList();
     String hosts = acceptedLostHosts.isEmpty() ? null : String.join(",", acceptedLostHosts);
     ApiRequest request =
         ApiRequest.of("POST", "/v1/listings")
-            .withJson(new ListingSubmission(JobSubmitter.resolveLocation(location), hosts));
+            .withJson(
+                new ListingSubmission(JobSubmitter.resolveLocation(location), hosts, directories));
     JobStatus submitted = leader.sendRequest(request, JobStatus.class);
     JobStatus listing = watcher.waitForUnlistedJob(submitted, submitted, _ -> false);
     ErrorDetail error = listing.error();

@@ -9,6 +9,7 @@ import io.stagger.client.UploadMode;
 import io.stagger.client.model.ClusterStatus;
 import io.stagger.client.model.JobStatus;
 import io.stagger.formats.file.InputFile;
+import io.stagger.formats.location.ChecksumDirectories;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.location.InputVersion;
 import java.nio.charset.StandardCharsets;
@@ -71,7 +72,9 @@ final class RunKey {
     Map<String, String> fingerprints = computeFingerprints();
     for (JobStatus job : knownJobs.reversed()) {
       String known = job.idempotencyKey();
-      if (known.startsWith(prefix + VERSION) && matchesFingerprints(job, fingerprints)) {
+      if (known.startsWith(prefix + VERSION)
+          && matchesFingerprints(job, fingerprints)
+          && !hasImportedOtherFiles(job)) {
         return known.substring(0, key.length());
       }
     }
@@ -108,6 +111,17 @@ final class RunKey {
                 .matchesVersion(InputVersion.parse(stored.getOrDefault(entry.getKey(), ""))));
   }
 
+  /** Another command may have replaced an output between the listing of a job and its import. */
+  private boolean hasImportedOtherFiles(JobStatus job) {
+    String imported = job.getStringMap(InputVersion.FIELD_NAME).get("input");
+    String listed = versionFingerprints.get(VERSION_FINGERPRINT_PREFIX + step.command().input);
+    return imported != null
+        && listed != null
+        && !InputVersion.parse(imported)
+            .contentDigest()
+            .equals(InputVersion.parse(listed).contentDigest());
+  }
+
   /** Covers what determines the result. The client's files count only where it uploads them. */
   private List<Object> listParts(boolean includesListings) {
     List<Object> parts = listOptionParts();
@@ -137,7 +151,7 @@ final class RunKey {
   private List<Object> describeInput(String location, boolean includesListing) {
     JobStatus listing = listsOnWorkers ? listInput(location, List.of()) : null;
     if (listing == null) {
-      return describeFiles(location);
+      return describeFiles(location, includesListing ? List.of() : listRewrittenOutputs());
     }
     long digest = StaggerClient.getInputDigest(listing).orElseThrow();
     // The workers of an earlier release report no version.
@@ -154,7 +168,7 @@ final class RunKey {
     List<Object> parts = listOptionParts();
     listArgumentLocations().stream()
         .filter(location -> !isInOwnOutput(location))
-        .forEach(location -> parts.add(describeFiles(location)));
+        .forEach(location -> parts.add(describeFiles(location, List.of())));
     if (listsOnWorkers) {
       List<String> allHosts =
           client.getCluster().workers().stream()
@@ -198,8 +212,16 @@ final class RunKey {
     List<String> hosts = new ArrayList<>(step.command().submissionOptions.acceptedLostHosts);
     hosts.addAll(optionalHosts);
     return listingsByLocation
-        .computeIfAbsent(location, _ -> client.listInput(location, hosts, unfinishedJob))
+        .computeIfAbsent(
+            location, _ -> client.listInput(location, hosts, listRewrittenOutputs(), unfinishedJob))
         .orElse(null);
+  }
+
+  /** A glob, a link or a parent directory can reach these outputs beside other files. */
+  private List<String> listRewrittenOutputs() {
+    return step.resultIdsByRewrittenOutput().keySet().stream()
+        .filter(output -> !FileAccess.isS3Location(output))
+        .toList();
   }
 
   private static String computeDigest(List<Object> parts) throws NoSuchAlgorithmException {
@@ -237,13 +259,16 @@ final class RunKey {
     return (location + "/").startsWith(JobFile.resolveName(output, ""));
   }
 
-  private static List<Object> describeFiles(String location) {
+  private static List<Object> describeFiles(String location, List<String> rewrittenOutputs) {
+    var checksumDirectories = new ChecksumDirectories(rewrittenOutputs);
     FileAccess files = FileAccess.createUnrestricted();
     List<Object> parts = new ArrayList<>();
     if (files.isVisible(location)) {
       for (InputFile file : files.listFiles(location)) {
-        parts.addAll(
-            List.of(file.name(), file.size(), file.fingerprint(), files.getModifiedNanos(file)));
+        parts.addAll(List.of(file.name(), file.size(), file.fingerprint()));
+        checksumDirectories
+            .findChecksum(file)
+            .ifPresentOrElse(parts::add, () -> parts.add(files.getModifiedNanos(file)));
       }
     }
     return parts;

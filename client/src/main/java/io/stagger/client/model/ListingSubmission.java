@@ -1,10 +1,15 @@
 package io.stagger.client.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code POST /v1/listings}.
  *
  * @param acceptLostShards the value of the input option {@code accept-lost-shards}
+ * @param checksumDirectories whose files the input's version identifies by content, not by time
  */
-public record ListingSubmission(@Nullable String location, @Nullable String acceptLostShards) {}
+public record ListingSubmission(
+    @Nullable String location,
+    @Nullable String acceptLostShards,
+    @Nullable List<String> checksumDirectories) {}

@@ -12,6 +12,7 @@ import io.stagger.client.model.Json;
 import io.stagger.client.model.ListingSubmission;
 import io.stagger.client.model.LookupSubmission;
 import io.stagger.client.model.Sync;
+import io.stagger.formats.location.ChecksumDirectories;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.OutputLookup;
@@ -181,6 +182,9 @@ final class JobSpecs {
         InputSpec.newBuilder().setLocation(requireField("location", listing.location()));
     if (listing.acceptLostShards() != null) {
       input.putOptions("accept-lost-shards", listing.acceptLostShards());
+    }
+    if (listing.checksumDirectories() != null) {
+      input.putAllOptions(ChecksumDirectories.formatOptions(listing.checksumDirectories()));
     }
     return createListing(input);
   }

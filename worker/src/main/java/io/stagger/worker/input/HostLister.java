@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.ReadOptions;
-import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
+import io.stagger.formats.location.ChecksumDirectories;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.location.LocationListing;
 import io.stagger.formats.output.RankTables;
@@ -23,7 +23,6 @@ import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.runtime.TaskExecutor;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +35,6 @@ import java.util.zip.CRC32C;
 
 /** Lists the inputs as one host sees them. The root also lists S3 and uploaded files, for all. */
 final class HostLister {
-  private static final int CHECKSUM_BUFFER_BYTES = 256 * 1024;
-
   private final EventLoop loop;
   private final TaskExecutor executor;
   private final List<InputSpec> specs;
@@ -103,8 +100,9 @@ final class HostLister {
         for (ListedFile.Builder file : section.getFilesBuilderList()) {
           if (names.contains(file.getName())) {
             file.setChecksum(
-                computeChecksum(
-                    files.getFile(file.getName(), file.getSize(), file.getFingerprint())));
+                files
+                    .getFile(file.getName(), file.getSize(), file.getFingerprint())
+                    .computeChecksum());
           }
         }
         sections.add(section.build());
@@ -178,6 +176,7 @@ final class HostLister {
       }
       return input.addMissingHosts(hosts.getFirstName(hostSet)).build();
     }
+    var checksumDirectories = ChecksumDirectories.parseOptions(spec.getOptionsMap());
     for (InputFile file : found) {
       ListedFile.Builder listed =
           ListedFile.newBuilder()
@@ -189,6 +188,7 @@ final class HostLister {
         listed
             .setModifiedNanos(files.getModifiedNanos(file))
             .setInodeHash(FileIdentity.computeInodeHash(Path.of(file.name())));
+        checksumDirectories.findChecksum(file).ifPresent(listed::setVersionChecksum);
       }
       input.addFiles(listed);
     }
@@ -237,20 +237,6 @@ final class HostLister {
     listing
         .findManifest()
         .ifPresent(manifest -> input.setManifest(manifest.formatText()).setManifestHost(host));
-  }
-
-  private static int computeChecksum(InputFile file) {
-    CRC32C checksum = new CRC32C();
-    ByteBuffer buffer = ByteBuffer.allocate(CHECKSUM_BUFFER_BYTES);
-    try (ByteSource source = file.opener().open()) {
-      for (long position = 0; position < file.size(); position += buffer.capacity()) {
-        source.read(position, buffer.clear());
-        checksum.update(buffer.flip());
-      }
-    } catch (IOException e) {
-      throw InputFile.createReadError(file.name(), e);
-    }
-    return (int) checksum.getValue();
   }
 
   /**

@@ -85,8 +85,14 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
       return section.getHostDigestsList();
     }
     CRC32C digest = new CRC32C();
-    section.getFilesList().forEach(file -> digest.update(InputListing.encodeVersion(file)));
+    section.getFilesList().forEach(file -> digest.update(encodeCopy(file)));
     return List.of((int) digest.getValue());
+  }
+
+  private static byte[] encodeCopy(ListedFile file) {
+    return file.hasVersionChecksum()
+        ? copyStableFields(file).setVersionChecksum(file.getVersionChecksum()).build().toByteArray()
+        : InputListing.encodeVersion(file);
   }
 
   private List<ListedFile> mergeCopies(List<ListedFile> files) {

@@ -1,0 +1,56 @@
+package io.stagger.formats.location;
+
+import io.stagger.api.StaggerException;
+import io.stagger.formats.file.InputFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/**
+ * Local directories whose files an {@link InputVersion} identifies by a checksum of all bytes
+ * instead of their modification times, so that writing the same bytes again is no change.
+ */
+public final class ChecksumDirectories {
+  private static final String OPTION = "checksum-directories";
+  private static final String SEPARATOR = "\0";
+
+  private final List<Path> realPaths;
+
+  /** Resolves the links in {@code directories} on this machine. They need not exist. */
+  public ChecksumDirectories(List<String> directories) {
+    realPaths = directories.stream().map(ChecksumDirectories::resolveRealPath).toList();
+  }
+
+  /** Returns the input options in which a listing job stores {@code directories}. */
+  public static Map<String, String> formatOptions(List<String> directories) {
+    if (!directories.stream()
+        .allMatch(directory -> directory.startsWith("/") && !directory.contains(SEPARATOR))) {
+      throw StaggerException.invalidInput("checksumDirectories must be absolute paths");
+    }
+    return directories.isEmpty() ? Map.of() : Map.of(OPTION, String.join(SEPARATOR, directories));
+  }
+
+  public static ChecksumDirectories parseOptions(Map<String, String> options) {
+    String text = options.get(OPTION);
+    return new ChecksumDirectories(text == null ? List.of() : List.of(text.split(SEPARATOR, -1)));
+  }
+
+  /** Reads all of {@code file} if it is in one of the directories. */
+  public OptionalInt findChecksum(InputFile file) {
+    return !realPaths.isEmpty()
+            && !FileAccess.isS3Location(file.name())
+            && realPaths.stream().anyMatch(resolveRealPath(file.name())::startsWith)
+        ? OptionalInt.of(file.computeChecksum())
+        : OptionalInt.empty();
+  }
+
+  private static Path resolveRealPath(String location) {
+    try {
+      return FileAccess.resolveRealPath(location);
+    } catch (IOException e) {
+      throw InputFile.createReadError(location, e);
+    }
+  }
+}
