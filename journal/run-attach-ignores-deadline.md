@@ -8,6 +8,6 @@
 
 **Fix.** The client ends that wait at the deadline, with exit code 1. The job belongs to the earlier command, and continues.
 
-**What remains.** A wait for a listing, or through an outage, has only its own limit of 5 minutes.
+**What remains.** A wait through an outage has only its own limit of 5 minutes. For listings, see [run-deadline-omits-lookup](run-deadline-omits-lookup.md).
 
 **Test.** `JobArgumentsTest.theDeadlineOfARunCoversAJobToWhichItAttaches` timed out before.

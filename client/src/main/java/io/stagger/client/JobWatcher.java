@@ -4,11 +4,13 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.client.model.JobStatus;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Follows a job that is known to exist, through elections and outages. */
 final class JobWatcher {
@@ -22,11 +24,28 @@ final class JobWatcher {
 
   private final LeaderConnection leader;
   private final Duration outageTimeout;
+  private final Instant deadline;
   private volatile Consumer<String> waitListener = _ -> {};
 
-  JobWatcher(LeaderConnection leader, Duration outageTimeout) {
+  JobWatcher(LeaderConnection leader, Duration outageTimeout, Instant deadline) {
     this.leader = leader;
     this.outageTimeout = outageTimeout;
+    this.deadline = deadline;
+  }
+
+  JobWatcher withDeadline(Instant time) {
+    var copy = new JobWatcher(leader, outageTimeout, time);
+    copy.setWaitListener(waitListener);
+    return copy;
+  }
+
+  private void checkDeadline(@Nullable String waitReason) {
+    if (Instant.now().isAfter(deadline)) {
+      throw new StaggerException(
+          ErrorCode.DEADLINE_EXCEEDED,
+          "the deadline has passed while waiting for an input listing or an output lookup"
+              + (waitReason == null ? "" : ": " + waitReason));
+    }
   }
 
   void setWaitListener(Consumer<String> listener) {
@@ -51,10 +70,14 @@ final class JobWatcher {
         job,
         condition,
         status -> {
+          if (status.seconds().total() < MIN_REPORTED_WAIT_SECONDS) {
+            return;
+          }
           String reason = status.waitReason();
-          if (reason != null
-              && status.seconds().total() >= MIN_REPORTED_WAIT_SECONDS
-              && reasons.add(reason)) {
+          if (!status.state().hasEnded()) {
+            checkDeadline(reason);
+          }
+          if (reason != null && reasons.add(reason)) {
             waitListener.accept(reason);
           }
         });
@@ -97,6 +120,7 @@ final class JobWatcher {
         if (!LeaderConnection.isContactFailure(e)) {
           throw e;
         }
+        checkDeadline(e.getMessage());
         if (isFirstAttempt) {
           waitListener.accept(
               "lost contact with job %s, and retrying for %d s: %s"

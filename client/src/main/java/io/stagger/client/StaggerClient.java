@@ -13,6 +13,7 @@ import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.StagedOutput;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -59,7 +60,21 @@ public final class StaggerClient {
       ClientConfig config, ApiTransport transport, Duration leaderTimeout, Duration outageTimeout) {
     this.config = config;
     leader = new LeaderConnection(config, transport, leaderTimeout);
-    watcher = new JobWatcher(leader, outageTimeout);
+    watcher = new JobWatcher(leader, outageTimeout, Instant.MAX);
+  }
+
+  private StaggerClient(StaggerClient original, Instant deadline) {
+    config = original.config;
+    leader = original.leader;
+    watcher = original.watcher.withDeadline(deadline);
+  }
+
+  /**
+   * Returns a client for {@link #listInput} and {@link #findWorkerOutput} only, whose waits and
+   * retries end with {@code DEADLINE_EXCEEDED} after {@code deadline}.
+   */
+  public StaggerClient withLookupDeadline(Instant deadline) {
+    return new StaggerClient(this, deadline);
   }
 
   /** Returns the client of a cluster whose sole coordinator runs in this process. */

@@ -48,11 +48,16 @@ final class RunKey {
   private final Map<String, Optional<JobStatus>> listingsByLocation = new HashMap<>();
   private final Map<String, String> versionFingerprints = new HashMap<>();
 
-  RunKey(RunStep step, JobRunner runner, JobRequest request, @Nullable JobStatus unfinishedJob) {
+  RunKey(
+      RunStep step,
+      JobRunner runner,
+      StaggerClient client,
+      JobRequest request,
+      @Nullable JobStatus unfinishedJob) {
     this.step = step;
     this.request = request;
     this.unfinishedJob = unfinishedJob;
-    client = runner.getClient();
+    this.client = client;
     listsOnWorkers =
         !runner.hasTemporaryCluster()
             && step.command().submissionOptions.uploadMode != UploadMode.ALWAYS;

@@ -4,6 +4,7 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.client.JobOutput;
 import io.stagger.client.JobRequest;
+import io.stagger.client.StaggerClient;
 import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
 import java.io.IOException;
@@ -72,16 +73,16 @@ record RunStep(
             .filter(
                 job -> !job.state().hasEnded() && job.idempotencyKey().startsWith(getKeyPrefix()))
             .findFirst();
+    StaggerClient lookupClient =
+        deadline == null ? runner.getClient() : runner.getClient().withLookupDeadline(deadline);
     if (!runner.hasTemporaryCluster()) {
       command.outputFinder =
           (locations, readsCentroids) ->
-              runner
-                  .getClient()
-                  .findWorkerOutput(locations, readsCentroids, unfinishedJob.orElse(null));
+              lookupClient.findWorkerOutput(locations, readsCentroids, unfinishedJob.orElse(null));
     }
     JobRequest request = command.createRequest();
     JobOutput output = command.outputOptions.getOutput();
-    RunKey runKey = new RunKey(this, runner, request, unfinishedJob.orElse(null));
+    RunKey runKey = new RunKey(this, runner, lookupClient, request, unfinishedJob.orElse(null));
     Optional<JobStatus> outputJob =
         command.outputOptions.onWorkers
             ? JobFile.findJobOnWorkers(output.location(), command.outputFinder)
