@@ -1,4 +1,4 @@
-# A repeated run is refused if a job reads an earlier job's output by a glob (open)
+# A repeated run is refused if a job reads an earlier job's output by a glob
 
 **Found by** an independent tester (model), clients.
 
@@ -7,13 +7,19 @@
 **Cause.** The repeat rewrites the first output, which changes its modification times. `RunKey.findResultId` identifies an input by its writer only if the location starts with that output.
 By the code, a link or a parent directory has the same effect.
 
-**Options.** None was implemented, for lack of time to test it.
+**Fix.** A run passes its rewritten outputs to the listing as `checksumDirectories`. In the input's version, their files count by a CRC-32C of all bytes instead of their times.
+All other files keep their times. The keys are unchanged: the repeat finds the job by its versions, and only if that job's import saw the same names, sizes and samples,
+since another command may have replaced the output between the listing and the import. A client that uploads computes the checksums itself.
+
+Rejected:
 
 - Matching the glob in `findResultId` would omit the glob's other files from the key, so a changed earlier night would be skipped: a wrong answer.
 - Comparing names, sizes and content samples would miss a rewritten file of the same size.
 - Keeping the modification time of an identical part does not help if another host writes that part.
-- A listing could omit the rewritten outputs from its digest and report which it has reached. This needs a new field in the listing protocol, and seems the right fix.
+- Replacing the rewritten files by the writer's identity is wrong for a glob that selects some parts, whose rows depend on the partitioning.
 
-**Workaround.** Name the table by its path, or repeat with `--overwrite`.
+**Cost.** Each host reads the rewritten files that the input reaches once more, on one thread. Not measured. Other inputs cost one real path per file, after a job with an output on the workers.
 
-**Test.** `RepeatedCommandTest.runSkipsAJobThatReadsARewrittenOutputByAGlob` is expected to fail.
+**Limits.** If the repeat writes other bytes or parts, as a recomputed PageRank can, the input has changed and needs `--overwrite`. The comparison with the import covers only a main input that the workers list.
+
+**Tests.** `RepeatedCommandTest.runSkipsAJobThatReadsARewrittenOutputByAGlob` failed before. `runDoesNotSkipAJobThatImportedOtherFilesThanItListed` and `ListingStageTest.identifiesAFileInAChecksumDirectoryByAllBytes` cover changed inputs.

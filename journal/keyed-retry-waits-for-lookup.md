@@ -12,3 +12,8 @@ including the digest of the centroids.
 **Limit.** A client without those centroids still waits for the lookup, as does `stagger run`. `stagger job result` needs none.
 
 **Test.** `python/tests/test_refused_lookup.py`.
+
+**The limit is open.** With one of two machines stopped, the repeat of a complete run exited with 3, and a keyed k-means command on a third machine was still waiting after 20 s.
+Attaching without the listing or lookup was rejected, since it returns the old result for a changed shard or replaced centroids.
+Running them with one domain was not attempted: they are jobs, and a lookup returns its centroids as a result, which needs two copies.
+`SingleDomainScenarioTest.aListingCompletesWhileOneFailureDomainIsUp` is expected to fail.

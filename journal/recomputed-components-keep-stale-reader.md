@@ -14,4 +14,5 @@ Rejected: refusing to replace the `wcc` output itself, which would fail the repe
 
 **Test.** `RepeatedExportTest.recomputedComponentsChangeTheirReaderOnlyIfLabelsAreArbitrary` failed before, for both id types.
 
-**Limit, by reading.** A dataset with ids from 2^63 that was imported before c7b8e7b9 has no `unsignedIdCount`. If it has `textIdBytes`, its labels still count as reproducible.
+**Refuted lead.** A dataset with ids from 2^63 that was imported before c7b8e7b9 has no `unsignedIdCount`, so its labels count as reproducible. They are: the import fixes the vertex indexes, and the key covers the dataset's creation time.
+On a dataset of 83cadd4, a recomputation on four workers instead of two gave the same 114,286 labels.

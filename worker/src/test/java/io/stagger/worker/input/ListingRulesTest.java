@@ -231,6 +231,25 @@ class ListingRulesTest {
   }
 
   @Test
+  @ExpectedToFail("the added host may have further shards on a disk that is not mounted")
+  void aRecomputationAcceptsADirectoryThatAnAddedHostLacks() throws Exception {
+    ListingRules firstRules = createRules();
+    Listing shards = createListing(firstRules, 0, "/data/a", 1);
+    var expected = firstRules.validateListing(shards);
+    StageAssignment assignment =
+        firstRules.assignment().toBuilder()
+            .addAllEarlierListings(expected.getShardListingsList())
+            .addMembers(WorkerInfo.newBuilder().setHost("host-2"))
+            .build();
+    var rules = new ListingRules(assignment, firstRules.specs(), new Hosts(assignment));
+    Listing missing =
+        Listing.newBuilder().addInputs(ListedInput.newBuilder().addMissingHosts("host-2")).build();
+
+    assertThat(rules.validateListing(rules.mergeListings(List.of(shards, missing))).getMetadata())
+        .isEqualTo(expected.getMetadata());
+  }
+
+  @Test
   void rejectsADirectoryThatOneHostLacksButNotASingleFile() throws Exception {
     ListingRules rules = createRules();
     Listing missing =

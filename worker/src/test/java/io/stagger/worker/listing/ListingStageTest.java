@@ -72,6 +72,8 @@ class ListingStageTest {
     harness.startAttempt(
         StageAssignment.newBuilder().setKind(StageKind.STAGE_KIND_IMPORT).setSpec(spec),
         ListingStage::new);
-    return harness.awaitFinalCommit().getSummary();
+    return harness.awaitFinalCommit().getSummary().toBuilder()
+        .mergeFrom(harness.listCommits().getFirst().manifest().getSummary())
+        .build();
   }
 }
