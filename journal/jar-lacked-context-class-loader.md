@@ -9,6 +9,6 @@
 **Fix.** `ClassLoaderScope` sets the jar's loader wherever its code runs: in `submit`, while a worker loads the algorithm, and in each task and action of the attempt.
 Covering only tasks would have missed the getters that run on the event loop. A pool's new thread does not inherit the loader, since it would retain the job's classes.
 
-**Cost and limit.** Two field writes for each task and action, not measured. The threads of the JDK's common pool, which run parallel streams, keep the system loader.
+**Cost and limit.** Two field writes for each task and action, not measured. The threads of the JDK's common pool needed [another fix](parallel-stream-lacks-services.md).
 
-**Test.** `CustomJobIsolationTest.everyFunctionOfAJobFindsTheServicesOfItsJar` failed before. `aParallelStreamFindsTheServicesOfItsJar` shows the limit, which is open, and is expected to fail.
+**Test.** `CustomJobIsolationTest.everyFunctionOfAJobFindsTheServicesOfItsJar` failed before.

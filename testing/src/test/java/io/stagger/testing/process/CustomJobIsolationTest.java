@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One job, or one worker's temporary directory, must not stop the cluster's other work. */
 class CustomJobIsolationTest {
@@ -142,6 +141,8 @@ class CustomJobIsolationTest {
             java.util.stream.IntStream.range(0, 2).parallel().forEach(_ -> {
               barrier.arriveAndAwaitAdvance();
               requireService("a parallel stream");
+              // Libraries restore the loader, which must not affect the next job.
+              Thread.currentThread().setContextClassLoader(Thread.currentThread().getContextClassLoader());
             });
           }
           FixedPointJob job = new io.stagger.algorithms.graph.PageRank().createJob(parameters, graph);
@@ -196,12 +197,12 @@ class CustomJobIsolationTest {
   }
 
   @Test
-  @ExpectedToFail("the threads of the common pool have the system class loader")
   void aParallelStreamFindsTheServicesOfItsJar() throws IOException {
     writeJar("job.jar", "ServiceUser", SERVICE_SOURCE);
     startCluster("");
 
     runOnCluster(SUBMIT + " --parameter parallel=true --output out").requireSuccess();
+    runOnCluster(SUBMIT + " --parameter parallel=true --output second").requireSuccess();
   }
 
   @Test

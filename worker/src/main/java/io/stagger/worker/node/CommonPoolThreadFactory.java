@@ -1,0 +1,57 @@
+package io.stagger.worker.node;
+
+import java.net.URLClassLoader;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates the threads of the JDK's common pool, as {@code bin/lib/jvm.options} specifies. They run
+ * the parallel streams of all jobs, so their context class loader follows the calling code's jar.
+ */
+public final class CommonPoolThreadFactory implements ForkJoinPool.ForkJoinWorkerThreadFactory {
+  @Override
+  public ForkJoinWorkerThread newThread(ForkJoinPool pool) {
+    return new PoolThread(pool);
+  }
+
+  private static final class PoolThread extends ForkJoinWorkerThread {
+    /** A method reference has only a hidden frame of its jar. */
+    private static final StackWalker STACK_WALKER =
+        StackWalker.getInstance(
+            Set.of(
+                StackWalker.Option.RETAIN_CLASS_REFERENCE, StackWalker.Option.SHOW_HIDDEN_FRAMES));
+
+    private @Nullable ClassLoader explicitLoader;
+
+    PoolThread(ForkJoinPool pool) {
+      super(null, pool, /* preserveThreadLocals= */ false);
+      // An inherited loader would retain the classes of the job that started this thread.
+      super.setContextClassLoader(ClassLoader.getSystemClassLoader());
+    }
+
+    @Override
+    public ClassLoader getContextClassLoader() {
+      return Objects.requireNonNullElseGet(explicitLoader, PoolThread::findCallerLoader);
+    }
+
+    /** Restoring the result of {@link #getContextClassLoader} leaves nothing for the next job. */
+    @Override
+    public void setContextClassLoader(@Nullable ClassLoader loader) {
+      explicitLoader = findCallerLoader().equals(loader) ? null : loader;
+    }
+
+    /** Only the classes of a job's jar have a {@link URLClassLoader}. */
+    private static ClassLoader findCallerLoader() {
+      return STACK_WALKER
+          .walk(frames ->
+              frames
+                  .map(frame -> frame.getDeclaringClass().getClassLoader())
+                  .filter(URLClassLoader.class::isInstance)
+                  .findFirst())
+          .orElseGet(ClassLoader::getSystemClassLoader);
+    }
+  }
+}
