@@ -50,7 +50,8 @@ function renderCluster(cluster) {
     Memory: (worker) => formatBytes(worker.memoryBytes),
     Blocks: (worker) => formatNumber(worker.blockCount),
     Stored: (worker) => formatBytes(worker.blockBytes),
-    "Free disk": (worker) => formatBytes(worker.freeDiskBytes),
+    "Free disk": (worker) =>
+      worker.state === "DOWN" ? "unknown" : formatBytes(worker.freeDiskBytes),
   };
   const problemsFirst = cluster.workers.toSorted(
     (a, b) => (a.state === "UP") - (b.state === "UP") || compareNames(a.id, b.id),

@@ -24,6 +24,7 @@ public record ClusterStatus(
    * A registered worker.
    *
    * @param state {@code UP}, {@code DOWN}, {@code DRAINING} or {@code DRAINED}
+   * @param freeDiskBytes not current if {@code state} is {@code DOWN}
    */
   public record Worker(
       String id,

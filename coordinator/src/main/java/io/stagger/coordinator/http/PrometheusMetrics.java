@@ -79,7 +79,9 @@ final class PrometheusMetrics {
     for (WorkerView worker : cluster.getWorkersList()) {
       String[] labels = {"worker", worker.getInfo().getNodeId()};
       addGauge("worker_block_bytes", "Bytes of stored blocks", worker.getBlockBytes(), labels);
-      addGauge("worker_free_disk_bytes", "Free disk space", worker.getFreeDiskBytes(), labels);
+      if (worker.getState() != WorkerState.WORKER_STATE_DOWN) {
+        addGauge("worker_free_disk_bytes", "Free disk space", worker.getFreeDiskBytes(), labels);
+      }
     }
   }
 

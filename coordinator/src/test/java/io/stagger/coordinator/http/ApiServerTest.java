@@ -9,6 +9,7 @@ import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobTimeline;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.StageView;
+import io.stagger.coordinator.proto.WorkerState;
 import io.stagger.coordinator.proto.WorkerTimeline;
 import io.stagger.coordinator.proto.WorkerView;
 import io.stagger.transport.proto.JobSpec;
@@ -173,6 +174,26 @@ class ApiServerTest {
   void extrapolatesTheFinishTimeFromIterationProgress() {
     assertThat(JobDocuments.convertJob(RUNNING_JOB, 9000).estimatedFinishTime())
         .isEqualTo("1970-01-01T00:00:15Z");
+  }
+
+  @Test
+  void aWorkerThatIsDownHasNoFreeDiskMetric() throws Exception {
+    var cluster = ClusterView.newBuilder();
+    cluster
+        .addWorkersBuilder()
+        .setState(WorkerState.WORKER_STATE_UP)
+        .getInfoBuilder()
+        .setNodeId("full");
+    cluster
+        .addWorkersBuilder()
+        .setState(WorkerState.WORKER_STATE_DOWN)
+        .getInfoBuilder()
+        .setNodeId("down");
+    api.service.cluster = cluster.build();
+
+    assertThat(sendRequest(createRequest(api.leaderUrl, "/metrics")).body().lines())
+        .filteredOn(line -> line.startsWith("stagger_worker_free_disk_bytes"))
+        .containsExactly("stagger_worker_free_disk_bytes{worker=\"full\"} 0.0");
   }
 
   @Test

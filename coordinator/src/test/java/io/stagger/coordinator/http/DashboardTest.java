@@ -218,6 +218,7 @@ class DashboardTest {
     waitForText("#stragglers", "worker-713 0.40 s 3x for 1.50 s");
     waitForText("#health", "999 of 1000");
     waitForText("#workers tr:nth-child(2)", "worker-500 DOWN");
+    waitForText("#workers tr:nth-child(2) td:last-child", "unknown");
     assertThat(browser.findElement(By.id("timeline")).getSize().getHeight()).isLessThan(700);
     assertThat(browser.findElements(By.cssSelector("#convergence circle"))).hasSize(ROUND_COUNT);
     assertThat(
