@@ -126,7 +126,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Running workers ignore restored coordinators | Fixed: [workers-ignored-restored-coordinators](workers-ignored-restored-coordinators.md) |
 | A peer's uncommitted entries keep the other two from voting after a full restart | Outside the promises: [coordinator-fault-limits](coordinator-fault-limits.md) |
 | Raft admits a coordinator of an earlier release | Fixed: [raft-admitted-earlier-release](raft-admitted-earlier-release.md) |
-| Retained records keep specifications of 8 MiB, so the replicated state has no practical limit | Present, by reading |
+| Retained records keep specifications of 8 MiB, so the replicated state has no practical limit | Fixed: [stored-submissions-exhaust-heap](stored-submissions-exhaust-heap.md) |
 | Followers buffer transfers without a limit, and stalled downloads exhaust the leader | Fixed: [stalled-downloads](stalled-downloads.md) |
 | An `OutOfMemoryError` ends the HTTP dispatcher and leaves the process | Fixed: [dead-event-loop-keeps-process](dead-event-loop-keeps-process.md) |
 | A worker whose disk stalls only on reads stays `UP` | Fixed for file systems with direct I/O: [stalled-reads-stay-up](stalled-reads-stay-up.md) |
@@ -156,4 +156,4 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 |---|---|
 | Work that others do for a paused k-means worker has no marks | Refuted, by reading: backups change no owner. The manual now says so. |
 | Paused time counts as computing | Fixed: [pause-counted-as-computing](pause-counted-as-computing.md) |
-| "Under-replicated" stays 0 while repair runs, and a dead worker shows 0 B free | The 0 is right, by a run: results have three copies, and it counts blocks with fewer than two. The 0 B is present, by reading. |
+| "Under-replicated" stays 0 while repair runs, and a dead worker shows 0 B free | The 0 is right, by a run: results have three copies, and it counts blocks with fewer than two. The 0 B is fixed: [down-worker-has-no-free-disk](down-worker-has-no-free-disk.md) |

@@ -151,7 +151,8 @@ final class JobMonitor {
         EndJob.newBuilder()
             .setJobId(job.getId())
             .setState(state)
-            .setSeparatesAuxiliaryRecords(true);
+            .setSeparatesAuxiliaryRecords(true)
+            .setOmitsUploadedFiles(true);
     JobActivity activity = getActivity(job.getId());
     JobStage.listStages(job)
         .forEach(stage -> command.addStatistics(activity.sumStatistics(stage.getKind())));

@@ -99,6 +99,7 @@ final class LeaderService implements ClusterService {
           LogEntry.newBuilder()
               .setSubmitJob(spec)
               .setChecksModel(true)
+              .setLimitsSpecBytes(true)
               .setChecksDataset(true)
               .setNormalizesWarmStart(true)
               .setReservesGenerations(true);

@@ -57,6 +57,9 @@ public final class JobSubmission {
       throw new StaggerException(
           ErrorCode.REFUSED, "the queue is at its limit of " + MAX_ACTIVE_JOBS + " jobs");
     }
+    if (entry.getLimitsSpecBytes()) {
+      SpecRetention.checkSpecFits(jobs, spec);
+    }
     JobRecord.Builder job =
         JobRecord.newBuilder()
             .setSpec(spec)

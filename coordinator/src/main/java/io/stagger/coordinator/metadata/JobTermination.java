@@ -66,6 +66,9 @@ public final class JobTermination {
             .clearSource()
             .clearUploads()
             .clearReservation();
+    if (command.getOmitsUploadedFiles()) {
+      ended.setSpec(SpecRetention.omitUploadedFiles(job.getSpec()));
+    }
     if (command.hasFailure()) {
       ended.setFailure(command.getFailure());
     }
