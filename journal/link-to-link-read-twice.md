@@ -12,7 +12,7 @@
 
 **Test.** `ListingCompletenessTest.dropsALinkToAListedLink`.
 
-**What remains.** `day-2 -> ../store/x` beside `latest -> ../store/x` means one shard. `part-1 -> ../store/x` beside `part-2 -> ../store/x`, as a content-addressed cache writes it, means two equal ones. Both are read; `dropsASecondLinkToAnUnlistedFile` is expected to fail.
+**What remains.** `day-2 -> ../store/x` beside `latest -> ../store/x` means one shard. `part-1 -> ../store/x` beside `part-2 -> ../store/x`, as a content-addressed cache writes it, means two equal ones. Both are read; `dropsASecondLinkToAnUnlistedFileWithAThirdName` is expected to fail.
 
 The same tree has both intentions. `ln -s ../store/x day-2; ln -s ../store/x latest` gives one shard a second name. A cache that is given two equal shards
 named `day-2` and `latest` writes the same names, targets and bytes, and repeated edges count. So dropping a link loses rows of the second input, and a refusal rejects it.

@@ -4,10 +4,10 @@ import io.stagger.formats.file.InputFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,32 +25,47 @@ final class LinkAliases {
   }
 
   /**
-   * Keeps one name of each directory entry, and drops links to files that are listed themselves.
-   * Two links to one file elsewhere both remain: caches store equal shards once in that way.
+   * Keeps one name of each directory entry, and drops links to files that are listed themselves, or
+   * through a link with their own name. Other links to one file elsewhere all remain: caches store
+   * equal shards once in that way.
    */
   List<InputFile> removeAliases(List<InputFile> files) throws IOException {
     Map<Path, String> namesByEntry = selectNames(files.stream().map(InputFile::name).toList());
-    Set<String> names = Set.copyOf(namesByEntry.values());
-    List<InputFile> distinct = new ArrayList<>();
-    for (InputFile file : files) {
-      if (names.contains(file.name())
-          && !leadsToEntry(Path.of(file.name()), namesByEntry.keySet())) {
-        distinct.add(file);
-      }
+    Map<Path, Set<Path>> targetsByEntry = new HashMap<>();
+    Set<Path> sameNameTargets = new HashSet<>();
+    for (Path entry : namesByEntry.keySet()) {
+      Set<Path> targets = listTargets(entry);
+      targetsByEntry.put(entry, targets);
+      targets.stream()
+          .takeWhile(target -> haveSameName(entry, target))
+          .forEach(sameNameTargets::add);
     }
-    return List.copyOf(distinct);
+    Set<String> names = new HashSet<>(namesByEntry.values());
+    targetsByEntry.forEach((entry, targets) -> {
+      for (Path target : targets) {
+        if (namesByEntry.containsKey(target)
+            || (sameNameTargets.contains(target) && !haveSameName(entry, target))) {
+          names.remove(namesByEntry.get(entry));
+        }
+      }
+    });
+    return files.stream().filter(file -> names.contains(file.name())).toList();
   }
 
-  /** Returns whether the chain of links that starts at {@code path} has one of {@code entries}. */
-  private boolean leadsToEntry(Path path, Set<Path> entries) throws IOException {
-    Set<Path> visitedPaths = new HashSet<>();
-    while (Files.isSymbolicLink(path) && visitedPaths.add(path)) {
+  /** Returns the entries after {@code path} in its chain of links, in that order. */
+  private Set<Path> listTargets(Path path) throws IOException {
+    Set<Path> targets = new LinkedHashSet<>();
+    while (Files.isSymbolicLink(path)) {
       path = resolveEntry(path.resolveSibling(Files.readSymbolicLink(path)));
-      if (entries.contains(path)) {
-        return true;
+      if (!targets.add(path)) {
+        break;
       }
     }
-    return false;
+    return targets;
+  }
+
+  private static boolean haveSameName(Path first, Path second) {
+    return Objects.equals(first.getFileName(), second.getFileName());
   }
 
   /** Maps each directory entry to its name without links, or else to its first name. */

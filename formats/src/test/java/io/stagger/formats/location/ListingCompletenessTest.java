@@ -58,7 +58,31 @@ class ListingCompletenessTest {
   }
 
   @Test
+  void listsLinksToTheEntriesOfADirectoryLikeThatDirectory() throws IOException {
+    writeFiles("cache/blob", "store/day-1");
+    Files.createDirectory(directory.resolve("links"));
+    createLink("store/day-2", "../cache/blob");
+    createLink("store/day-3", "../cache/blob");
+    createLink("store/latest", "day-3");
+    for (String name : List.of("day-1", "day-2", "day-3", "latest")) {
+      createLink("links/" + name, "../store/" + name);
+    }
+
+    assertThat(listNames("store")).containsExactly("store/day-1", "store/day-2", "store/day-3");
+    assertThat(listNames("links")).containsExactly("links/day-1", "links/day-2", "links/day-3");
+  }
+
+  @Test
   @ExpectedToFail("a cache links two equal shards to one file in the same way")
+  void dropsASecondLinkToAnUnlistedFileWithAThirdName() throws IOException {
+    writeFiles("store/x", "links/day-1");
+    createLink("links/day-2", "../store/x");
+    createLink("links/latest", "../store/x");
+
+    assertThat(listNames("links")).containsExactly("links/day-1", "links/day-2");
+  }
+
+  @Test
   void dropsASecondLinkToAnUnlistedFile() throws IOException {
     writeFiles("store/day-2", "links/day-1");
     createLink("links/day-2", "../store/day-2");
