@@ -180,6 +180,15 @@ class DamagedFileTest {
         .hasMessageContaining("a: the file declares 3 entries, but has 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"8 2\n2 3\n", "1 2\n2 8\n"})
+  void rejectsATruncatedMatrixMarketFileBesideEdgesOutsideItsMatrix(String edges) {
+    List<InputFile> files = List.of(createText("a", MATRIX_HEAD + "5 6\n"), createText("b", edges));
+
+    assertThatThrownBy(() -> readAllEdges(files, 5))
+        .hasMessageContaining("a: the file declares 3 entries, but has 1");
+  }
+
   @Test
   @ExpectedToFail("the parts that split makes of a complete file have the same bytes")
   void rejectsATruncatedMatrixMarketFileBesideExactlyAsManyEdgesAsItLacks() {

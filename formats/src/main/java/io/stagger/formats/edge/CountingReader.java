@@ -12,8 +12,16 @@ public record CountingReader(EdgeReader reader, String fileName, DeclaredRowCoun
     boolean hasRows = reader.read(batch);
     counts.addRows(
         fileName,
-        new FileRows(getDeclaredRowCount(), batch.count + batch.badRowCount - earlierBadRowCount));
+        new FileRows(
+            getDeclaredRowCount(),
+            batch.count + batch.badRowCount - earlierBadRowCount,
+            getDeclaredRowCount() > 0 ? getDeclaredMaxId() : batch.findMaxVertexId()));
     return hasRows;
+  }
+
+  @Override
+  public long getDeclaredMaxId() {
+    return reader.getDeclaredMaxId();
   }
 
   @Override

@@ -19,8 +19,15 @@ public final class DeclaredRowCounts {
    *
    * @param declaredCount 0 if the file declares none
    * @param rowCount includes skipped rows
+   * @param maxId the largest integer id that the declaration allows, or without one, that the rows
+   *     have
    */
-  public record FileRows(long declaredCount, long rowCount) {}
+  public record FileRows(long declaredCount, long rowCount, long maxId) {
+    /** For rows whose ids are not compared. */
+    public FileRows(long declaredCount, long rowCount) {
+      this(declaredCount, rowCount, 0);
+    }
+  }
 
   private final SortedMap<String, FileRows> rowsByFile = new TreeMap<>();
 
@@ -29,7 +36,11 @@ public final class DeclaredRowCounts {
     rowsByFile.merge(
         rows.declaredCount == 0 ? OTHER_FILES : fileName,
         rows,
-        (first, second) -> new FileRows(first.declaredCount, first.rowCount + second.rowCount));
+        (first, second) ->
+            new FileRows(
+                first.declaredCount,
+                first.rowCount + second.rowCount,
+                Math.max(first.maxId, second.maxId)));
   }
 
   /** Returns the arguments with which {@link #addRows} copies these counts. */
@@ -38,16 +49,17 @@ public final class DeclaredRowCounts {
   }
 
   /**
-   * Throws if a file lacks rows, unless the files without a count have exactly the missing number,
-   * as after {@code split} has divided one file.
+   * Throws if a file lacks rows, unless the files without a count have exactly the missing number
+   * and no id above its limit, * as after {@code split} has divided one file.
    */
   public void checkComplete() {
-    long otherRowCount = rowsByFile.getOrDefault(OTHER_FILES, new FileRows(0, 0)).rowCount;
+    FileRows otherRows = rowsByFile.getOrDefault(OTHER_FILES, new FileRows(0, 0));
     long missingRowCount =
         rowsByFile.values().stream()
             .mapToLong(rows -> Math.max(0, rows.declaredCount - rows.rowCount))
             .sum();
     rowsByFile.forEach((name, rows) -> {
+      long otherRowCount = otherRows.maxId <= rows.maxId ? otherRows.rowCount : 0;
       if (rows.rowCount < rows.declaredCount && missingRowCount != otherRowCount) {
         throw StaggerException.invalidInput(
             "%s: the file declares %d entries, but has %d; it may be truncated%s; if it is a sample, correct that count, or pass --comments true if a comment has it"

@@ -57,6 +57,16 @@ public final class EdgeBatch implements IdSink {
     return count == CAPACITY || textOffsets[textIdCount] >= TARGET_TEXT_BYTES;
   }
 
+  /** Returns the largest integer id of the rows, which are edges, or 0 if none is positive. */
+  long findMaxVertexId() {
+    long maxId = 0;
+    int integerRowCount = textIdCount == 0 ? count : 0;
+    for (int row = 0; row < integerRowCount; row++) {
+      maxId = Math.max(maxId, Math.max(sources[row], targets[row]));
+    }
+    return maxId;
+  }
+
   /** Makes the row at index {@link #count} valid. */
   public void completeRow() {
     idSigns = idSigns.merge(rowSigns[0]).merge(rowSigns[1]);

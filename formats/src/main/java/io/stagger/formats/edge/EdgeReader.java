@@ -72,6 +72,11 @@ public interface EdgeReader extends AutoCloseable {
     return QuoteSummary.EMPTY;
   }
 
+  /** Returns the largest integer id that the header of the file allows. */
+  default long getDeclaredMaxId() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns the number of rows that the whole file declares, or 0. */
   default long getDeclaredRowCount() {
     return 0;

@@ -32,6 +32,7 @@ final class TextEdgeReader implements EdgeReader {
   private final HeaderNames idNames;
   private final boolean checksUsualNames;
   private final long declaredRowCount;
+  private final long declaredMaxId;
 
   TextEdgeReader(OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
     this.split = split;
@@ -40,6 +41,7 @@ final class TextEdgeReader implements EdgeReader {
     layout.checkFirstRows();
     FileHead head = layout.createHead();
     declaredRowCount = layout.findDeclaredRowCount();
+    declaredMaxId = head.declaredSize().isEmpty() ? Long.MAX_VALUE : head.declaredSize().getFirst();
     columns =
         EdgeColumns.matchColumns(head, shape, idType, options).stream()
             .mapToInt(index -> index)
@@ -124,6 +126,11 @@ final class TextEdgeReader implements EdgeReader {
   @Override
   public QuoteSummary getQuoteSummary() {
     return rows.getQuoteSummary();
+  }
+
+  @Override
+  public long getDeclaredMaxId() {
+    return declaredMaxId;
   }
 
   @Override

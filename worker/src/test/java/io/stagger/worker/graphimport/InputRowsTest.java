@@ -42,6 +42,32 @@ class InputRowsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"integer", "string"})
+  void readsThePartsOfASplitMatrixMarketFile(String idType) throws IOException {
+    // Each thread reuses its batch.
+    Files.writeString(
+        directory.resolve("xaa"), MATRIX_HEAD.replace("300", "60000") + CYCLE.repeat(10));
+    Files.writeString(directory.resolve("xab"), CYCLE.repeat(19_990));
+    ImportFixture fixture = new ImportFixture(directory, 3, 2);
+    fixture.spec.getInputBuilder().putOptions("ids", idType);
+
+    assertThat(fixture.importGraph().getSummary().getMetricsMap())
+        .containsEntry("edgeCount", 60_000.0);
+  }
+
+  @Test
+  void rejectsATruncatedMatrixMarketFileBesideEdgesOutsideItsMatrix() throws IOException {
+    Files.writeString(directory.resolve("a.mtx"), MATRIX_HEAD + CYCLE.repeat(10));
+    Files.writeString(directory.resolve("b"), CYCLE.repeat(89) + "1 2\n2 4\n3 1\n");
+    ImportFixture fixture = createFixture(directory);
+
+    fixture.startImport();
+
+    assertThat(fixture.harness.awaitFailure().getMessage())
+        .contains("a.mtx: the file declares 300 entries, but has 30");
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void countsTheStringIdsOfAWarmStartForAGraphOfIntegersAsUnmatched(boolean isResultTable)
       throws IOException {

@@ -178,14 +178,16 @@ public final class RowLoader {
             summary
                 .writeInts(name.chars().toArray())
                 .writeLong(rows.declaredCount())
-                .writeLong(rows.rowCount()));
+                .writeLong(rows.rowCount())
+                .writeLong(rows.maxId()));
   }
 
   private static void readEdgeCounts(ColumnReader summary, DeclaredRowCounts counts) {
     for (int fileCount = summary.readInt(); fileCount > 0; fileCount--) {
       int[] name = summary.readInts();
       counts.addRows(
-          new String(name, 0, name.length), new FileRows(summary.readLong(), summary.readLong()));
+          new String(name, 0, name.length),
+          new FileRows(summary.readLong(), summary.readLong(), summary.readLong()));
     }
   }
 
