@@ -11,6 +11,9 @@ By the code, a link or a parent directory has the same effect.
 All other files keep their times. The keys are unchanged: the repeat finds the job by its versions, and only if that job's import saw the same names, sizes and samples,
 since another command may have replaced the output between the listing and the import. A client that uploads computes the checksums itself.
 
+**Failed attempt.** With the checksums in each host's digest, 6 of 14 repeats on two or three machines were still refused: a repeated export may give a part to another host.
+These files now have one digest for all hosts (`ListingRulesTest.aVersionIgnoresWhichHostHasAFileOfAChecksumDirectory`).
+
 Rejected:
 
 - Matching the glob in `findResultId` would omit the glob's other files from the key, so a changed earlier night would be skipped: a wrong answer.

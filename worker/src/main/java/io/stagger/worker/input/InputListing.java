@@ -242,10 +242,13 @@ public final class InputListing {
       List<ListedFile> files = listing.getInputs(index).getFilesList();
       files.forEach(
           file -> digest.update(ListingRules.copyStableFields(file).build().toByteArray()));
+      List<Integer> copyDigests = new ArrayList<>(listing.getInputs(index).getHostDigestsList());
+      // Another host may write the same part, so these files count as one further host.
+      ListingRules.computeCopyDigest(listing.getInputs(index), true).ifPresent(copyDigests::add);
       var version =
           new InputVersion(
               HexFormat.of().formatHex(digest.digest(), 0, Long.BYTES),
-              listing.getInputs(index).getHostDigestsList().stream()
+              copyDigests.stream()
                   .map(hostDigest -> HexFormat.of().toHexDigits(hostDigest.intValue()))
                   .collect(Collectors.toSet()));
       versions.put(formats.get(index).name(), version.formatText());

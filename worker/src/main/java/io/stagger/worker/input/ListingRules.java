@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -81,12 +82,20 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
 
   /** A section that has files but no digests is not yet merged, so it has one host's times. */
   private static List<Integer> listHostDigests(ListedInput section) {
-    if (section.getHostDigestsCount() > 0 || section.getFilesCount() == 0) {
-      return section.getHostDigestsList();
-    }
+    return section.getHostDigestsCount() > 0
+        ? section.getHostDigestsList()
+        : computeCopyDigest(section, false).stream().toList();
+  }
+
+  /** Returns a digest of the files with, or else without, a version checksum, if there are any. */
+  static Optional<Integer> computeCopyDigest(ListedInput input, boolean hasVersionChecksum) {
+    List<ListedFile> files =
+        input.getFilesList().stream()
+            .filter(file -> file.hasVersionChecksum() == hasVersionChecksum)
+            .toList();
     CRC32C digest = new CRC32C();
-    section.getFilesList().forEach(file -> digest.update(encodeCopy(file)));
-    return List.of((int) digest.getValue());
+    files.forEach(file -> digest.update(encodeCopy(file)));
+    return files.isEmpty() ? Optional.empty() : Optional.of((int) digest.getValue());
   }
 
   private static byte[] encodeCopy(ListedFile file) {
@@ -152,7 +161,10 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
   private ListedFile mergeFiles(ListedFile first, ListedFile second) {
     if (first.getSize() != second.getSize()
         || first.getFingerprint() != second.getFingerprint()
-        || first.getChecksum() != second.getChecksum()) {
+        || first.getChecksum() != second.getChecksum()
+        || (first.hasVersionChecksum()
+            && second.hasVersionChecksum()
+            && first.getVersionChecksum() != second.getVersionChecksum())) {
       throw StaggerException.invalidInput(
           "%s has different content on hosts %s and %s; give each shard its own file name"
               .formatted(
@@ -160,18 +172,19 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
                   hosts.getFirstName(first.getHosts()),
                   hosts.getFirstName(second.getHosts())));
     }
-    return first.toBuilder()
-        .setHosts(Hosts.mergeSets(first.getHosts(), second.getHosts()))
-        .setModifiedNanos(Math.max(first.getModifiedNanos(), second.getModifiedNanos()))
-        .setHasSeparateInodes(
-            first.getHasSeparateInodes()
-                || second.getHasSeparateInodes()
-                || first.getInodeHash() != second.getInodeHash())
-        .setHasUnequalTimes(
-            first.getHasUnequalTimes()
-                || second.getHasUnequalTimes()
-                || first.getModifiedNanos() != second.getModifiedNanos())
-        .build();
+    return (first.hasVersionChecksum() || !second.hasVersionChecksum() ? first : second)
+        .toBuilder()
+            .setHosts(Hosts.mergeSets(first.getHosts(), second.getHosts()))
+            .setModifiedNanos(Math.max(first.getModifiedNanos(), second.getModifiedNanos()))
+            .setHasSeparateInodes(
+                first.getHasSeparateInodes()
+                    || second.getHasSeparateInodes()
+                    || first.getInodeHash() != second.getInodeHash())
+            .setHasUnequalTimes(
+                first.getHasUnequalTimes()
+                    || second.getHasUnequalTimes()
+                    || first.getModifiedNanos() != second.getModifiedNanos())
+            .build();
   }
 
   /** Returns the names whose files may differ between hosts outside the fingerprint's samples. */

@@ -126,6 +126,29 @@ class ListingRulesTest {
     assertThat(computeVersionFromHost(0, 1).matchesVersion(computeVersionFromHost(1, 2))).isTrue();
   }
 
+  @Test
+  void aVersionIgnoresWhichHostHasAFileOfAChecksumDirectory() throws Exception {
+    InputVersion version = computeVersionWithPart(0, 7);
+
+    assertThat(version.matchesVersion(computeVersionWithPart(1, 7))).isTrue();
+    assertThat(version.matchesVersion(computeVersionWithPart(1, 8))).isFalse();
+  }
+
+  /** Lists a shard on each of two hosts, and a file with {@code checksum} on {@code partHost}. */
+  private static InputVersion computeVersionWithPart(int partHost, int checksum) throws Exception {
+    ListingRules rules = createRules();
+    List<Listing> listings = new ArrayList<>();
+    for (int host = 0; host < 2; host++) {
+      Listing.Builder listing = createListing(rules, 2 * host, "a" + host, 1).toBuilder();
+      ListedInput.Builder input = listing.getInputsBuilder(0);
+      if (host == partHost) {
+        input.addFiles(input.getFiles(0).toBuilder().setName("part").setVersionChecksum(checksum));
+      }
+      listings.add(listing.build());
+    }
+    return describeVersion(rules, rules.mergeAtRoot(listings));
+  }
+
   /** Lists one file, whose copy on each host has an element of {@code modifiedNanos}. */
   private static InputVersion computeVersion(long... modifiedNanos) throws Exception {
     return computeVersionFromHost(0, modifiedNanos);
@@ -140,9 +163,11 @@ class ListingRulesTest {
       listing.getInputsBuilder(0).getFilesBuilder(0).setModifiedNanos(modifiedNanos[host]);
       listings.add(listing.build());
     }
-    var listing =
-        new InputListing(
-            rules.mergeListings(listings), rules, _ -> ResourceEstimate.getDefaultInstance());
+    return describeVersion(rules, rules.mergeListings(listings));
+  }
+
+  private static InputVersion describeVersion(ListingRules rules, Listing merged) throws Exception {
+    var listing = new InputListing(merged, rules, _ -> ResourceEstimate.getDefaultInstance());
     return InputVersion.parse(listing.describeVersions().getOrDefault("input", ""));
   }
 
