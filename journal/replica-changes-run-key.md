@@ -15,10 +15,7 @@ A checksum of all bytes would read the input twice.
 
 **Cost.** A job's record grows by 9 bytes per host with shards and input, and twice that with the fingerprints.
 
-**Limit.** If each of two listings lacks a machine that the other has, a file may have no copy in both, and the input counts as changed.
-The two listings then have equal sizes and samples and different times, as after an edit outside the samples, so a match could skip or replace
-the output of other input. Only a checksum of all bytes in each listing would distinguish them; it is not implemented.
-`ListingRulesTest.aVersionMatchesThatOfAnotherHostsCopy` is expected to fail.
+**Limit.** Two listings that each lack another machine [need checksums](replicas-without-common-copy.md).
 A job of an earlier release has no versions, and needs the same copies.
 
 **Tests.** `RepeatedCommandTest.runRecognizesAJobThatHasListedMoreCopies` and `test_retry_accepts_the_copies_of_a_host_that_has_returned` failed before.

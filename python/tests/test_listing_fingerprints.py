@@ -1,6 +1,7 @@
 import pytest
 
 import stagger
+from stagger.fingerprints import _matches_version
 
 
 def test_listing_has_the_accepted_lost_hosts(client, tmp_path, monkeypatch):
@@ -41,6 +42,14 @@ def test_retry_accepts_the_copies_of_a_host_that_has_returned(client, tmp_path, 
     edges.touch()
     with pytest.raises(stagger.StaggerError, match="CONFLICT"):
         client.run_job(request, tmp_path / "output", key="returned")
+
+
+def test_versions_without_a_common_copy_match_only_by_checksums():
+    assert _matches_version("a:1 01", "a:1 02")
+    assert _matches_version("a:1 01", "a 01 02")
+    assert not _matches_version("a:1 01", "a:2 01")
+    assert not _matches_version("a:1 01", "a 02")
+    assert not _matches_version("a:1 01", "b 01")
 
 
 def test_two_failed_listings_do_not_prove_an_unchanged_input(client, tmp_path, monkeypatch):

@@ -71,8 +71,12 @@ def _matches_version(earlier: str | None, current: str | None) -> bool:
         return False
     earlier_content, *earlier_hosts = earlier.split()
     current_content, *current_hosts = current.split()
+    # A digest of the checksums of all bytes may follow that of the samples.
+    if ":" in earlier_content and ":" in current_content:
+        return earlier_content == current_content
+    has_same_samples = earlier_content.partition(":")[0] == current_content.partition(":")[0]
     fewer_hosts, more_hosts = sorted([set(earlier_hosts), set(current_hosts)], key=len)
-    return earlier_content == current_content and fewer_hosts <= more_hosts
+    return has_same_samples and fewer_hosts <= more_hosts
 
 
 def _decode_listing(fingerprint: str) -> tuple[str, dict[str, str]]:

@@ -248,12 +248,24 @@ public final class InputListing {
       var version =
           new InputVersion(
               HexFormat.of().formatHex(digest.digest(), 0, Long.BYTES),
+              computeChecksumDigest(files),
               copyDigests.stream()
                   .map(hostDigest -> HexFormat.of().toHexDigits(hostDigest.intValue()))
                   .collect(Collectors.toSet()));
       versions.put(formats.get(index).name(), version.formatText());
     }
     return versions;
+  }
+
+  private static String computeChecksumDigest(List<ListedFile> files)
+      throws NoSuchAlgorithmException {
+    if (files.isEmpty() || !files.stream().allMatch(ListedFile::hasChecksum)) {
+      return "";
+    }
+    ByteBuffer checksums = ByteBuffer.allocate(files.size() * Integer.BYTES);
+    files.forEach(file -> checksums.putInt(file.getChecksum()));
+    return HexFormat.of()
+        .formatHex(MessageDigest.getInstance("SHA-256").digest(checksums.array()), 0, Long.BYTES);
   }
 
   static byte[] encodeVersion(ListedFile file) {

@@ -56,8 +56,20 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
             mergeSections(specs.get(index), InputGenerations.listSections(input)).toBuilder()
                 .addAllOutputs(InputGenerations.summarizeOutputs(input, hosts)));
       }
+      boolean needsAllChecksums = mayLackReplicas(merged.getInputs(index));
+      merged.getInputsBuilder(index).setNeedsAllChecksums(needsAllChecksums);
     }
     return merged.build();
+  }
+
+  /** A later listing may reach only the absent copies of a file, which have other times. */
+  private boolean mayLackReplicas(ListedInput input) {
+    return assignment.getAbsentHostsCount() > 0
+        && input.getHasSeparateDirectories()
+        && input.getManifestChecksumsCount() > 0
+        // The refusal of an incomplete input must not wait for checksums.
+        && input.getManifest().lines().count()
+            <= (long) input.getFilesCount() + input.getAliasSizesCount();
   }
 
   private ListedInput mergeSections(InputSpec spec, List<ListedInput> sections) {
@@ -190,11 +202,16 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
   /** Returns the names whose files may differ between hosts outside the fingerprint's samples. */
   Set<String> listDoubtfulCopies(Listing merged) {
     return merged.getInputsList().stream()
-        .flatMap(input -> input.getFilesList().stream())
-        .filter(file -> file.getHasSeparateInodes() || file.getHasUnequalTimes())
-        .filter(_ -> !assignment.getSpec().getListingOnly())
+        .flatMap(input ->
+            input.getFilesList().stream()
+                .filter(file -> input.getNeedsAllChecksums() || needsComparison(file)))
         .map(ListedFile::getName)
         .collect(Collectors.toSet());
+  }
+
+  private boolean needsComparison(ListedFile file) {
+    return !assignment.getSpec().getListingOnly()
+        && (file.getHasSeparateInodes() || file.getHasUnequalTimes());
   }
 
   /** Returns whether a host has a manifest that is not a copy of the root's. */

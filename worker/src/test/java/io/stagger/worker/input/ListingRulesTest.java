@@ -121,9 +121,30 @@ class ListingRulesTest {
 
   /** The copies on two hosts have equal content, and each listing reaches only one of them. */
   @Test
-  @ExpectedToFail("these listings equal those of an edit that keeps the size and the samples")
   void aVersionMatchesThatOfAnotherHostsCopy() throws Exception {
-    assertThat(computeVersionFromHost(0, 1).matchesVersion(computeVersionFromHost(1, 2))).isTrue();
+    InputVersion version = computeVersionFromHost(0, 1, 7);
+
+    assertThat(version.matchesVersion(computeVersionFromHost(1, 2, 7))).isTrue();
+    assertThat(version.matchesVersion(computeVersionFromHost(1, 2, 8))).isFalse();
+    assertThat(version.matchesVersion(computeVersion(1, 2))).isTrue();
+    assertThat(version.matchesVersion(computeVersion(2))).isFalse();
+  }
+
+  /** Runs both passes while a host is absent. Two hosts have a manifest, and one has its file. */
+  private static InputVersion computeVersionFromHost(int host, long modifiedNanos, int checksum)
+      throws Exception {
+    ListingRules rules = createRules("absent");
+    Listing.Builder own = createListing(rules, 2 * host, "a", 1).toBuilder();
+    ListedInput.Builder input = own.getInputsBuilder(0).setManifest("a\n").addManifestChecksums(1);
+    Listing other =
+        Listing.newBuilder()
+            .addInputs(input.build().toBuilder().clearFiles().setFirstFileIdentity(1))
+            .build();
+    input.getFilesBuilder(0).setModifiedNanos(modifiedNanos);
+    if (rules.listDoubtfulCopies(rules.mergeAtRoot(List.of(own.build(), other))).contains("a")) {
+      input.getFilesBuilder(0).setChecksum(checksum);
+    }
+    return describeVersion(rules, rules.mergeAtRoot(List.of(own.build(), other)));
   }
 
   @Test
@@ -151,15 +172,10 @@ class ListingRulesTest {
 
   /** Lists one file, whose copy on each host has an element of {@code modifiedNanos}. */
   private static InputVersion computeVersion(long... modifiedNanos) throws Exception {
-    return computeVersionFromHost(0, modifiedNanos);
-  }
-
-  private static InputVersion computeVersionFromHost(int firstHost, long... modifiedNanos)
-      throws Exception {
     ListingRules rules = createRules();
     List<Listing> listings = new ArrayList<>();
     for (int host = 0; host < modifiedNanos.length; host++) {
-      Listing.Builder listing = createListing(rules, 2 * (firstHost + host), "a", 1).toBuilder();
+      Listing.Builder listing = createListing(rules, 2 * host, "a", 1).toBuilder();
       listing.getInputsBuilder(0).getFilesBuilder(0).setModifiedNanos(modifiedNanos[host]);
       listings.add(listing.build());
     }
