@@ -8,4 +8,4 @@
 
 **Fix.** Both are synced before the options are published. An empty one, as an earlier release may have left, selects the module instead.
 
-**Test.** `InstallationStateTest.anEmptyCacheFileLeavesTheWorkersTheVectorModule` failed before.
+**Test.** `InstallationStateTest.aTruncatedCacheFileLeavesTheWorkersTheVectorModule` failed before, with length 0. [A later fix](truncated-cache-file.md) covers other damage.

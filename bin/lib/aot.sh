@@ -13,9 +13,13 @@ is_cache_directory_current() {
   [[ -f $1/stamp && -f $cli_jar && $(<"$1/stamp") == "$(describe_installation)" ]]
 }
 
+describe_worker_files() {
+  cksum "$1"/{worker.options,vector.jar} 2>&1
+}
+
 # has_worker_files DIRECTORY: a worker fails without their content, whereas it ignores a bad cache.
 has_worker_files() {
-  [[ -s $1/worker.options && -s $1/vector.jar ]]
+  [[ -f $1/checksums && $(<"$1/checksums") == "$(describe_worker_files "$1")" ]]
 }
 
 # Sets the JVM arguments that select the caches and give workers the Vector API.
@@ -51,7 +55,7 @@ create_caches() {
     ! mkdir -p "$cache_directory" 2>/dev/null || [[ ! -w $cache_directory ]]; then
     return
   fi
-  rm -f "$cache_directory"/{worker.options,*.aot}
+  rm -f "$cache_directory"/{checksums,worker.options,*.aot}
   sync "$cache_directory"
   describe_installation >"$cache_directory/stamp"
   echo "Recording classes and profiles for faster starts (once for each build)" >&2
@@ -73,7 +77,8 @@ train_and_assemble() {
   "$1" && assemble_cache worker "$worker_options" "@$work_directory/worker.options" && wait &&
     echo "\"-XX:AOTCache=$cache_directory/worker.aot\"" >>"$work_directory/worker.options" &&
     sync "$work_directory"/{*.aot,worker.options} "$cache_directory/vector.jar" &&
-    mv -f "$work_directory"/{*.aot,worker.options} "$cache_directory"
+    mv -f "$work_directory"/{*.aot,worker.options} "$cache_directory" &&
+    describe_worker_files "$cache_directory" >"$cache_directory/checksums"
 }
 
 train_cluster() {

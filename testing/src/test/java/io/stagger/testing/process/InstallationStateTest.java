@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The launcher and the cluster commands on directories that a fault or an operator has changed. */
@@ -15,18 +16,21 @@ class InstallationStateTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"worker.options", "vector.jar"})
-  void anEmptyCacheFileLeavesTheWorkersTheVectorModule(String name) throws IOException {
+  @CsvSource({"worker.options,0", "vector.jar,0", "worker.options,4", "vector.jar,4"})
+  void aTruncatedCacheFileLeavesTheWorkersTheVectorModule(String name, int length)
+      throws IOException {
     String script =
         """
         source "$1/bin/lib/java.sh"
         aot_directory=$2
         describe_installation >"$2/stamp"
         echo content | tee "$2/worker.options" >"$2/vector.jar"
-        : >"$2/$3"
+        cksum "$2"/{worker.options,vector.jar} >"$2/checksums"
+        truncate -s %d "$2/$3"
         select_aot_options
         echo "$worker_aot_option"
-        """;
+        """
+            .formatted(length);
 
     assertThat(runBash(script, name))
         .isEqualToIgnoringNewLines("--add-modules=jdk.incubator.vector");
@@ -40,6 +44,7 @@ class InstallationStateTest {
         mkdir "$2/lib" "$2/cds"
         cp -r "$1/bin" "$2"
         echo old | tee "$2"/lib/stagger-{cli,worker}.jar "$2"/cds/{worker.options,vector.jar} >/dev/null
+        cksum "$2"/cds/{worker.options,vector.jar} >"$2/cds/checksums"
         touch -d 2001-01-01 "$2"/lib/*
         (source "$2/bin/lib/java.sh"; describe_installation >"$2/cds/stamp")
         (source "$2/bin/lib/java.sh"; echo "$client_aot_option")
