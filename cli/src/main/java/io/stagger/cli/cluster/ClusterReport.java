@@ -84,11 +84,10 @@ record ClusterReport(List<NodeReport> nodes, boolean acceptingJobs, @Nullable St
     }
     // Without a leader, a running process is all that is known of a worker.
     String unlistedState = status == null ? "UP" : "STARTING";
-    localNodes
-        .keySet()
-        .forEach(id ->
-            reports.putIfAbsent(
-                id, new NodeReport(id, "worker", unlistedState, null, null, false, null, null)));
+    localNodes.forEach((id, node) -> {
+      String state = node.findProcess().isPresent() ? unlistedState : "DOWN";
+      reports.putIfAbsent(id, new NodeReport(id, "worker", state, null, null, false, null, null));
+    });
     Storage storage = null;
     if (status != null) {
       for (ClusterStatus.Worker worker : status.workers()) {
@@ -120,13 +119,13 @@ record ClusterReport(List<NodeReport> nodes, boolean acceptingJobs, @Nullable St
         storage);
   }
 
-  /** A coordinator that answers is up even without a known process, as under another supervisor. */
+  /** A node that answers is up even without a known process, as under another supervisor. */
   private static NodeReport addProcess(NodeReport report, Node node) {
     Long pid = node.findProcess().map(ProcessHandle::pid).orElse(null);
     return new NodeReport(
         report.id(),
         report.role(),
-        pid == null && node.role() == Node.Role.WORKER ? "DOWN" : report.state(),
+        report.state(),
         pid,
         node.getDataDirectory().toString(),
         report.leader(),

@@ -33,4 +33,20 @@ class ClusterReportTest {
 
     assertThat(report.formatText()).contains("UP (leader)").doesNotContain("DOWN");
   }
+
+  @Test
+  void aWorkerWithoutAPidFileIsDownOnlyIfTheLeaderDoesNotHearIt() {
+    var nodes =
+        Map.of(
+            "supervised",
+            new Node("supervised", Node.Role.WORKER, 0, directory),
+            "stopped",
+            new Node("stopped", Node.Role.WORKER, 1, directory));
+    var worker = new ClusterStatus.Worker("supervised", "UP", "a", 1, "a", 1, 1, 0, 0, 0);
+    var status = new ClusterStatus(LEADER_ID, List.of(worker), 2, 1, 0, 0, 0);
+
+    assertThat(ClusterReport.createReport(nodes, List.of(), status).nodes())
+        .map(node -> node.id() + " " + node.state())
+        .containsExactlyInAnyOrder("supervised UP", "stopped DOWN");
+  }
 }
