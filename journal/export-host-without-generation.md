@@ -12,7 +12,6 @@ The check follows those for lost and absent hosts, which keep their errors and t
 **Cost.** Parts that were moved into one machine's original directory need a `_MANIFEST` or `--accept-lost-shards` once the other directories are deleted.
 So does a table that was replaced by a link out of its output.
 
-**Not covered.** An output has no list of its parts. A part that was deleted from a table, or left out of a copy, is a shard that no job has listed.
-`OutputAsInputScenarioTest.aJobRefusesATableWithADeletedPart` and `aJobRefusesAGatheredCopyThatLacksAPart` are expected to fail: their jobs complete on 194 of 258 and 452 of 516 rows.
+**Not covered.** A single missing part. See [output-lacks-a-part.md](output-lacks-a-part.md).
 
 **Test.** `OutputAsInputScenarioTest.aJobRefusesAnEmptyDirectoryOnAHostOfTheExport` and `aJobRefusesAnOutputWithAHostOutsideTheCluster` failed before. `aJobReadsAnOutputWithRenamedOrUnknownHosts` covers the opposite case.

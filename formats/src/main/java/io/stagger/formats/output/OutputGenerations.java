@@ -33,7 +33,8 @@ public final class OutputGenerations {
   /** Has one line for each host that the export ran on. */
   private static final String HOSTS_FILE_NAME = "_GENERATION_HOSTS";
 
-  static final Set<String> FILE_NAMES = Set.of(FILE_NAME, INODE_FILE_NAME, HOSTS_FILE_NAME);
+  static final Set<String> FILE_NAMES =
+      Set.of(FILE_NAME, INODE_FILE_NAME, HOSTS_FILE_NAME, OutputParts.FILE_NAME);
 
   /**
    * The generation of one machine's output.
@@ -100,7 +101,7 @@ public final class OutputGenerations {
         .findFirst();
   }
 
-  private static Optional<String> readIfPresent(Path file) throws IOException {
+  static Optional<String> readIfPresent(Path file) throws IOException {
     try {
       return Files.isRegularFile(file) ? Optional.of(Files.readString(file)) : Optional.empty();
     } catch (NoSuchFileException e) {
@@ -108,7 +109,7 @@ public final class OutputGenerations {
     }
   }
 
-  private static void writeLine(FileAccess files, String stagingLocation, String name, String line)
+  static void writeLine(FileAccess files, String stagingLocation, String name, String line)
       throws IOException {
     PendingFile file = files.createFile(stagingLocation, name);
     Files.writeString(file.getTemporaryPath(), line + "\n");

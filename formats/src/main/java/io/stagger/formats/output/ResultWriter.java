@@ -9,6 +9,7 @@ import io.stagger.api.result.ResultPart;
 import io.stagger.api.result.ResultValues;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.store.PendingFile;
+import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ public final class ResultWriter implements AutoCloseable {
   private final double scale;
   private final Map<String, ArrayFile> arrays = new LinkedHashMap<>();
   private final Queue<Path> temporaryPaths = new ConcurrentLinkedQueue<>();
+  private final Queue<String> fileNames = new ConcurrentLinkedQueue<>();
   private volatile boolean isClosed;
 
   /** {@code resultScale} is the factor for every float64 value of a table; 0 means none. */
@@ -195,6 +197,11 @@ public final class ResultWriter implements AutoCloseable {
     }
   }
 
+  /** Lists the paths in the output of the parts that this writer has created. */
+  public List<String> listPartNames() {
+    return fileNames.stream().filter(StagingArea.PART_NAME.asMatchPredicate()).toList();
+  }
+
   private synchronized ArrayFile getArrayFile(ResultPart.ArraySlice slice) throws IOException {
     ArrayFile array = arrays.get(slice.name());
     if (array == null) {
@@ -207,6 +214,7 @@ public final class ResultWriter implements AutoCloseable {
   private PendingFile createFile(String name) throws IOException {
     PendingFile file = files.createFile(stagingLocation, name);
     temporaryPaths.add(file.getTemporaryPath());
+    fileNames.add(name);
     checkOpen();
     return file;
   }

@@ -2,6 +2,7 @@ package io.stagger.testing.simulator;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.formats.ReadOptions;
@@ -170,7 +171,6 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("An output has no list of its parts.")
   void aJobRefusesATableWithADeletedPart() throws IOException {
     exportResult();
     deleteFirstPart(getOutput(3));
@@ -179,7 +179,6 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("An output has no list of its parts.")
   void aJobRefusesAGatheredCopyThatLacksAPart(@TempDir Path copy) throws IOException {
     exportResult("runs/1");
     exportResult();
@@ -213,6 +212,49 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
     writeManifest(2);
 
     assertRefusesLocation("out/ranks");
+  }
+
+  @Test
+  void aJobRefusesADeletedPartOnSharedStorage(@TempDir Path shared) throws IOException {
+    exportResult(shared.resolve("out").toString());
+    for (int host = 0; host < HOST_COUNT; host++) {
+      Files.createSymbolicLink(getOutput(host), shared.resolve("out"));
+    }
+    assertReadsWholeTable("ranks");
+    deleteFirstPart(shared.resolve("out"));
+
+    assertThat(runOnTable("ranks/part-*").getFailure().getMessage())
+        .contains("lacks 1 of the parts");
+    assertThatThrownBy(() -> PartialOutputs.checkNoPartialOutput(shared + "/out/ranks"))
+        .hasMessageContaining("lacks 1 of the parts");
+  }
+
+  @Test
+  void aJobReadsTheRemainingPartsOnRequest() throws IOException {
+    exportResult();
+    deleteFirstPart(getOutput(3));
+    String part = "ranks/" + getOutput(0).resolve("ranks").toFile().list()[0];
+
+    assertThat(runOnTable(part).getFailure().getMessage()).isEmpty();
+    assertThat(runOnTable(part + "*").getFailure().getMessage()).isEmpty();
+    inputOptions.put("accept-lost-shards", "host-2");
+    assertRefusesLocation("out/ranks");
+    inputOptions.put("accept-lost-shards", "host-3");
+    assertThat(runOnTable("ranks").getFailure().getMessage()).isEmpty();
+    inputOptions.clear();
+    writeManifest(HOST_COUNT);
+    assertThat(runOnTable("ranks").getFailure().getMessage()).isEmpty();
+    assertThat(runOnLocation("o*/ranks").getFailure().getMessage()).isEmpty();
+  }
+
+  @Test
+  void aJobReadsAnOutputWithoutAListOfParts() throws IOException {
+    exportResult();
+    for (int host = 0; host < HOST_COUNT; host++) {
+      Files.delete(getOutput(host).resolve("_GENERATION_PARTS"));
+    }
+
+    assertReadsWholeTable("ranks");
   }
 
   private void writeManifest(int hostCount) throws IOException {

@@ -15,8 +15,10 @@ import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.WorkQueue;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,7 @@ final class PublishingExportStage extends ResultStage {
       ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_WRITTEN);
 
   private final Set<String> resultNames = new TreeSet<>();
+  private final Map<String, String> hostsByPart = new TreeMap<>();
   private final Set<Long> observedGenerations = new TreeSet<>();
 
   /** This worker and the children that have not published, or later not ended the publication. */
@@ -115,6 +118,7 @@ final class PublishingExportStage extends ResultStage {
     switch (message.getKind()) {
       case KIND_STAGING_CREATED -> startWriting();
       case KIND_WRITTEN -> {
+        hostsByPart.putAll(message.getHostsByPartMap());
         resultNames.addAll(message.getResultNamesList());
         observedGenerations.addAll(message.getObservedGenerationsList());
         written.addAllEarlierFiles(message.getEarlierFilesList());
@@ -127,6 +131,7 @@ final class PublishingExportStage extends ResultStage {
           queue.onGrant(sender, message.getGrantedTasksList().stream().map(tasks::get).toList());
       case KIND_DRAINED -> queue.onDrained(sender);
       case KIND_PUBLISH -> {
+        hostsByPart.putAll(message.getHostsByPartMap());
         resultNames.addAll(message.getResultNamesList());
         publishOutput();
       }
@@ -210,6 +215,12 @@ final class PublishingExportStage extends ResultStage {
     if (--writingCount > 0) {
       return;
     }
+    if (!output.isShared()) {
+      String host = assignment.getMembers(worker).getHost();
+      Objects.requireNonNull(arrayWriter)
+          .listPartNames()
+          .forEach(name -> hostsByPart.put(name, host));
+    }
     if (worker == WorkerTree.ROOT && output.isShared()) {
       completeSharedOutput();
     } else if (worker == WorkerTree.ROOT) {
@@ -219,6 +230,7 @@ final class PublishingExportStage extends ResultStage {
           tree.getParent(worker),
           written
               .addAllResultNames(resultNames)
+              .putAllHostsByPart(hostsByPart)
               .addAllObservedGenerations(observedGenerations)
               .build());
     }
@@ -314,11 +326,13 @@ final class PublishingExportStage extends ResultStage {
           child,
           ExportMessage.newBuilder()
               .setKind(ExportMessage.Kind.KIND_PUBLISH)
+              .putAllHostsByPart(hostsByPart)
               .addAllResultNames(resultNames)
               .build());
     }
     Set<String> names = Set.copyOf(resultNames);
-    executor.runBlocking(() -> output.publishStaging(names), this::onPublished);
+    Map<String, String> parts = Map.copyOf(hostsByPart);
+    executor.runBlocking(() -> output.publishStaging(names, parts), this::onPublished);
   }
 
   private void onPublished(String failure) {

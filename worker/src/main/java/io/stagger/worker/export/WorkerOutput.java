@@ -8,6 +8,7 @@ import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.ExportTimes;
 import io.stagger.formats.output.InputProtection;
 import io.stagger.formats.output.OutputGenerations;
+import io.stagger.formats.output.OutputParts;
 import io.stagger.formats.output.ReplacementPolicy;
 import io.stagger.formats.output.RetainedOutputs;
 import io.stagger.formats.output.StagedOutput;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -182,12 +184,13 @@ final class WorkerOutput implements AutoCloseable {
    * Returns the message of a failure that other machines must learn, or "". {@code resultNames} are
    * the tables and arrays that have parts on any machine.
    */
-  synchronized String publishStaging(Set<String> resultNames) {
+  synchronized String publishStaging(Set<String> resultNames, Map<String, String> hostsByPart) {
     if (ownedOutput != null && !isClosed) {
       retainsStaging = !isShared();
       try {
         if (!isShared()) {
           ownedOutput.createResultDirectories(resultNames);
+          OutputParts.writeParts(files, ownedOutput.getStagingLocation(), hostsByPart);
         }
         ownedOutput.publish(formatJobJson().getBytes(UTF_8), resultNames, this::checkNoNewerOutput);
       } catch (StaggerException e) {

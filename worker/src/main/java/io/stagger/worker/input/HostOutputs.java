@@ -7,6 +7,7 @@ import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.OutputGenerations.Generation;
+import io.stagger.formats.output.OutputParts;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.ListedOutput;
@@ -15,11 +16,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the outputs on the workers that one listing of a local location reaches. Blocks. */
 final class HostOutputs {
@@ -85,7 +89,7 @@ final class HostOutputs {
         divided = emptySection.toBuilder();
       }
     }
-    addListedDirectories(emptySection);
+    addListedDirectories(input, emptySection);
     for (ListedFile file : input.getFilesList()) {
       ListedInput.Builder section = findSection(file.getName(), emptySection).orElse(divided);
       long ageMillis = nowMillis - TimeUnit.NANOSECONDS.toMillis(file.getModifiedNanos());
@@ -118,7 +122,14 @@ final class HostOutputs {
    * Names each output by its path below the root, or else by the first link to it. Real paths may
    * differ between hosts.
    */
-  private void addListedDirectories(ListedInput emptySection) throws IOException {
+  private void addListedDirectories(ListedInput input, ListedInput emptySection)
+      throws IOException {
+    Map<Path, List<Path>> filesByDirectory =
+        Stream.concat(
+                input.getFilesList().stream().map(ListedFile::getName),
+                input.getAliasSizesMap().keySet().stream())
+            .map(Path::of)
+            .collect(Collectors.groupingBy(file -> file.resolveSibling("")));
     Map.Entry<Path, Path> root = realDirectories.firstEntry();
     for (Map.Entry<Path, Path> directory : realDirectories.entrySet()) {
       Optional<Output> output = findOutput(directory.getValue(), PART_DEPTH - 1);
@@ -134,6 +145,15 @@ final class HostOutputs {
         if (!table.isEmpty() && !directory.equals(root)) {
           listed.putHostsByTable(table, hostSet);
         }
+        listed.putAllHostsByMissingPart(
+            OutputParts.readSelectedParts(
+                directory.getValue(),
+                root.getKey().relativize(directory.getKey()),
+                input.getGlob()));
+        for (Path file : filesByDirectory.getOrDefault(directory.getKey(), List.of())) {
+          listed.addFoundParts(OutputParts.formatPartId(directory.getValue(), file));
+        }
+        listed.getFoundPartsList().forEach(listed::removeHostsByMissingPart);
       }
     }
   }

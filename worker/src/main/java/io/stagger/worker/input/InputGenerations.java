@@ -2,6 +2,7 @@ package io.stagger.worker.input;
 
 import com.google.protobuf.ByteString;
 import io.stagger.api.StaggerException;
+import io.stagger.formats.output.OutputParts;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.ListedOutput;
@@ -76,13 +77,19 @@ final class InputGenerations {
       merged
           .setExportHosts(output.getExportHosts())
           .addAllHosts(output.getHostsList())
+          .putAllHostsByMissingPart(output.getHostsByMissingPartMap())
+          .addAllFoundParts(output.getFoundPartsList())
           .setIsCopy(merged.getIsCopy() && output.getIsCopy());
       output
           .getHostsByTableMap()
           .forEach((table, hostSet) -> hostsByTable.merge(table, hostSet, Hosts::mergeSets));
       contents.add(output.getContent());
     }
+    Set<String> foundParts = new TreeSet<>(merged.getFoundPartsList());
+    foundParts.forEach(merged::removeHostsByMissingPart);
     return merged
+        .clearFoundParts()
+        .addAllFoundParts(foundParts)
         .putAllHostsByTable(hostsByTable)
         .setContent(contentMerger.apply(contents))
         .build();
@@ -98,7 +105,17 @@ final class InputGenerations {
       ListedOutput.Builder summary =
           output.toBuilder()
               .clearContent()
+              .clearFoundParts()
               .setHasFilesWithoutGeneration(hasFilesWithoutGeneration(input, output));
+      // A manifest states which parts the user wants.
+      if (input.getManifestChecksumsCount() > 0
+          || output.getContent().getManifestChecksumsCount() > 0
+          || output.getContent().getNestedManifestsCount() > 0) {
+        summary.clearHostsByMissingPart();
+      } else if (!output.getIsCopy()) {
+        streamOriginals(input, output.getGeneration())
+            .forEach(other -> other.getFoundPartsList().forEach(summary::removeHostsByMissingPart));
+      }
       if (output.getContainsLocation()) {
         summary.putMissingHostsByTable(
             "", formatMissingHosts(input, output, hosts, ListedOutput::getHostsList));
@@ -148,6 +165,12 @@ final class InputGenerations {
         .anyMatch(name -> name.startsWith(prefix) && !partNames.contains(name));
   }
 
+  /** A link that only some hosts have can give the same output another name there. */
+  private static Stream<ListedOutput> streamOriginals(ListedInput input, long generation) {
+    return input.getOutputsList().stream()
+        .filter(output -> output.getGeneration() == generation && !output.getIsCopy());
+  }
+
   /** Returns a line for each host of the export that {@code holderLister} does not return. */
   private static String formatMissingHosts(
       ListedInput input,
@@ -158,10 +181,8 @@ final class InputGenerations {
     if (output.getIsCopy()) {
       return "";
     }
-    // A link that only some hosts have can give the same output another name there.
     Set<String> holders =
-        input.getOutputsList().stream()
-            .filter(other -> other.getGeneration() == output.getGeneration() && !other.getIsCopy())
+        streamOriginals(input, output.getGeneration())
             .flatMap(other -> holderLister.apply(other).stream())
             .collect(Collectors.toSet());
     Set<String> missingHosts = new TreeSet<>(output.getExportHosts().lines().toList());
@@ -223,6 +244,25 @@ final class InputGenerations {
                           String.join(",", missingHosts)));
             }
           });
+    }
+  }
+
+  /** Throws if a selected part is missing, unless one of {@code acceptedHosts} wrote it. */
+  static void checkParts(String location, ListedInput input, Collection<String> acceptedHosts) {
+    for (ListedOutput output : input.getOutputsList()) {
+      var hostsByPart = new TreeMap<>(output.getHostsByMissingPartMap());
+      hostsByPart.values().removeAll(acceptedHosts);
+      if (!hostsByPart.isEmpty()) {
+        throw StaggerException.invalidInput(
+            "%s, which lacks %d of the parts in its %s, such as %s; restore them, export the result again, list all files in a _MANIFEST, or pass --%s %s"
+                .formatted(
+                    describeOutput(location, output),
+                    hostsByPart.size(),
+                    OutputParts.FILE_NAME,
+                    hostsByPart.firstKey(),
+                    InputCompleteness.ACCEPT_LOST_SHARDS,
+                    String.join(",", new TreeSet<>(output.getHostsByMissingPartMap().values()))));
+      }
     }
   }
 

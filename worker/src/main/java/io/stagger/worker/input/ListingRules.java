@@ -246,6 +246,12 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
           new InputCompleteness(assignment, hosts, specs.get(index), input, totals.getDigest());
       if (!assignment.hasCheckpoint()) {
         completeness.checkComplete();
+        if (!completeness.isHint() && !assignment.getSpec().getListingOnly()) {
+          InputSpec spec = specs.get(index);
+          String acceptedHosts = spec.getOptionsOrDefault(InputCompleteness.ACCEPT_LOST_SHARDS, "");
+          InputGenerations.checkParts(
+              spec.getLocation(), input, List.of(acceptedHosts.split(",", -1)));
+        }
       }
       completeness.addToCheckpoint(manifest);
       if (!completeness.isHint()) {
