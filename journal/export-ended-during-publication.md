@@ -19,6 +19,8 @@ Reverting alone exposes the open case below at every cancellation after a crash.
 
 **Open.** If the export fails, or is cancelled while it waits, a machine that has published and has no worker keeps the new generation until one returns.
 Nothing can change its disk, and the failed machine cannot complete that generation. Only a layout with both generations side by side avoids that, and it would break every reader.
+No order of publication avoids it either. Disks change one at a time, so some machine is the first to show the higher `_GENERATION`, and it can stop right then.
+That generation becomes whole only if the other machines publish it too, which makes the export complete instead of failed. A machine that refuses would need its parts written elsewhere, which was not built.
 Another export in the same parent directory also deletes a staging directory that has been idle for 12 hours, with the output that it retains.
 
 **Cost.** One more commit in each export on the workers. After a crash, the earlier output occupies its disk space until the export ends.

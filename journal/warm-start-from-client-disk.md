@@ -26,3 +26,7 @@ which stays if the two exports had no machine in common. A job with that table a
 
 **Tests.** `test_warm_start_reads_the_generation_of_the_workers` in `python/tests/test_separate_disks.py` runs both clients, and failed before.
 `OutputLookupScenarioTest` covers the stage on several machines.
+
+**Design for those two, not built.** While a host is absent, an import's assignment carries the path hash, generation and `absent_hosts` of each recorded publication.
+A host marks an original with a lower generation as replaced if it missed that publication. The job waits, and a lookup reports the recorded generation without centroids,
+only if every holder of the highest visible generation has marked it. A holder that took part in the publication shows that the user has restored the older output.
