@@ -84,6 +84,22 @@ class AmbiguousInputTest {
         .containsExactly("ann|bob", "eve|joe");
   }
 
+  @Test
+  @ExpectedToFail("a first edge whose id starts with a number sign and a blank equals a comment")
+  void keepsAFirstEdgeThatLooksLikeAComment() {
+    InputFile file = createFile("# of links,a\na,b\n");
+
+    allowRefusal(() ->
+        assertThat(readEdges(file, RowShape.EDGE, Map.of("header", "false"), 100)).hasSize(2));
+  }
+
+  @Test
+  @ExpectedToFail("a missing point with one coordinate equals a blank line")
+  void keepsTheRowOfAMissingPointThatLooksLikeABlankLine() {
+    allowRefusal(
+        () -> assertThat(readPoints(createFile("x\n0.5\n\n1.5\n"), Map.of(), 100)).hasSize(3));
+  }
+
   /** An error that names the ambiguity is as right as the intended meaning. */
   private static void allowRefusal(Runnable assertion) {
     try {

@@ -11,6 +11,7 @@ import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.point.EmptyRows;
 import io.stagger.formats.point.PointReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -125,6 +126,7 @@ public final class TestFiles {
     options = options.withSchema(PointReader.resolveSchema(files, options));
     List<String> rows = new ArrayList<>();
     SplitQuotes quotes = new SplitQuotes();
+    EmptyRows emptyRows = new EmptyRows();
     for (FileSplit split : listSplits(files, splitBytes)) {
       try (PointReader reader = PointReader.open(split, options)) {
         int length = reader.getDimensionCount();
@@ -137,9 +139,11 @@ public final class TestFiles {
           }
         }
         quotes.addSplit(files.indexOf(split.file()), split.start(), reader.getQuoteSummary());
+        emptyRows.addSplit(files.indexOf(split.file()), split.start(), reader);
       }
     }
     quotes.checkFiles(index -> files.get(index).name(), options);
+    emptyRows.checkOrder(index -> files.get(index).name());
     return rows;
   }
 

@@ -108,6 +108,14 @@ public final class PointReader implements AutoCloseable {
     return decoder.getQuoteSummary();
   }
 
+  long getEmptyRowPosition() {
+    return decoder.getEmptyRowPosition();
+  }
+
+  boolean hasReadRows() {
+    return readRowCount > 0;
+  }
+
   /** Returns a copy of the {@link ReadOptions#idColumn} of the rows of the last read. */
   public VertexIds getIds() {
     return ids.copyIds(idType);

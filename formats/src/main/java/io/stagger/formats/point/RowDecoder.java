@@ -35,6 +35,11 @@ public interface RowDecoder {
     return QuoteSummary.EMPTY;
   }
 
+  /** Returns the file position of the first row that {@link EmptyRows} must check, or -1. */
+  default long getEmptyRowPosition() {
+    return -1;
+  }
+
   /** Returns the number of rows that the header of a text file states for all splits, or 0. */
   default long getDeclaredRowCount() {
     return 0;

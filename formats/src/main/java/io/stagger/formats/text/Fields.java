@@ -42,6 +42,7 @@ final class Fields {
   private int[] ends = new int[4];
   private boolean[] quotedFlags = new boolean[4];
   private int count;
+  private int emptyCount;
   private long parsedInteger;
   private long byteUnion;
   private boolean hasQuotedBackslashes;
@@ -83,6 +84,7 @@ final class Fields {
   int splitLine(byte[] line, int position) {
     bytes = line;
     count = 0;
+    emptyCount = 0;
     byteUnion = 0;
     hasQuotedBackslashes = false;
     hasDroppedBlanks = false;
@@ -114,7 +116,10 @@ final class Fields {
       count++;
       int next = skipBlanks(position);
       if (LineBuffer.isTerminator(line[next])) {
-        count = hasContent ? count : 0;
+        if (!hasContent) {
+          emptyCount = count > 1 || quotedFlags[0] ? count : 0;
+          count = 0;
+        }
         return next + 1;
       }
       if (separator == ' ' ? next == position : line[next] != separator) {
@@ -259,6 +264,11 @@ final class Fields {
 
   private boolean isBlank(int character) {
     return character == ' ' || (character == '\t' && separator != '\t');
+  }
+
+  /** Returns the number of fields of a line that has only empty ones and is not blank, or 0. */
+  int getEmptyCount() {
+    return emptyCount;
   }
 
   int getCount() {

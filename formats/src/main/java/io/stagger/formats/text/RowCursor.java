@@ -11,9 +11,12 @@ import io.stagger.formats.IdType;
 import io.stagger.formats.QuoteSummary;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over the rows of a split of delimited text, and checks their column count. */
@@ -28,6 +31,8 @@ final class RowCursor {
   private final int columnCount;
   private final int maxFieldCount;
   private final List<String> names;
+  private final List<String> leadingComments;
+  private final int[] numericColumns;
   private final boolean hasTextColumn;
   private final ReadOptions options;
   private long rowPosition;
@@ -44,9 +49,16 @@ final class RowCursor {
     columnCount = head.isEmpty() ? 0 : head.columns().size();
     maxFieldCount = head.hasNames() ? columnCount : layout.findMaxFieldCount();
     names = head.listNames();
+    leadingComments = layout.listLeadingComments();
+    numericColumns =
+        IntStream.range(0, columnCount)
+            .filter(index -> head.columns().get(index).kind().isNumeric())
+            .toArray();
     hasTextColumn =
         idType == IdType.STRING
-            || (columnCount > 0 && head.columns().getFirst().kind() == Column.Kind.TEXT);
+            || (columnCount > 0
+                && EnumSet.of(Column.Kind.TEXT, Column.Kind.EMPTY)
+                    .contains(head.columns().getFirst().kind()));
     this.options = options;
     lines = new LineBuffer(split, layout.getDataStart(), split.getStart(), split.getEnd());
     lines.declareSequentialRange();
@@ -88,8 +100,10 @@ final class RowCursor {
     lines.setPosition(next < 0 ? lines.findNextLine(start) : next);
     unclosedQuote.observeLine(rowPosition, fields, next < 0, isComment);
     if (isComment) {
-      checkColumnOrder(new String(lines.getBytes(), start, lines.getPosition() - start, UTF_8));
-      checkComment();
+      String comment =
+          new String(lines.getBytes(), start, lines.getPosition() - start, UTF_8).strip();
+      checkColumnOrder(comment);
+      checkComment(comment);
       return false;
     }
     if (next < 0 && fields.getDefect() == Fields.Defect.MISSING_BRACKET) {
@@ -117,6 +131,11 @@ final class RowCursor {
     return fields.getCount() > 0;
   }
 
+  /** Returns the position of the current line if it has a row's columns, all empty, or else -1. */
+  long getEmptyRowPosition() {
+    return fields.getEmptyCount() >= Math.max(1, columnCount) ? rowPosition : -1;
+  }
+
   /** Returns whether the next line of {@code lines} is a comment. */
   static boolean isComment(Fields fields, LineBuffer lines, ReadOptions options) {
     return fields.startsWithHash(lines.getBytes(), lines.getPosition())
@@ -130,7 +149,7 @@ final class RowCursor {
 
   /** Rejects the header of a concatenated file whose columns have another order. */
   private void checkColumnOrder(String comment) {
-    List<String> words = TextLayout.splitComment(dialect, comment.strip(), names.size());
+    List<String> words = TextLayout.splitComment(dialect, comment, names.size());
     if (words.containsAll(names) && !words.equals(names)) {
       throw createError(
           "the comment changes the order of the columns to %s; move the rows below it to another file"
@@ -139,7 +158,7 @@ final class RowCursor {
   }
 
   /** Rejects a comment that also has the form of a row. */
-  private void checkComment() {
+  private void checkComment(String comment) {
     if (options.hasComments() != null || fields.getCount() == 0) {
       return;
     }
@@ -148,7 +167,8 @@ final class RowCursor {
         HASHTAG.matcher(first).matches()
             || (first.equals("#")
                 && fields.getTrimmedCount() > 1
-                && (fields.getDelimiter() != Delimiter.SPACE || endsInNumbers()));
+                && (fields.getDelimiter() != Delimiter.SPACE || endsInNumbers()))
+            || hasValuesOfRow(comment);
     if (SPREADSHEET_ERROR.matcher(first).lookingAt()
         || (hasTextColumn && mayBeId && hasColumnCount())) {
       throw createError(
@@ -157,6 +177,20 @@ final class RowCursor {
                   fields.quoteField(0),
                   options.formatChoice("comments", "true", "it is a comment", "false")));
     }
+  }
+
+  /** Without numeric columns, only its position tells a row from prose or a commented header. */
+  private boolean hasValuesOfRow(String comment) {
+    if (fields.getDelimiter() == Delimiter.SPACE || columnCount < 2 || !hasColumnCount()) {
+      return false;
+    }
+    return numericColumns.length > 0
+        ? Arrays.stream(numericColumns)
+            .anyMatch(column -> Numbers.classifyField(fields, column).isNumeric())
+        : fields.getTrimmedCount() > 1
+            && !leadingComments.contains(comment)
+            && (names.isEmpty()
+                || !TextLayout.splitComment(dialect, comment, names.size()).equals(names));
   }
 
   private boolean endsInNumbers() {

@@ -114,6 +114,10 @@ final class TextLayout {
     return dialect;
   }
 
+  List<String> listLeadingComments() {
+    return sample.listLeadingComments();
+  }
+
   /** Returns the file position after the byte order mark and the header. */
   long getDataStart() {
     return verdict == Verdict.HEADER ? sample.getFirstLineEnd() : sample.getTextStart();

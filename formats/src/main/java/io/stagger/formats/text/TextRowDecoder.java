@@ -8,6 +8,7 @@ import io.stagger.formats.IdType;
 import io.stagger.formats.QuoteSummary;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.point.EmptyRows;
 import io.stagger.formats.point.PointColumns;
 import io.stagger.formats.point.RoundingCheck;
 import io.stagger.formats.point.RowDecoder;
@@ -30,6 +31,7 @@ final class TextRowDecoder implements RowDecoder {
 
   private final long declaredRowCount;
   private long badRowCount;
+  private long emptyRowPosition = -1;
 
   TextRowDecoder(OpenSplit split, IdType idType, ReadOptions options) {
     rounding = new RoundingCheck(options);
@@ -72,6 +74,11 @@ final class TextRowDecoder implements RowDecoder {
   }
 
   @Override
+  public long getEmptyRowPosition() {
+    return emptyRowPosition;
+  }
+
+  @Override
   public long getBadRowCount() {
     return badRowCount;
   }
@@ -82,12 +89,17 @@ final class TextRowDecoder implements RowDecoder {
     while (rowCount < maxRowCount && rows.hasLine()) {
       try {
         if (rows.readLine()) {
+          if (emptyRowPosition >= 0) {
+            throw rows.getLines().createError(emptyRowPosition, EmptyRows.PROBLEM);
+          }
           decodeRow(rows.getFields(), target, rowCount * columns.length);
           if (idColumn != null) {
             idColumn.readId(0, ids);
           }
           rows.checkNotAmbiguous();
           rowCount++;
+        } else if (idColumn == null && emptyRowPosition < 0) {
+          emptyRowPosition = rows.getEmptyRowPosition();
         }
       } catch (BadRowException e) {
         rows.checkBadRowCount(++badRowCount, e);

@@ -8,6 +8,7 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.SplitQuotes;
 import io.stagger.formats.edge.DeclaredRowCounts;
 import io.stagger.formats.edge.DeclaredRowCounts.FileRows;
+import io.stagger.formats.point.EmptyRows;
 import io.stagger.formats.point.PointSchema;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.worker.input.InputListing;
@@ -33,6 +34,9 @@ record LayoutAssembler(
     SplitQuotes quotes = new SplitQuotes();
     quotes.addSplits(report.getSplitQuotesList().stream().mapToLong(Long::longValue).toArray());
     quotes.checkFiles(fileNames::get, options);
+    EmptyRows emptyRows = new EmptyRows();
+    emptyRows.addPositions(report.getEmptyRowsList());
+    emptyRows.checkOrder(fileNames::get);
     long badRowCount = report.getBadRowCountsList().stream().mapToLong(Long::longValue).sum();
     options.checkBadRowCount(badRowCount);
     DeclaredRowCounts rowCounts = new DeclaredRowCounts();

@@ -5,6 +5,7 @@ import io.stagger.formats.SplitQuotes;
 import io.stagger.formats.edge.DeclaredRowCounts;
 import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.file.FileSplit;
+import io.stagger.formats.point.EmptyRows;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageProgress;
 import io.stagger.worker.input.InputListing;
@@ -66,6 +67,7 @@ final class PartitionProducer {
   private long badRowCount;
   private final DeclaredRowCounts rowCounts = new DeclaredRowCounts();
   private final SplitQuotes quotes = new SplitQuotes();
+  private final EmptyRows emptyRows = new EmptyRows();
 
   PartitionProducer(
       StageAssignment assignment,
@@ -218,9 +220,14 @@ final class PartitionProducer {
     return Arrays.stream(quotes.encodeSplits()).boxed().toList();
   }
 
+  List<Long> encodeEmptyRows() {
+    return emptyRows.encodePositions();
+  }
+
   private void finishRun(RunReader reader) {
     reader.addRowCounts(rowCounts);
     reader.addQuotes(quotes);
+    emptyRows.addPositions(reader.encodeEmptyRows());
     badRowCount += reader.getBadRowCount();
     double fraction = Math.min(1, (double) ++finishedRunCount / initialRunCount);
     control.reportProgress(StageProgress.newBuilder().setFraction(fraction).build());

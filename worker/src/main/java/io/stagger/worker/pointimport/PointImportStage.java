@@ -268,6 +268,7 @@ public final class PointImportStage extends InputStage {
         // A later report lacks the counts of lost workers.
         .addAllFileRowCounts(isLayoutCommitted ? List.of() : producer.listFileRowCounts())
         .addAllSplitQuotes(isLayoutCommitted ? List.of() : producer.encodeSplitQuotes())
+        .addAllEmptyRows(producer.encodeEmptyRows())
         .build();
   }
 

@@ -10,6 +10,7 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.SplitQuotes;
 import io.stagger.formats.edge.DeclaredRowCounts;
 import io.stagger.formats.file.FileSplit;
+import io.stagger.formats.point.EmptyRows;
 import io.stagger.formats.point.PointReader;
 import io.stagger.formats.point.PointSchema;
 import io.stagger.storage.local.BlockFormat;
@@ -43,6 +44,7 @@ final class RunReader implements AutoCloseable {
   private long badRowCount;
   private final DeclaredRowCounts rowCounts = new DeclaredRowCounts();
   private final SplitQuotes quotes = new SplitQuotes();
+  private final EmptyRows emptyRows = new EmptyRows();
 
   /** The rows that have been read for the current partition. */
   private long partitionRowCount;
@@ -166,12 +168,17 @@ final class RunReader implements AutoCloseable {
     target.addSplits(quotes.encodeSplits());
   }
 
+  synchronized List<Long> encodeEmptyRows() {
+    return emptyRows.encodePositions();
+  }
+
   private void closeReader() {
     if (reader != null) {
       badRowCount += reader.getBadRowCount();
       rowCounts.addRows(splits.get(nextSplit - 1).file().name(), reader.getFileRows());
       FileRange range = run.get(nextSplit - 1);
       quotes.addSplit(range.getFileIndex(), range.getStart(), reader.getQuoteSummary());
+      emptyRows.addSplit(range.getFileIndex(), range.getStart(), reader);
       reader.close();
       reader = null;
     }

@@ -306,6 +306,16 @@ class PointImportStageTest {
         .contains("points.csv, line at byte offset 6005: a quoted field spans lines");
   }
 
+  @Test
+  void rejectsAnEmptyRowAtTheEndOfAnEarlierFile() throws IOException {
+    Files.writeString(directory.resolve("part-0.csv"), "x,y\n0.5,1.5\n,\n");
+    Files.writeString(directory.resolve("part-1.csv"), "x,y\n2.5,3.5\n");
+
+    assertImportFails(
+        FailureKind.FAILURE_KIND_INVALID_INPUT,
+        "part-0.csv, line at byte offset 12: the row has no values");
+  }
+
   private void assertImportFails(FailureKind expectedKind, String expectedMessage) {
     startImport(createAssignment(createInput()));
     Failure failure = harness.awaitFailure();

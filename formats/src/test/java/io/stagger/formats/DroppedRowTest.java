@@ -1,0 +1,73 @@
+package io.stagger.formats;
+
+import static io.stagger.formats.TestFiles.createFile;
+import static io.stagger.formats.TestFiles.readEdges;
+import static io.stagger.formats.TestFiles.readPoints;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.InputFile;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rows that resemble a blank line or a comment. */
+class DroppedRowTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "x,y\n0.5,1.5\n,\n\n2.5,3.5\n",
+        "x\ty\r\n\t\r\n0.5\t1.5\r\n",
+        "x\n0.5\n\"\"\n1.5\n"
+      })
+  void rejectsAnEmptyRowThatWouldShiftLabels(String text) {
+    for (int splitBytes : new int[] {1, 5, 100}) {
+      assertThatThrownBy(() -> readPoints(createFile(text), Map.of(), splitBytes))
+          .hasMessageContaining("the row has no values");
+    }
+  }
+
+  @Test
+  void skipsEmptyRowsThatShiftNoLabel() {
+    for (int splitBytes : new int[] {1, 5, 100}) {
+      assertThat(readPoints(createFile(",\nx,y\n0.5,1.5\n\n2.5,3.5\n,\n,\n"), Map.of(), splitBytes))
+          .hasSize(2);
+      assertThat(
+              readPoints(
+                  createFile("id,x\na,1.5\n,\nb,3.5\n"), Map.of("id-column", "id"), splitBytes))
+          .hasSize(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "title,x\nHome,0.5\n# Intro,1.5\n",
+        "## Intro,1.5\nHome,0.5\n",
+        "title,x\n,0.5\n#-1,1.5\n"
+      })
+  void rejectsACommentThatHasAPointsColumns(String text) {
+    assertThatThrownBy(() -> readPoints(createFile(text), Map.of("columns", "2"), 100))
+        .hasMessageContaining("may start a comment or a row");
+    assertThat(readPoints(createFile(text), Map.of("columns", "2", "comments", "false"), 100))
+        .hasSize(2);
+  }
+
+  @Test
+  void rejectsACommentThatHasAnEdgesColumns() {
+    InputFile file = createFile("src,dst\n# of links,a\na,b\n");
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 100))
+        .hasMessageContaining("may start a comment or a row");
+  }
+
+  @Test
+  void skipsTheLeadingCommentsOfConcatenatedFiles() {
+    InputFile file = createFile("# crawled on Monday, by host\n# src,dst\na,b\n# note\n".repeat(2));
+
+    assertThat(readEdges(file, RowShape.EDGE, Map.of("header", "false"), 5))
+        .containsExactly("a|b", "a|b");
+  }
+}

@@ -1,0 +1,17 @@
+# A CSV row that started with `# ` was dropped
+
+**Found by** an independent tester (model), clients.
+
+**Symptom.** The row `# Introduction,0.1,20.3` vanished with exit code 0. Later labels shifted, and PageRank lost the edge.
+
+**Cause.** Only the first field decided whether a comment might be a row, and a blank after `#` ruled that out.
+
+**Fix.** The other fields count too, unless blanks delimit them. A line with the table's columns is ambiguous if a numeric column has a number.
+In a table of strings, it is ambiguous unless it is one of the file's leading comments or has the column names. The error asks for `--comments`.
+
+**Cost.** A comment between string edges that has exactly one comma now needs `--comments true`.
+
+**Open.** Above the first row, `# of links,a` equals the header that NumPy's `savetxt` writes. In a vertex list, every comment has a row's form.
+`AmbiguousInputTest.keepsAFirstEdgeThatLooksLikeAComment` is expected to fail.
+
+**Tests.** `DroppedRowTest.rejectsACommentThatHasAPointsColumns` and `rejectsACommentThatHasAnEdgesColumns` failed before.
