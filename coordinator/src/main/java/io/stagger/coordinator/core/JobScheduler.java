@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when the stages of each job start, wait or restart. */
@@ -34,7 +35,11 @@ final class JobScheduler {
     private long earliestStartNanos;
     private final Map<Long, Long> startNanosByAttempt = new HashMap<>();
 
-    JobTimers(long nowNanos) {
+    /** The submission on this leader's monotonic clock, which no step of the wall clock moves. */
+    private final long submitNanos;
+
+    JobTimers(long nowNanos, long ageMillis) {
+      submitNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(Math.max(0, ageMillis));
       lastEnoughDomainsNanos = nowNanos;
       earliestStartNanos = nowNanos;
     }
@@ -119,7 +124,7 @@ final class JobScheduler {
     }
     long deadlineMillis = job.getSpec().getDeadlineMillis();
     if (deadlineMillis > 0
-        && term.getLoop().currentTimeMillis() - job.getSubmitMillis() > deadlineMillis) {
+        && TimeUnit.NANOSECONDS.toMillis(nowNanos - timers.submitNanos) > deadlineMillis) {
       aborter.failJob(
           job,
           FailureKind.FAILURE_KIND_DEADLINE_EXCEEDED,
@@ -290,6 +295,11 @@ final class JobScheduler {
   }
 
   private JobTimers getTimers(JobRecord job) {
-    return timersByJob.computeIfAbsent(job.getId(), _ -> new JobTimers(term.getLoop().nanoTime()));
+    return timersByJob.computeIfAbsent(
+        job.getId(),
+        _ ->
+            new JobTimers(
+                term.getLoop().nanoTime(),
+                term.getLoop().currentTimeMillis() - job.getSubmitMillis()));
   }
 }

@@ -1,0 +1,53 @@
+package io.stagger.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.transport.proto.FailureKind;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Deadlines while the coordinators' wall clocks are wrong. */
+class DeadlineScenarioTest extends CoordinatorScenario {
+  @Test
+  void aForwardStepOfTheClockDoesNotEndAJob() {
+    String jobId = submitBeforeClockStep(Duration.ofHours(2), Duration.ofHours(3));
+
+    assertCompletes(jobId);
+  }
+
+  @Test
+  void aBackwardStepOfTheClockDoesNotExtendADeadline() {
+    String jobId = submitBeforeClockStep(Duration.ofSeconds(2), Duration.ofHours(-3));
+
+    assertThat(awaitEnd(jobId).getFailure().getKind())
+        .isEqualTo(FailureKind.FAILURE_KIND_DEADLINE_EXCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("To a new leader, a clock that is ahead equals an outage of that length.")
+  void aNewLeaderWhoseClockIsAheadDoesNotEndAJob() {
+    String jobId = submitBeforeClockStep(Duration.ofHours(2), Duration.ofHours(3));
+    var leader = cluster.findLeader();
+    leader.losePower();
+    leader.startIfStopped();
+
+    assertCompletes(jobId);
+  }
+
+  private String submitBeforeClockStep(Duration deadline, Duration step) {
+    startCluster(2, 1L << 32);
+    cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(1_000));
+    String jobId = submitJob(workload.createSpec().setDeadlineMillis(deadline.toMillis()));
+    simulator.runFor(Duration.ofMillis(500));
+    cluster.listCoordinators().forEach(node -> node.getProcess().setClockOffset(step));
+    simulator.runFor(Duration.ofSeconds(1));
+    return jobId;
+  }
+
+  private void assertCompletes(String jobId) {
+    cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(1));
+    assertThat(awaitEnd(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+  }
+}
