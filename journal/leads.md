@@ -145,7 +145,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | One node's directory ends `--foreground` | Fixed: [one-node-directory-ends-supervisor](one-node-directory-ends-supervisor.md) |
 | `cluster stop` misses a renamed directory | Fixed: [stop-misses-moved-directory](stop-misses-moved-directory.md) |
 | One machine counts as two failure domains | Fixed: [one-machine-two-failure-domains](one-machine-two-failure-domains.md) |
-| A drain survives a new disk, and cannot be undone | Deliberate; removing the worker ends it: [removed-worker-rejoins](removed-worker-rejoins.md) |
+| A drain survives a new disk, and cannot be undone | Fixed: a new disk ends it, as does a removal: [replacement-inherits-drain](replacement-inherits-drain.md) |
 | `curl` rejects a replacement coordinator's new host name | Fixed in the manual's steps for a replacement |
 | A cloned machine starts under the original's identity | Untried since it was seen. Jobs stayed correct then, and no election was forced. |
 | Allowed roots that contain the cluster directory expose other nodes' files | Within the promise, which names a worker's own directories |

@@ -6,7 +6,7 @@
 
 **Fix.** Removal keeps the node id and disk id. The leader answers their registration with `MEMBERSHIP_REMOVED`; the worker writes its `removed` marker and exits. The leader checks this, not the transition, because old logs contain such registrations.
 
-**Rejected or wrong.** A tombstone for the incarnation alone would end at the next restart, and one for the node id would bar a replacement machine. A drained worker that gets a new disk without removal stays drained, which is the safe side.
+**Rejected or wrong.** A tombstone for the incarnation alone would end at the next restart, and one for the node id would bar a replacement machine. A drained worker that gets a new disk without removal stayed drained, which seemed the safe side but [refused valid jobs](replacement-inherits-drain.md).
 
 **Cost.** A new snapshot field. A disk that was wrongly declared lost no longer rejoins by itself; its `disk-id` must be deleted first.
 

@@ -23,6 +23,8 @@ public final class SimulatedNetwork {
   private final Simulator simulator;
   private final RandomGenerator random;
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
+  private final Map<Peer, Endpoint> outboundOnlyEndpoints = new HashMap<>();
+  private final Set<String> pinnedHosts = new HashSet<>();
   private final Set<Link> cutLinks = new HashSet<>();
   private long minDelayNanos = 50_000;
   private long maxDelayNanos = 500_000;
@@ -37,8 +39,20 @@ public final class SimulatedNetwork {
   /** Makes {@code process} listen at the address of {@code peer}, replacing any earlier process. */
   public Network attach(SimulatedProcess process, Peer peer) {
     Endpoint endpoint = new Endpoint(process, peer);
-    endpoints.put(new Address(peer.host(), peer.port()), endpoint);
+    if (pinnedHosts.contains(peer.host())) {
+      outboundOnlyEndpoints.put(peer, endpoint);
+    } else {
+      endpoints.put(new Address(peer.host(), peer.port()), endpoint);
+    }
     return endpoint;
+  }
+
+  /**
+   * Keeps {@code host} resolving to its current processes. Later ones with that name exchange
+   * messages, as over their own outbound connections, but fail {@link Network#probeAddress}.
+   */
+  public void pinHost(String host) {
+    pinnedHosts.add(host);
   }
 
   /** Sets the range of delays. Each message draws its own, so messages overtake each other. */
@@ -109,8 +123,22 @@ public final class SimulatedNetwork {
       }
     }
 
-    private void deliver(Peer target, Service service, byte[] header, ByteBuffer payload) {
+    @Override
+    public void probeAddress(Peer target, Consumer<Boolean> onResult) {
       Endpoint endpoint = endpoints.get(new Address(target.host(), target.port()));
+      boolean isListening =
+          endpoint != null
+              && endpoint.peer.equals(target)
+              && endpoint.process.isAlive()
+              && !isCut(peer.host(), target.host())
+              && !isCut(target.host(), peer.host());
+      process.execute(() -> onResult.accept(isListening));
+    }
+
+    private void deliver(Peer target, Service service, byte[] header, ByteBuffer payload) {
+      Endpoint endpoint =
+          outboundOnlyEndpoints.getOrDefault(
+              target, endpoints.get(new Address(target.host(), target.port())));
       if (endpoint == null || isCut(peer.host(), target.host())) {
         return;
       }

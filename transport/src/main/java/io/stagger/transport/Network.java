@@ -55,6 +55,12 @@ public interface Network {
   default void keepConnected(Map<Service, List<Peer>> peers) {}
 
   /**
+   * Opens a new connection to the address of {@code peer}, and reports once whether that
+   * incarnation accepted it. A message proves less: it may use a connection that the peer opened.
+   */
+  void probeAddress(Peer peer, Consumer<Boolean> onResult);
+
+  /**
    * Registers the listener that learns of a peer whose process has ended: its control connection
    * closed and its port then refused a new one, or another incarnation answered. This is a hint
    * that shortens failure detection. A silent failure gives no call.

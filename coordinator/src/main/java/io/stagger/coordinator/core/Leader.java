@@ -27,6 +27,7 @@ final class Leader {
 
   private final Term term;
   private final WorkerSessions sessions;
+  private final AddressProbe addressProbe;
   private final RollbackDetector rollbacks;
   private final DirectiveSender directives;
   private final WorkerListSender workerLists;
@@ -48,6 +49,7 @@ final class Leader {
   Leader(Term term, BlockClient blockClient, RandomGenerator random, CoordinatorSettings settings) {
     this.term = term;
     sessions = new WorkerSessions(term, settings.failureTimeout());
+    addressProbe = new AddressProbe(term);
     directives = new DirectiveSender(term, sessions);
     workerLists = new WorkerListSender(term);
     monitor = new JobMonitor(term, sessions);
@@ -135,7 +137,13 @@ final class Leader {
     if (term.getState().getWorkers().isRemoved(registration.getWorker())) {
       directives.announceRemoval(sender);
     } else {
-      sessions.registerWorker(registration, directives::requestReplies);
+      addressProbe.verifyAddress(
+          registration.getWorker(),
+          () -> {
+            if (!stopped) {
+              sessions.registerWorker(registration, directives::requestReplies);
+            }
+          });
     }
   }
 

@@ -144,6 +144,7 @@ final class WorkerSessions {
           LogEntry.newBuilder()
               .setRegisterWorker(registration)
               .setRecordsNewDisk(true)
+              .setNewDiskEndsDrain(true)
               .putAllMillisByHost(getMillisByHost()),
           _ -> {
             registeringWorkers.remove(worker.getIncarnation());

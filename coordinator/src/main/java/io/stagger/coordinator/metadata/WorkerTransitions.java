@@ -52,6 +52,9 @@ final class WorkerTransitions {
     }
     if (found != null && previous.getInfo().getDiskId() != info.getDiskId()) {
       state.getShards().recordLostDisk(previous.getInfo(), workers, entry);
+      if (entry.getNewDiskEndsDrain()) {
+        worker.clearDraining();
+      }
     }
     state.getShards().recordPresentDisks(List.of(info));
     workers.putWorker(worker.build());

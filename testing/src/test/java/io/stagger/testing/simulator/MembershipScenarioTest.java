@@ -10,6 +10,8 @@ import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MembershipScenarioTest extends CoordinatorScenario {
   @Test
@@ -60,6 +62,64 @@ class MembershipScenarioTest extends CoordinatorScenario {
     assertThat(listSchedulableWorkers())
         .extracting(WorkerInfo::getFailureDomain)
         .containsExactly("rack-a", "host-1", "rack-a", "host-1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void replacedMachineDoesNotRejoin(boolean stopsReplacement, boolean changesLeader) {
+    startCluster(4, 2, 1L << 32);
+    var worker = cluster.listWorkers().getFirst();
+    // The replacement machine has fewer workers, so worker-2 keeps the old disk in its record.
+    var surplusWorker = cluster.listWorkers().get(2);
+    var oldWorker = cluster.new WorkerSlot(worker.getHost(), 0);
+    oldWorker.replaceDisk(worker.getDisk());
+    surplusWorker.losePower();
+    worker.replaceDisk(new SimulatedDisk());
+    restartWorker(worker);
+    WorkerInfo replacement = listSchedulableWorkers().getFirst();
+
+    cluster.getNetwork().pinHost(worker.getHost());
+    if (stopsReplacement) {
+      worker.losePower();
+    }
+    if (changesLeader) {
+      cluster.findLeader().losePower();
+    }
+    oldWorker.startIfStopped();
+    restartWorker(surplusWorker);
+
+    ClusterState state = cluster.findLeader().getState();
+    assertThat(state.getWorkers().getWorker("worker-0").getInfo()).isEqualTo(replacement);
+    assertThat(state.getWorkers().isUp(replacement.getIncarnation())).isEqualTo(!stopsReplacement);
+    assertThat(state.getWorkers().getWorker("worker-2").getUp()).isFalse();
+    assertThat(state.getShards().listLostDisks()).isNotEmpty();
+  }
+
+  @Test
+  void originalDiskRejoinsAtTheAddressOfItsHost() {
+    startCluster(3, 1L << 32);
+    var worker = cluster.listWorkers().getFirst();
+    SimulatedDisk originalDisk = worker.getDisk();
+    long originalDiskId = listSchedulableWorkers().getFirst().getDiskId();
+    worker.replaceDisk(new SimulatedDisk());
+    restartWorker(worker);
+    worker.replaceDisk(originalDisk);
+    restartWorker(worker);
+
+    assertThat(listSchedulableWorkers().getFirst().getDiskId()).isEqualTo(originalDiskId);
+  }
+
+  @Test
+  void drainSurvivesARestartButNotANewDisk() {
+    startCluster(3, 1L << 32);
+    var worker = cluster.listWorkers().getFirst();
+    client.call(service -> service.drainWorker("worker-0"));
+    restartWorker(worker);
+    assertThat(listSchedulableWorkers()).hasSize(2);
+
+    worker.replaceDisk(new SimulatedDisk());
+    restartWorker(worker);
+    assertThat(listSchedulableWorkers()).hasSize(3);
   }
 
   private void restartWorker(SimulatedCluster.WorkerSlot worker) {

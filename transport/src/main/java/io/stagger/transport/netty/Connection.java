@@ -28,9 +28,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final NettyEventLoop eventLoop;
   private final Channel channel;
   private final Peer peer;
-  private final Link link;
   private final Network.Receiver receiver;
   private final FrameReader reader = new FrameReader();
+  private Link link;
   private @Nullable OutgoingFrame partialFrame;
   private boolean flushScheduled;
 
@@ -46,6 +46,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   Peer getPeer() {
     return peer;
+  }
+
+  void setLink(Link link) {
+    this.link = link;
   }
 
   /** Flushes after the current action, so that all of its messages share one system call. */

@@ -4,6 +4,7 @@ import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,27 @@ final class Link {
       queuedBytes -= frame.getRemainingBytes();
     }
     return frame;
+  }
+
+  /** Returns the peer of the current connection, or null without one. */
+  @Nullable Peer findConnectedPeer() {
+    return connection == null ? null : connection.getPeer();
+  }
+
+  /** Moves the current connection, and the frames for its incarnation, to {@code target}. */
+  void transferConnection(Link target) {
+    Connection transferred = Objects.requireNonNull(connection);
+    connection = null;
+    transferred.setLink(target);
+    target.handleOpen(transferred, /* isOutbound= */ false);
+    long incarnation = transferred.getPeer().incarnation();
+    for (OutgoingFrame frame : queue) {
+      if (frame.getTargetIncarnation() == incarnation) {
+        queuedBytes -= frame.getRemainingBytes();
+        target.sendFrame(frame);
+      }
+    }
+    queue.removeIf(frame -> frame.getTargetIncarnation() == incarnation);
   }
 
   /**

@@ -42,6 +42,8 @@ public final class NettyNetwork implements Network {
   /** Firewalls and tunnels may forget a flow well before the idle timeout. */
   private static final int KEEP_ALIVES_PER_IDLE_TIMEOUT = 4;
 
+  private record PeerService(Peer peer, Service service) {}
+
   private final NettyEventLoop eventLoop;
   private final KeepAliveSchedule keepAlives;
   private final SessionFactory sessionFactory;
@@ -49,6 +51,13 @@ public final class NettyNetwork implements Network {
   private final Peer localPeer;
   private final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
   private final Map<Link.Key, Link> links = new HashMap<>();
+
+  /**
+   * Open connections whose address another incarnation has advertised since. Both processes may
+   * run, such as those of a replaced machine and its replacement.
+   */
+  private final Map<PeerService, Link> displacedLinks = new HashMap<>();
+
   private Consumer<Peer> exitListener = _ -> {};
   private long nextWarningNanos;
 
@@ -127,8 +136,12 @@ public final class NettyNetwork implements Network {
   @Override
   public void send(Peer target, Service service, byte[] header, ByteBuffer payload) {
     Network.checkMessageLength((long) header.length + payload.remaining());
-    getLink(new Link.Key(target.host(), target.port(), service))
-        .sendFrame(new OutgoingFrame(target.incarnation(), header, payload));
+    Link link =
+        displacedLinks.isEmpty() ? null : displacedLinks.get(new PeerService(target, service));
+    if (link == null) {
+      link = getLink(new Link.Key(target.host(), target.port(), service));
+    }
+    link.sendFrame(new OutgoingFrame(target.incarnation(), header, payload));
   }
 
   @Override
@@ -137,6 +150,24 @@ public final class NettyNetwork implements Network {
     peers.forEach((service, targets) ->
         targets.forEach(peer -> keys.add(new Link.Key(peer.host(), peer.port(), service))));
     keepAlives.replaceLinks(keys, idleTimeout.dividedBy(KEEP_ALIVES_PER_IDLE_TIMEOUT));
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The result does not depend on the close.
+  public void probeAddress(Peer peer, Consumer<Boolean> onResult) {
+    // Workers send no STAGE message to a coordinator, so the close discards none.
+    sessionFactory.openSession(
+        new Link.Key(peer.host(), peer.port(), Service.STAGE),
+        localPeer,
+        handshake ->
+            eventLoop.runGuarded(() -> {
+              Session session = handshake.getNow();
+              if (session != null) {
+                session.channel().close();
+              }
+              onResult.accept(
+                  session != null && session.peer().incarnation() == peer.incarnation());
+            }));
   }
 
   private void sendKeepAlive(Link.Key key) {
@@ -166,6 +197,13 @@ public final class NettyNetwork implements Network {
 
   private void attachSession(Link.Key key, Session session, boolean isOutbound) {
     Link link = getLink(key);
+    displacedLinks.remove(new PeerService(session.peer(), key.service()));
+    Peer previous = link.findConnectedPeer();
+    if (previous != null && previous.incarnation() != session.peer().incarnation()) {
+      var displaced = new Link(key, new DisplacedLinkOwner());
+      link.transferConnection(displaced);
+      displacedLinks.put(new PeerService(previous, key.service()), displaced);
+    }
     Receiver dispatcher =
         (sender, header, payload) -> {
           Receiver receiver = receivers.get(key.service());
@@ -195,7 +233,20 @@ public final class NettyNetwork implements Network {
     }
   }
 
-  private final class LinkOwner implements Link.Owner {
+  /** Drops a link when its connection closes: a new one could reach the other incarnation. */
+  private final class DisplacedLinkOwner extends LinkOwner {
+    @Override
+    public void openConnection(Link.Key key) {
+      removeLink(key);
+    }
+
+    @Override
+    public void removeLink(Link.Key key) {
+      displacedLinks.values().removeIf(link -> link.findConnectedPeer() == null);
+    }
+  }
+
+  private class LinkOwner implements Link.Owner {
     @Override
     public void openConnection(Link.Key key) {
       sessionFactory.openSession(

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -134,6 +135,44 @@ class NettyNetworkTest {
           return isDrained.get();
         });
     return deliveredCount.get();
+  }
+
+  @Test
+  void deliversToBothProcessesThatAdvertiseOneAddress() throws Exception {
+    receiver.sendMessage(sender.peer, 1);
+    sender.takeMessage();
+    try (var replaced = new TestNode(credentials, 0, receiver.peer.port())) {
+      replaced.sendMessage(sender.peer, 2);
+      sender.takeMessage();
+
+      sender.sendMessage(receiver.peer, 3);
+      sender.sendMessage(replaced.peer, 4);
+      assertThat(receiver.takeMessage().header()).containsExactly(3);
+      assertThat(replaced.takeMessage().header()).containsExactly(4);
+    }
+    await().until(() -> !sender.exitedPeers.isEmpty());
+    sender.sendMessage(receiver.peer, 5);
+    assertThat(receiver.takeMessage().header()).containsExactly(5);
+    assertThat(sender.exitedPeers).doesNotContain(receiver.peer);
+  }
+
+  @Test
+  void probeSucceedsOnlyForTheProcessThatListensAtTheAddress() throws Exception {
+    try (var replaced = new TestNode(credentials, 0, receiver.peer.port())) {
+      replaced.sendMessage(sender.peer, Service.STAGE, 1, ByteBuffer.allocate(0));
+      sender.takeMessage();
+
+      assertThat(probeAddress(receiver.peer)).isTrue();
+      assertThat(probeAddress(replaced.peer)).isFalse();
+      receiver.close();
+      assertThat(probeAddress(replaced.peer)).isFalse();
+    }
+  }
+
+  private boolean probeAddress(Peer peer) throws Exception {
+    var result = new CompletableFuture<Boolean>();
+    sender.eventLoop.execute(() -> sender.network.probeAddress(peer, result::complete));
+    return result.get(30, TimeUnit.SECONDS);
   }
 
   @Test

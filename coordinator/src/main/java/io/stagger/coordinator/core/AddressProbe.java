@@ -1,0 +1,61 @@
+package io.stagger.coordinator.core;
+
+import io.stagger.coordinator.proto.WorkerRecord;
+import io.stagger.transport.Peer;
+import io.stagger.transport.proto.WorkerInfo;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Of two machines with one host name, admits the workers of the one to which the name resolves. A
+ * replaced machine can still connect to the leader, but does not listen at its advertised address.
+ */
+final class AddressProbe {
+  private static final Logger LOG = LoggerFactory.getLogger(AddressProbe.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
+  private final Term term;
+  private final Set<Long> recentIncarnations = new HashSet<>();
+  private final Set<Long> loggedIncarnations = new HashSet<>();
+
+  AddressProbe(Term term) {
+    this.term = term;
+  }
+
+  /** Runs {@code onVerified} if {@code worker} may register. Otherwise it repeats its request. */
+  void verifyAddress(WorkerInfo worker, Runnable onVerified) {
+    long incarnation = worker.getIncarnation();
+    if (!hasHostChangedDisks(worker)) {
+      onVerified.run();
+    } else if (recentIncarnations.add(incarnation)) {
+      term.getNetwork()
+          .probeAddress(
+              Peer.of(worker),
+              isListening -> {
+                term.getLoop().schedule(RETRY_DELAY, () -> recentIncarnations.remove(incarnation));
+                if (isListening) {
+                  onVerified.run();
+                } else if (loggedIncarnations.add(incarnation)) {
+                  LOG.warn(
+                      "{} with disk id {} cannot join until a connection to {}:{} reaches it",
+                      worker.getNodeId(),
+                      worker.getDiskId(),
+                      worker.getHost(),
+                      worker.getPort());
+                }
+              });
+    }
+  }
+
+  private boolean hasHostChangedDisks(WorkerInfo worker) {
+    WorkerRecord recorded = term.getState().getWorkers().findWorker(worker.getNodeId());
+    // A replacement machine with fewer workers leaves the old disks in the other records.
+    return recorded != null
+        && (recorded.getInfo().getDiskId() != worker.getDiskId()
+            || term.getState().getShards().listLostDisks().stream()
+                .anyMatch(disk -> disk.getHost().equals(worker.getHost())));
+  }
+}
