@@ -6,7 +6,7 @@ import java.util.List;
  * A committed round whose blocks are pinned until the lease is closed or expires.
  *
  * @param blockIndexes the blocks that hold encoded result parts
- * @param resultScale the factor for every float64 table value; 0 means none
+ * @param resultScale the factor for every float64 table value; 0.0 means none, and -0.0 means 0
  * @param job the job, with the round count and metrics of the pinned round
  */
 public record OpenResult(

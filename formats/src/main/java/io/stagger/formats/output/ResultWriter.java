@@ -40,13 +40,17 @@ public final class ResultWriter implements AutoCloseable {
   private final Queue<String> fileNames = new ConcurrentLinkedQueue<>();
   private volatile boolean isClosed;
 
-  /** {@code resultScale} is the factor for every float64 value of a table; 0 means none. */
+  /**
+   * {@code resultScale} is the factor for every float64 value of a table; 0.0 means none, and -0.0
+   * means 0.
+   */
   public ResultWriter(
       FileAccess files, String stagingLocation, OutputFormat format, double resultScale) {
     this.files = files;
     this.stagingLocation = stagingLocation;
     this.format = format;
-    scale = resultScale == 0 ? 1 : resultScale;
+    // The addition turns -0.0 into 0.0.
+    scale = Double.compare(resultScale, 0.0) == 0 ? 1 : resultScale + 0.0;
   }
 
   /** Writes all parts of one block, for a process that writes the whole result by itself. */

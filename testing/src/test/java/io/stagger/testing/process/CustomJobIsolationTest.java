@@ -41,6 +41,9 @@ class CustomJobIsolationTest {
           FixedPointJob job = new io.stagger.algorithms.graph.PageRank().createJob(parameters, graph);
           return (FixedPointJob) Proxy.newProxyInstance(
               getClass().getClassLoader(), new Class<?>[] {FixedPointJob.class}, (_, method, arguments) -> {
+                if (parameters.findString("zero-scale").isPresent() && method.getName().equals("reduceGlobal")) {
+                  return new Certificate(0, 0);
+                }
                 if (!fault.isEmpty() && method.getName().equals("createProgram")) {
                   new java.io.File(fault).mkdir();
                   new java.util.concurrent.Semaphore(0).acquireUninterruptibly();
@@ -203,6 +206,17 @@ class CustomJobIsolationTest {
 
     runOnCluster(SUBMIT + " --parameter parallel=true --output out").requireSuccess();
     runOnCluster(SUBMIT + " --parameter parallel=true --output second").requireSuccess();
+  }
+
+  @Test
+  void aResultScaleOfZeroGivesZeros() throws IOException {
+    startCluster("");
+
+    runOnCluster(SUBMIT + " --parameter zero-scale=true --output out").requireSuccess();
+
+    assertThat(Shell.runScript("cut -f2 \"$1\"/out/*/part-*", directory).lines())
+        .map(Double::valueOf)
+        .containsExactly(0.0, 0.0, 0.0);
   }
 
   @Test

@@ -126,7 +126,8 @@ public final class StepRoot {
             .setSequence(step.getId())
             .setPartitionCount(blocks.getPartitionCount())
             .addAllEntries(blocks.getEntriesList())
-            .setResultScale(certificate.resultScale())
+            // A stored 0.0 means no scale, so -0.0 stands for the factor 0.
+            .setResultScale(certificate.resultScale() == 0 ? -0.0 : certificate.resultScale())
             .setSummary(summary)
             .build();
     checkpointer.commitRound(
