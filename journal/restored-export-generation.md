@@ -5,12 +5,13 @@
 - **Cause:** a generation was the id of an attempt, and the restored export's attempt started last. No running node can tell this from a restart.
 - **Fix:** the submission reserves 100,000 ids, from which the export's attempts take their generations. Every later export, also in a lost history, is above that range. Reverting and fencing still have what they need:
   - Each attempt has its own generation, above those of its predecessors.
-  - The generations at a path increase. An export through a link can overtake a queue. The overtaken attempt then ends at its first checkpoint, before it publishes, and the export goes on with attempt ids.
+  - The generations at a path increase. An export through a link can overtake a queue. The overtaken attempt then ends at its first checkpoint, before it publishes, and the export goes on [above the other one](overtaken-export-generation.md).
   - A staging directory's name also has the attempt id, so no attempt takes a lost history's directory for its own.
 - **Rejected, not built:** the job id as the generation, since two attempts on different machines would form one output with duplicate rows.
 - **Cost:** one field in a log entry, two in a job and one in an assignment. Stored entries replay as before. An overtaken export writes its parts once more. Each export advances the id counter by 0.1 s, so a sustained rate above ten a second puts it ahead of the clock, which orders the ids of two histories.
 - **Limits**, each with a test that is expected to fail:
-  - An export still uses attempt ids, and can show the symptom, if an earlier release accepted it, if it was overtaken, or if it has exhausted its range, which takes about 20 attempts or more after an election. `RestoredExportScenarioTest.aLaterOutputKeepsAHigherGenerationThanAnOvertakenExport` shows the second case.
-  - If the same export runs in both histories on disjoint machines, both runs get one generation with a probability of about 1 in 5,000, and the union has duplicate rows. `anExportThatRunsOnDisjointHostsInTwoHistoriesHasEachRowOnce` forces this, and counts 516 rows for 258.
+  - An export still uses attempt ids, and can show the symptom, if an earlier release accepted it, or if it has exhausted its range, which takes about 20 attempts or more after an election. `RestoredExportScenarioTest.aLaterOutputKeepsAHigherGenerationThanAnExportOfAnEarlierRelease` shows the first case.
   - If the lost history ended during a publication, its incomplete generation can be the highest until the next export. See `OverlappingExportScenarioTest.aPublicationThatTheLostHistoryInterruptedLeavesAWholeOutput`.
+    No machine can revert it alone: its disk is the same whether the others have not published, or have been confirmed and have deleted their earlier output.
+    An unpublished staging directory of that generation on another machine proves the former. Workers would have to report those to the leader, which was not built.
 - **Tests:** `RestoredExportScenarioTest.aLaterOutputOnHostsThatStartLastKeepsTheHighestGeneration` failed before. `aNewExportAfterTheRestoreExceedsTheGenerationsOfTheLostHistory` and `OverlappingExportScenarioTest.anOvertakenExportPublishesTheHighestGeneration` guard the other orders.

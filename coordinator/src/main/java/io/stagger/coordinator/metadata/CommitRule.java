@@ -83,7 +83,8 @@ public final class CommitRule {
       state
           .getJobs()
           .putJob(
-              ReservedGenerations.skipGenerations(restarted, conflictingGeneration.getAsLong()));
+              ReservedGenerations.skipGenerations(
+                  restarted, conflictingGeneration.getAsLong(), stage.getAttemptId()));
       return;
     }
     Manifest manifest = addListingSummary(stage, request.getManifest());

@@ -87,9 +87,11 @@ public final class OutputTable {
     // The workers read these before the attempt publishes, so an equal one is from a lost history.
     LongStream observed =
         checkpoint.getObservedGenerationsList().stream().mapToLong(Long::longValue);
-    return LongStream.concat(
-            recorded.filter(other -> other > generation),
-            observed.filter(other -> other >= generation))
+    // The first checkpoint records the attempt itself. Until then, an equal one is another
+    // export's.
+    boolean isRecorded = stage.getAttempt().getNextSequence() > 0;
+    return LongStream.concat(recorded.filter(other -> !isRecorded || other != generation), observed)
+        .filter(other -> other >= generation)
         .max();
   }
 

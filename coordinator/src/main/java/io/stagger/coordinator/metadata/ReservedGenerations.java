@@ -37,10 +37,14 @@ final class ReservedGenerations {
     }
   }
 
-  /** The later attempts of {@code job} use the range above {@code generation}, then their ids. */
-  static JobRecord.Builder skipGenerations(JobRecord.Builder job, long generation) {
+  /**
+   * Makes the later attempts of {@code job} continue directly above {@code generation}, and so
+   * below the exports that were submitted after its own. They use their ids from {@code attemptId}
+   * on.
+   */
+  static JobRecord.Builder skipGenerations(JobRecord.Builder job, long generation, long attemptId) {
     // The minimum prevents an overflow, since a generation from a disk may have any value.
-    return job.setLastGeneration(Math.min(generation, job.getGenerationLimit()));
+    return job.setLastGeneration(Math.min(generation, attemptId)).setGenerationLimit(attemptId);
   }
 
   static long getGeneration(JobStage stage) {

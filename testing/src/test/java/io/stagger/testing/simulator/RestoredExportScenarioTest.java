@@ -3,6 +3,7 @@ package io.stagger.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -125,7 +127,6 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("An overtaken export uses its attempt id, which exceeds the lost history's ids.")
   void aLaterOutputKeepsAHigherGenerationThanAnOvertakenExport() throws IOException {
     createLocalDisks();
     for (WorkerSlot worker : otherWorkers) {
@@ -136,6 +137,25 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
     String overtakingJobId = awaitEnd(submitJob(workload.createSpec())).getId();
     awaitEnd(submitExport(overtakingJobId, "overtaking", output.resolveSibling("alias/out")));
     loseHistoryWithLaterOutput(oldExportId);
+
+    startNodes(resultWorkers);
+    startNodes(otherWorkers);
+
+    assertThat(readGeneration("host-0")).isLessThan(readGeneration("host-3"));
+  }
+
+  @Test
+  @ExpectedToFail("An export without a range uses its attempt id, which exceeds the lost ids.")
+  void aLaterOutputKeepsAHigherGenerationThanAnExportOfAnEarlierRelease() throws IOException {
+    createLocalDisks();
+    restoreBackupWithUnfinishedExport();
+    Backup backup = cluster.getConsensus().takeBackup();
+    List<byte[]> entries = new ArrayList<>();
+    for (byte[] entry : backup.entries()) {
+      entries.add(
+          LogEntry.parseFrom(entry).toBuilder().clearReservesGenerations().build().toByteArray());
+    }
+    restoreCoordinators(new Backup(entries, backup.term()));
 
     startNodes(resultWorkers);
     startNodes(otherWorkers);
@@ -181,9 +201,14 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
         .isEqualTo((int) oldJob.getSummary().getMetricsOrThrow("vertexCount"));
   }
 
-  @Test
-  void aRestoredExportThatReplacesItsOwnGenerationStaysBelowALaterOutput() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredExportThatReplacesItsOwnGenerationStaysBelowALaterOutput(
+      boolean isRepeatedInLostHistory) throws IOException {
     Backup backup = completeExportAfterBackup();
+    if (isRepeatedInLostHistory) {
+      assertThat(awaitEnd(submitRepeatableExport()).hasFailure()).isFalse();
+    }
     long replacedGeneration = readGeneration("host-0");
     resultWorkers.forEach(WorkerSlot::losePower);
     startNodes(otherWorkers);
