@@ -10,6 +10,6 @@
 
 **Option not taken.** A lookup by the client adds a job, which can be refused or wait, to each such submission and retry.
 
-**Not covered.** A host that has other files at the path, but not the output, still contributes them.
+**Other hosts.** A PageRank to a tolerance [skips](optional-warm-start-fails-job.md) the files of a host without the output: `aWarmStartSkipsAFileOnAHostWithoutTheOutput`.
 
 **Test.** `OutputAsInputScenarioTest.aWarmStartSkipsAFileBesideTheRanks` failed before.

@@ -391,6 +391,45 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
     assertThat(job.getFailure().getMessage()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"out/moved", "moved"})
+  void aWarmStartFollowsALinkToItsRanks(String target) throws IOException {
+    exportResult();
+    for (int host = 0; host < HOST_COUNT; host++) {
+      moveOutput(host, "out/ranks", target);
+      Files.createSymbolicLink(getOutput(host).resolve("ranks"), Path.of("..", target));
+    }
+
+    JobView job = awaitEnd(submitJob(createWarmStartSpec("out", Map.of())));
+
+    assertThat(job.getFailure().getMessage()).isEmpty();
+  }
+
+  @Test
+  void aWarmStartSkipsAFileOnAHostWithoutTheOutput() throws IOException {
+    cluster.listWorkers().get(3).losePower();
+    exportResult();
+    restartLastWorker();
+    Files.writeString(Files.createDirectories(getOutput(3)).resolve("report.txt"), "finished\n");
+
+    JobView job = awaitEnd(submitJob(createWarmStartSpec("out", Map.of())));
+
+    assertThat(job.getFailure().getMessage()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("an earlier release does not record which hosts have parts")
+  void aJobReadsAnEarlierReleasesTableOfWhichAMachineHasNoPart() throws IOException {
+    for (int host = 0; host < HOST_COUNT; host++) {
+      Files.writeString(
+          Files.createDirectories(getOutput(host)).resolve("job.json"), "{\"vertexCount\": 2}");
+    }
+    Path table = Files.createDirectory(getOutput(0).resolve("ranks"));
+    Files.writeString(table.resolve("part-00000.tsv"), "1\t0.5\n2\t0.5\n");
+
+    assertThat(runOnTable("ranks").getFailure().getMessage()).isEmpty();
+  }
+
   @Test
   void aWarmStartSkipsFilesWithoutAGeneration() throws IOException {
     exportResult();

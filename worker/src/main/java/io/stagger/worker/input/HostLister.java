@@ -202,7 +202,7 @@ final class HostLister {
 
   /** A client that cannot see a PageRank output names its directory, which may have added files. */
   private void removeFilesOutsideRanks(
-      InputSpec spec, LocationListing listing, List<InputFile> found) {
+      InputSpec spec, LocationListing listing, List<InputFile> found) throws IOException {
     JobSpec job = rules.assignment().getSpec();
     if (job.getAlgorithm().equals("pagerank")
         && job.containsVertexValues(InputListing.WARM_START)
@@ -211,7 +211,13 @@ final class HostLister {
         && listing.getGlob().isEmpty()) {
       Path table = Path.of(listing.getRoot() + RankTables.TABLE_SUFFIX);
       if (files.isVisible(table.toString())) {
-        found.removeIf(file -> !Path.of(file.name()).normalize().startsWith(table.normalize()));
+        // If the table is a link within the output, the listing has only the names of its target.
+        Path root = Path.of(listing.getRoot());
+        Path target = root.resolve(root.toRealPath().relativize(table.toRealPath())).normalize();
+        found.removeIf(file -> {
+          Path path = Path.of(file.name()).normalize();
+          return !path.startsWith(table.normalize()) && !path.startsWith(target);
+        });
       }
     }
   }

@@ -1,0 +1,13 @@
+# A warm start whose `ranks` is a link was refused
+
+**Found by** an independent tester (model), clients, as a lead.
+
+**Symptom.** From a client without a copy, an output with `ranks -> moved` gave "is empty: it has no files".
+
+**Cause.** A listing keeps the name without links, and `HostLister` then dropped every file outside `ranks`.
+
+**Fix.** It also keeps the files in the link's target.
+
+**Cost.** Two more path resolutions on each host.
+
+**Test.** `OutputAsInputScenarioTest.aWarmStartFollowsALinkToItsRanks` failed before for a target within the output. A target outside it always worked.
