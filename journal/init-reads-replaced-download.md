@@ -1,11 +1,22 @@
 # `--init` reads a download that a later export on the workers has replaced
 
-**Found by** an independent tester (model), clients. Open.
+**Found by** an independent tester (model), clients.
 
 **Symptom.** One machine overwrote an output with a download, and was down during the next overwrite on the workers. Its `--init` then started from the download's centroids, with exit code 0.
 
-**Cause.** `InitialCentroids.listCurrentFiles` asks no worker if the client's own directory has no `_GENERATION`. By reading, Python's `define_kmeans` does the same.
+**Cause.** `InitialCentroids.listCurrentFiles` and Python's `define_kmeans` asked no worker if the client's own directory had no `_GENERATION`.
 
-**Fix.** None was attempted. A lookup alone is not enough: on a client without workers, it would prefer their older export to a newer download. Comparing `exportSubmitTime` is untried.
+**Fix.** The centroids are those of the latest export at the path. Generations order two exports on the workers, and `exportSubmitTime` orders every other pair.
+Both clients ask about every local output. The lookup applies the same order to downloads on the workers, which replaces [its rejection of them](init-ignores-downloaded-overwrite.md), except for files without a `job.json`.
 
-**Test.** `WarmStartsTest.doesNotReadADownloadThatAnExportOnTheWorkersHasReplaced` is expected to fail.
+**Option not taken.** A lookup without that order would refuse a newer download on a worker's machine, and ignore one on a client without workers.
+
+**Cost.** One lookup job for each k-means start from a download or a shared output, in which every worker reads its `job.json`. Not timed.
+
+**Limits.** The order relies on the leader's clock. For an output of an earlier release it uses the job's `endTime`.
+A download on a machine without a worker that is up is recorded only there, so other machines still use the older export. That is open.
+A record on the coordinators was not built: they cannot tell whether a client's path is meant to be the workers' path.
+
+**Tests.** `test_warm_start_reads_the_later_of_a_download_and_an_export` runs both clients, and failed before, as did `OutputLookupScenarioTest.selectsTheLaterOfADownloadAndAGeneration`.
+The download of `WarmStartsTest.doesNotReadADownloadThatAnExportOnTheWorkersHasReplaced` now has a `job.json`, like every real one.
+`OutputLookupScenarioTest.skipsAGenerationThatADownloadOnAnAbsentHostHasReplaced` is expected to fail.

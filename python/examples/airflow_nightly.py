@@ -35,7 +35,7 @@ def run_nightly_job(request: stagger.JobRequest, name: str, date: str) -> str:
 def rank_pages(ds: str) -> str:
     request = stagger.define_pagerank(
         stagger.Input(get_location("links", ds), columns=["src", "dst"]),
-        warm_start=stagger.find_latest_output(get_location("ranks"), before=ds),
+        warm_start=stagger.Client().find_latest_output(get_location("ranks"), before=ds),
     )
     return run_nightly_job(request, "ranks", ds)
 
@@ -45,7 +45,7 @@ def cluster_pages(ds: str) -> str:
         stagger.Input(get_location("pages", ds), columns="embedding", id_column="url_hash"),
         k=2000,
         metric="cosine",
-        warm_start=stagger.find_latest_output(get_location("topics"), before=ds),
+        warm_start=stagger.Client().find_latest_output(get_location("topics"), before=ds),
     )
     return run_nightly_job(request, "topics", ds)
 

@@ -112,3 +112,8 @@ def cluster(tmp_path_factory, s3_filesystem):
 @pytest.fixture
 def client(cluster):
     return stagger.Client(cluster.directory)
+
+
+@pytest.fixture(autouse=True)
+def reset_latest_client():
+    stagger.Client._latest_instance = None

@@ -96,7 +96,6 @@ def test_tsv_ids_that_are_not_utf8_keep_their_bytes(client, tmp_path):
         assert ranks.value.sum() == pytest.approx(1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads only the client's disk")
 def test_latest_output_is_that_of_the_workers(cluster, tmp_path, monkeypatch):
     # The link gives the client and the workers different directories at one path.
     monkeypatch.chdir(tmp_path)

@@ -1,6 +1,7 @@
 """The client and the workers see different files at one path, as separate machines do."""
 
 import shutil
+import subprocess
 from functools import partial
 
 import numpy as np
@@ -15,6 +16,12 @@ def disk(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "disk").symlink_to("/proc/self/cwd")
     return tmp_path / "disk"
+
+
+def export_clusters(cluster, points, output):
+    options = ["--output", output, "--output-on-workers", "--overwrite"]
+    cluster.run_command("kmeans", "--k", "3", "--input", points, *options)
+    return stagger.Output(output)
 
 
 def test_warm_start_reads_the_generation_of_the_workers(cluster, client, tmp_path, disk):
@@ -86,6 +93,81 @@ def test_warm_start_keeps_a_copy_with_a_higher_generation(
         client.run_job(stagger.define_kmeans(points, k=3, warm_start=disk / name), "next")
 
     assert np.array_equal(np.load("next/initial-centroids.npy"), np.load("night-1/centroids.npy"))
+
+
+@pytest.mark.parametrize("is_download_later", [False, True])
+def test_warm_start_reads_the_later_of_a_download_and_an_export(
+    cluster, client, tmp_path, disk, is_download_later
+):
+    points, name = tmp_path / "points.npy", f"ordered-{is_download_later}"
+    run_kmeans = partial(
+        cluster.run_command, "kmeans", "--k", "3", "--input", points, working_directory=tmp_path
+    )
+    exports = [([], tmp_path), (["--output-on-workers"], cluster.directory.parent)]
+    for seed, (options, root) in enumerate(exports[::-1] if is_download_later else exports):
+        np.save(points, np.random.default_rng(seed).normal(size=(100, 4)).astype("f4"))
+        run_kmeans("--output", disk / name, "--overwrite", *options)
+        expected = np.load(root / name / "centroids.npy")
+
+    run_kmeans("--init", disk / name, "--output", "java")
+    client.run_job(stagger.define_kmeans(points, k=3, warm_start=disk / name), "python")
+
+    actual = [np.load(f"{output}/initial-centroids.npy") for output in ["java", "python"]]
+    assert [np.array_equal(centroids, expected) for centroids in actual] == [True, True]
+
+
+def test_night_starts_from_an_output_that_only_the_workers_have(cluster, client, tmp_path, disk):
+    points, outputs = tmp_path / "points.npy", cluster.directory.parent / "topics"
+    np.save(points, np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
+    first = export_clusters(cluster, points, tmp_path / "first")
+    for name in ["01", "02", "03", "04"]:
+        shutil.copytree(first, outputs / name)
+    job_file = outputs / "03/job.json"
+    job_file.write_text(job_file.read_text().replace('"COMPLETE"', '"RUNNING"'))
+
+    latest = stagger.find_latest_output(disk / "topics", before="04")
+    output = client.run_job(stagger.define_kmeans(points, k=3, warm_start=latest), "next")
+
+    assert np.array_equal(output.read_array("initial-centroids"), first.read_array("centroids"))
+    assert (latest.location, latest.job.id) == (str(disk / "topics/02"), first.job.id)
+    assert client.find_latest_output(disk / "topics", before="01") is None
+
+
+def test_warm_start_rejects_a_higher_generation_that_this_machine_published(
+    cluster, client, tmp_path, disk
+):
+    points, location = tmp_path / "points.npy", disk / "rolled-back"
+    np.save(points, np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
+    published = tmp_path / location.name
+    export_clusters(cluster, points, published)
+    shutil.copytree(published, cluster.directory.parent / location.name)
+    export_clusters(cluster, points, published)
+
+    with pytest.raises(stagger.StaggerError, match="higher _GENERATION"):
+        client.submit_job(stagger.define_kmeans(points, k=3, warm_start=location))
+    options = ["--k", "3", "--input", points, "--init", location, "--detach"]
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        cluster.run_command("kmeans", *options, working_directory=tmp_path)
+    assert b"higher _GENERATION" in failure.value.output
+
+
+def test_warm_start_takes_missing_centroids_from_the_workers(
+    cluster, client, tmp_path, disk, monkeypatch
+):
+    points = tmp_path / "points.npy"
+    np.save(points, np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
+    whole = export_clusters(cluster, points, cluster.directory.parent / "released")
+    shutil.copytree(whole, "released", ignore=shutil.ignore_patterns("centroids*"))
+    request = stagger.define_kmeans(points, k=3, warm_start=disk / "released")
+
+    output = client.run_job(request, "next")
+
+    assert np.array_equal(output.read_array("initial-centroids"), whole.read_array("centroids"))
+    # The status of a lookup while the only host with the centroids is down.
+    fields = {"lacksCentroids": 1, "schemas": {"generation": whole.read_generation()}}
+    monkeypatch.setattr(client, "_run_lookup", lambda _: output.job.model_copy(update=fields))
+    with pytest.raises(stagger.StaggerError, match="no worker that is up has its centroids"):
+        client.submit_job(request)
 
 
 def test_run_has_the_same_key_on_each_machine(cluster, tmp_path, disk):

@@ -1,9 +1,9 @@
 """Submits jobs to a Stagger cluster, and reads their results into pandas or NumPy."""
 
-from stagger.client import Client
+from stagger.client import Client, find_latest_output
 from stagger.errors import JobFailedError, StaggerError
 from stagger.jobs import Input, JobRequest, define_kmeans, define_pagerank
-from stagger.outputs import Output, find_latest_output, find_output
+from stagger.outputs import Output, find_output
 from stagger.status import JobStatus, Straggler
 
 __all__ = [

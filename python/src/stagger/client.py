@@ -4,10 +4,11 @@ import io
 import os
 import re
 import uuid
+import warnings
 from collections.abc import Callable, Collection
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, ClassVar, Literal
 from urllib.parse import quote
 
 import numpy as np
@@ -24,10 +25,17 @@ from stagger.fingerprints import (
     list_listing_requests,
 )
 from stagger.input_protection import check_input_survives, check_side_inputs_survive
-from stagger.jobs import Input, JobRequest, encode_options, encode_request, strip_final_slashes
-from stagger.locations import Location, resolve_location
-from stagger.outputs import Output, find_output
-from stagger.recovery import find_staged_output
+from stagger.jobs import (
+    Input,
+    JobRequest,
+    encode_centroids,
+    encode_options,
+    encode_request,
+    strip_final_slashes,
+)
+from stagger.locations import S3_SCHEME, Location, resolve_location
+from stagger.outputs import Output, WorkerOutput, find_latest_visible_output, find_output
+from stagger.recovery import JOB_FILE, find_staged_output
 from stagger.status import JobStatus
 
 POLL_INTERVAL_MILLIS = 1000
@@ -45,6 +53,8 @@ class Client:
     export for `outage_timeout_seconds`. Every method blocks, and raises StaggerError on failure.
     """
 
+    _latest_instance: ClassVar["Client | None"] = None
+
     def __init__(
         self,
         cluster_directory: Location | None = None,
@@ -58,6 +68,7 @@ class Client:
         self._connection = LeaderConnection(Path(directory))
         self._leader_timeout_seconds = leader_timeout_seconds
         self._outage_timeout_seconds = outage_timeout_seconds
+        Client._latest_instance = self
 
     def run_job(
         self,
@@ -133,6 +144,28 @@ class Client:
         job = self._get_known_job(job_id)
         return self._export_result(job, resolve_location(output), output_format, overwrite)
 
+    def find_latest_output(self, parent: Location, *, before: str | None = None) -> Output | None:
+        """Return the complete output in `parent` whose name sorts last, and before `before`.
+
+        It may be on this machine or on the workers that are up.
+        """
+        parent = resolve_location(parent)
+        own = find_latest_visible_output(parent, before=before)
+        while before != "" and not parent.startswith(S3_SCHEME):
+            lookup = self._run_lookup({"locations": [parent], "childrenBefore": before or ""})
+            self.delete_job(lookup.id)
+            schemas = (lookup.model_extra or {}).get("schemas", {})
+            location = schemas.get("location", "").removesuffix(f"/{JOB_FILE}")
+            if not location or (own and own.location >= location):
+                break
+            if "jobJson" not in schemas:
+                raise StaggerError("UNAVAILABLE", f"the workers cannot read {schemas['location']}")
+            job = JobStatus.model_validate_json(schemas["jobJson"])
+            if job.state == "COMPLETE":
+                return WorkerOutput(location, job)
+            before = Path(location).name
+        return own
+
     def get_job(self, job_id: str) -> JobStatus:
         return JobStatus.model_validate(self._send_request("GET", _get_job_path(job_id)))
 
@@ -169,7 +202,7 @@ class Client:
             if error.code != "REFUSED":
                 raise
             # A lookup or an upload is refused before the cluster has seen the key.
-            for job in self.list_jobs() if request.attachments else []:
+            for job in self.list_jobs() if request.attachments or request.init_source else []:
                 if job.idempotency_key == key and job.accepted:
                     if ARGUMENTS not in job.fingerprints:
                         raise _describe_unknown_outcome(error, key) from None
@@ -199,41 +232,49 @@ class Client:
                 raise _describe_unknown_outcome(error, key) from None
             raise
 
-    def _refresh_centroids(self, request: JobRequest) -> JobRequest:
-        """Replace `init` if the workers have a higher generation of the output that it is from."""
-        if request.init_source is None:
-            return request
-        location, generation = request.init_source
-        body = {"locations": [location], "readsCentroids": True}
+    def _run_lookup(self, body: dict[str, Any]) -> JobStatus:
         lookup = JobStatus.model_validate(self._send_request("POST", "/v1/output-lookups", body))
-        lookup = self._wait_until(lookup, lambda status: status.has_ended, None)
+        return self._wait_until(lookup, lambda status: status.has_ended, None)
+
+    def _refresh_centroids(self, request: JobRequest) -> JobRequest:
+        """Replace `init` if the workers have a later export of the output that it is from."""
+        if (own := request.init_source) is None:
+            return request
+        lookup = self._run_lookup({"locations": [own.location], "readsCentroids": True})
         schemas = (lookup.model_extra or {}).get("schemas", {})
-        found_generation = int(schemas.get("generation", generation))
+        generation = int(schemas.get("generation", 0))
+        # A download has no generation, so the leader's clock orders it.
+        needs_download = "init" not in request.attachments or (
+            generation > own.generation
+            if generation and own.generation
+            else int(schemas.get("exportMillis", 0)) > own.export_millis
+        )
         problem = None
-        if found_generation < int(generation) and _is_published_directory(location):
+        parts = []
+        if 0 < generation < own.generation and _is_published_directory(own.location):
             # A machine whose workers are down keeps an export that the others have rolled back.
             problem = "this machine has a higher _GENERATION, which may be from a failed export"
-        elif found_generation > int(generation) and "lacksCentroids" in lookup.metrics:
+        elif needs_download and ("generation" not in schemas or "lacksCentroids" in lookup.metrics):
             problem = "no worker that is up has its centroids"
-        elif found_generation > int(generation):
+        elif needs_download:
             result = self._send_request("POST", f"{_get_job_path(lookup.id)}/results")
             lease_path = f"/v1/leases/{result['leaseId']}"
-            content = b"".join(
+            parts = [
                 np.load(io.BytesIO(self._send_request("GET", f"{lease_path}/blocks/{index}")))
-                .astype("<f4")
-                .tobytes()
                 for index in result["blockIndexes"]
-            )
+            ]
             self._send_request("DELETE", lease_path)
-            request = replace(request, attachments={**request.attachments, "init": content})
         self.delete_job(lookup.id)
         if problem:
             raise StaggerError(
                 "INVALID_INPUT",
-                f"warm_start {location} is an output on the workers, but {problem}; "
+                f"warm_start {own.location} is an output on the workers, but {problem}; "
                 "start the workers that are down, or pass an array of centroids",
             )
-        return request
+        if not needs_download:
+            return request
+        content = encode_centroids(np.concatenate(parts), request.parameters["k"])
+        return replace(request, attachments={**request.attachments, "init": content})
 
     def _attach_or_submit(
         self, request: JobRequest, key: str | None, deadline_seconds: float, expired_ids: set[str]
@@ -375,6 +416,22 @@ class Client:
         return self._connection.send_request(
             method, path, body, timeout_seconds=self._leader_timeout_seconds
         )
+
+
+def find_latest_output(parent: Location, *, before: str | None = None) -> Output | None:
+    """Call `find_latest_output` of the latest Client, or else of the cluster in STAGGER_CLUSTER.
+
+    Without either, searches only this machine. So it does after a failed lookup, with a warning.
+    """
+    client = Client._latest_instance
+    parent = resolve_location(parent)
+    if (client or os.environ.get("STAGGER_CLUSTER")) and not parent.startswith(S3_SCHEME):
+        try:
+            return (client or Client()).find_latest_output(parent, before=before)
+        except StaggerError as error:
+            message = f"{parent} is searched only on this machine, since its lookup failed: {error}"
+            warnings.warn(message, RuntimeWarning, stacklevel=2)
+    return find_latest_visible_output(parent, before=before)
 
 
 def _is_published_directory(location: str) -> bool:

@@ -8,8 +8,8 @@ import numpy as np
 import numpy.typing as npt
 
 from stagger.errors import StaggerError
-from stagger.locations import Location, resolve_input_location, resolve_location
-from stagger.outputs import Output
+from stagger.locations import S3_SCHEME, Location, resolve_input_location, resolve_location
+from stagger.outputs import Output, WorkerOutput
 
 OptionValue = str | int | float | bool | None
 
@@ -37,11 +37,20 @@ class Input:
 
 
 @dataclass(frozen=True)
+class CentroidSource:
+    """This machine's copy of an output. A download has the `generation` 0."""
+
+    location: str
+    generation: int = 0
+    export_millis: int = 0
+
+
+@dataclass(frozen=True)
 class JobRequest:
     """A job with the fields of the HTTP API. `attachments` holds contents instead of handles.
 
     `is_init_warm_start` states that the attachment `init` comes from an earlier output.
-    If that is an output on the workers, `init_source` has its location and generation.
+    If the workers may have a later export at its path, `init_source` describes it.
     """
 
     algorithm: str | None
@@ -56,7 +65,7 @@ class JobRequest:
     sync: Literal["partial", "barrier"] = "partial"
     tuning: Mapping[str, OptionValue] = field(default_factory=dict)
     is_init_warm_start: bool = False
-    init_source: tuple[str, str] | None = None
+    init_source: CentroidSource | None = None
 
 
 def define_pagerank(
@@ -102,17 +111,21 @@ def define_kmeans(
     attachments = {}
     init_source = None
     is_init_warm_start = not isinstance(warm_start, np.ndarray)
-    if warm_start is not None:
-        if not isinstance(warm_start, np.ndarray):
-            output = Output(warm_start)
-            if generation := output.read_generation():
-                init_source = (output.location, generation)
-            warm_start = output.read_array("centroids")
-        if warm_start.ndim != 2 or len(warm_start) != k:
-            raise StaggerError(
-                "INVALID_INPUT", f"warm_start has the shape {warm_start.shape}, but k is {k}"
-            )
-        attachments["init"] = warm_start.astype("<f4").tobytes()
+    if isinstance(warm_start, np.ndarray):
+        attachments["init"] = encode_centroids(warm_start, k)
+    elif isinstance(warm_start, WorkerOutput):
+        init_source = CentroidSource(warm_start.location)
+    elif warm_start is not None:
+        output = Output(warm_start)
+        generation = int(output.read_generation() or 0)
+        if not output.location.startswith(S3_SCHEME):
+            init_source = CentroidSource(output.location, generation, output.read_export_millis())
+        try:
+            attachments["init"] = encode_centroids(output.read_array("centroids"), k)
+        except StaggerError as error:
+            # An earlier release wrote the centroids on only one of the workers' machines.
+            if error.code != "NOT_FOUND" or not init_source or output.job.algorithm != "kmeans":
+                raise
     return JobRequest(
         "kmeans",
         "points",
@@ -123,6 +136,15 @@ def define_kmeans(
         is_init_warm_start=is_init_warm_start,
         init_source=init_source,
     )
+
+
+def encode_centroids(centroids: npt.NDArray[Any], k: OptionValue) -> bytes:
+    """Return the attachment `init`."""
+    if centroids.ndim != 2 or len(centroids) != k:
+        raise StaggerError(
+            "INVALID_INPUT", f"warm_start has the shape {centroids.shape}, but k is {k}"
+        )
+    return centroids.astype("<f4").tobytes()
 
 
 def encode_request(request: JobRequest) -> dict[str, Any]:

@@ -1,6 +1,7 @@
 """Reads the output directory of a job."""
 
 import io
+import json
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -76,6 +77,13 @@ class Output:
             return self._read_file("_GENERATION").decode().strip()
         except StaggerError:
             return None
+
+    @translate_io_errors()
+    def read_export_millis(self) -> int:
+        """Return the submit time of the export, the job's end for an earlier release, or 0."""
+        document = json.loads(self._read_file(JOB_FILE))
+        time = document.get("exportSubmitTime") or document.get("endTime")
+        return pd.Timestamp(time).value // 1_000_000 if time else 0
 
     @translate_io_errors()
     def check_format(self, output_format: str) -> None:
@@ -161,6 +169,15 @@ class Output:
             raise StaggerError("NOT_FOUND", f"{self.location} has no {name}") from None
 
 
+class WorkerOutput(Output):
+    """An output that only the workers have. It can be a warm start, but reads raise NOT_FOUND."""
+
+    def __init__(self, location: str, job: JobStatus) -> None:
+        self.location = location
+        self._filesystem, self._path = open_filesystem(location)
+        self.job = job
+
+
 def find_output(location: Location) -> Output | None:
     """Return the output at `location`, unless it is missing or incomplete."""
     try:
@@ -175,8 +192,8 @@ def find_output(location: Location) -> Output | None:
 
 
 @translate_io_errors()
-def find_latest_output(parent: Location, *, before: str | None = None) -> Output | None:
-    """Return the complete output in `parent` whose name sorts last, and before `before`."""
+def find_latest_visible_output(parent: Location, *, before: str | None = None) -> Output | None:
+    """Return the complete output in `parent` on this machine that sorts last before `before`."""
     location = resolve_location(parent)
     filesystem, path = open_filesystem(location)
     entries = filesystem.get_file_info(fs.FileSelector(path, allow_not_found=True))

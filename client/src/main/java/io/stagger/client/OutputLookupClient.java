@@ -19,7 +19,7 @@ record OutputLookupClient(LeaderConnection leader, JobWatcher watcher) {
   Optional<FoundOutput> findOutput(List<String> locations, boolean readsCentroids) {
     var body =
         new LookupSubmission(
-            locations.stream().map(JobSubmitter::resolveLocation).toList(), readsCentroids);
+            locations.stream().map(JobSubmitter::resolveLocation).toList(), readsCentroids, null);
     JobStatus submitted =
         leader.sendRequest(
             ApiRequest.of("POST", "/v1/output-lookups").withJson(body), JobStatus.class);
@@ -40,6 +40,8 @@ record OutputLookupClient(LeaderConnection leader, JobWatcher watcher) {
           new FoundOutput(
               locations.get((int) job.findMetric(OutputLookup.INDEX_METRIC).orElseThrow()),
               Long.parseLong(generation),
+              Long.parseLong(
+                  job.getStringMap("schemas").getOrDefault(OutputLookup.EXPORT_MILLIS, "0")),
               readsCentroids && job.findMetric(OutputLookup.LACKS_CENTROIDS_METRIC).isEmpty()
                   ? watcher.retryThroughOutage(job, () -> downloadFiles(job))
                   : List.of(),

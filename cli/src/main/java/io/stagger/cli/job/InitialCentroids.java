@@ -10,6 +10,7 @@ import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.output.ExportTimes;
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointMatrix;
@@ -139,7 +140,7 @@ public final class InitialCentroids {
                 options.formatOption("columns", "LIST")));
   }
 
-  /** Takes an output on the workers from them, unless this machine has its highest generation. */
+  /** Takes an output on the workers from them, unless this machine has the latest export. */
   static List<InputFile> listCurrentFiles(String location, OutputFinder finder) throws IOException {
     StagedOutput.restoreLocalOutput(location);
     if (FileAccess.isS3Location(location)) {
@@ -147,7 +148,9 @@ public final class InitialCentroids {
     }
     Optional<Path> output = OutputGenerations.findEnclosingOutput(location);
     String[] names = new File(location).list();
+    long exportMillis = ExportTimes.readSubmitMillis(FileAccess.createUnrestricted(), location);
     if (output.isEmpty()
+        && exportMillis == 0
         && FileAccess.createUnrestricted().isVisible(location)
         && (names == null || names.length > 0)) {
       return listFiles(location);
@@ -156,11 +159,17 @@ public final class InitialCentroids {
     if (found == null) {
       return listFiles(location);
     }
+    boolean hasCentroids = hasOwnCentroids(new File(location));
     OutputGenerations.Generation own =
-        output.isPresent() && hasOwnCentroids(new File(location))
+        output.isPresent() && hasCentroids
             ? OutputGenerations.findGeneration(output.get()).orElse(null)
             : null;
-    if (own != null && own.number() >= found.generation()) {
+    if (own == null || found.generation() == 0) {
+      // A download has no generation, so the leader's clock orders it.
+      if (hasCentroids && exportMillis >= found.exportMillis()) {
+        return listFiles(location);
+      }
+    } else if (own.number() >= found.generation()) {
       // A machine whose workers are down keeps an export that the others have rolled back.
       if (own.number() > found.generation() && !own.isCopy() && !own.hosts().isEmpty()) {
         throw StaggerException.invalidInput(
@@ -179,6 +188,9 @@ public final class InitialCentroids {
 
   /** An output of an earlier release has the directory {@code centroids} on one machine. */
   private static boolean hasOwnCentroids(File location) {
+    if (new File(location, "centroids.npy").isFile()) {
+      return true;
+    }
     File array = new File(location, "centroids");
     String[] names = (array.isDirectory() ? array : location).list();
     return names == null

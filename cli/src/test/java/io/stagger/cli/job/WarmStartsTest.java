@@ -11,14 +11,14 @@ import java.time.LocalDate;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WarmStartsTest {
   @Test
-  @ExpectedToFail("a client whose own output has no _GENERATION does not ask the workers")
   void doesNotReadADownloadThatAnExportOnTheWorkersHasReplaced(@TempDir Path directory)
       throws IOException {
     Files.write(directory.resolve("centroids.npy"), new byte[1]);
+    Files.writeString(
+        directory.resolve("job.json"), "{\"exportSubmitTime\": \"2027-01-01T00:00:00Z\"}");
     OutputFinder finder =
         (_, _) -> {
           throw StaggerException.invalidInput("a host has other centroids without a _GENERATION");

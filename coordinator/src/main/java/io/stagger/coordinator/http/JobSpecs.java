@@ -193,7 +193,8 @@ final class JobSpecs {
     var lookup =
         new OutputLookup(
             Objects.requireNonNullElse(submission.locations(), List.of()),
-            submission.readsCentroids());
+            submission.readsCentroids(),
+            submission.childrenBefore());
     return createListing(
         InputSpec.newBuilder()
             .setLocation(lookup.locations().getFirst())

@@ -1,5 +1,10 @@
 package io.stagger.formats.output;
 
+import io.stagger.api.StaggerException;
+import io.stagger.formats.location.FileAccess;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Optional;
@@ -32,6 +37,26 @@ public final class ExportTimes {
   /** Undoes {@link #setSubmitTime}. */
   public static String removeSubmitTime(String jobJson) {
     return ADDED_FIELD.matcher(jobJson).replaceFirst("$1");
+  }
+
+  /**
+   * Returns the {@linkplain #findSubmitTime submit time} of the output that contains the local
+   * {@code location}, in milliseconds since the epoch, or 0 if no readable job.json states it.
+   */
+  public static long readSubmitMillis(FileAccess files, String location) {
+    try {
+      Optional<Path> output =
+          OutputGenerations.findEnclosingDirectory(location, StagedOutput.JOB_FILE);
+      if (output.isEmpty()) {
+        return 0;
+      }
+      byte[] content = StagedOutput.readJobFile(files, output.get().toString());
+      return findSubmitTime(new String(content, StandardCharsets.UTF_8))
+          .map(Instant::toEpochMilli)
+          .orElse(0L);
+    } catch (IOException | StaggerException e) {
+      return 0;
+    }
   }
 
   /** For an output of an earlier release, returns the job's {@code endTime} as a lower bound. */

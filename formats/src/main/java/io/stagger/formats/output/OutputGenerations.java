@@ -95,9 +95,14 @@ public final class OutputGenerations {
 
   /** Returns the real path of the output on the workers that is or contains {@code location}. */
   public static Optional<Path> findEnclosingOutput(String location) throws IOException {
+    return findEnclosingDirectory(location, FILE_NAME);
+  }
+
+  static Optional<Path> findEnclosingDirectory(String location, String fileName)
+      throws IOException {
     return Stream.iterate(FileAccess.resolveRealPath(location), Objects::nonNull, Path::getParent)
         .limit(PART_DEPTH + 1)
-        .filter(directory -> Files.isRegularFile(directory.resolve(FILE_NAME)))
+        .filter(directory -> Files.isRegularFile(directory.resolve(fileName)))
         .findFirst();
   }
 

@@ -1,17 +1,22 @@
 package io.stagger.formats.output;
 
 import io.stagger.api.StaggerException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks for the first of {@code locations} that exists in the highest generation of an output on the
  * workers. A listing job stores it as the options of its input.
  *
  * @param readsCentroids whether a location must have centroids, which become the job's result
+ * @param childrenBefore if present, each location stands for the job.json files of its child
+ *     directories whose names sort before this value, in descending order; "" admits every name
  */
-public record OutputLookup(List<String> locations, boolean readsCentroids) {
+public record OutputLookup(
+    List<String> locations, boolean readsCentroids, @Nullable String childrenBefore) {
   /** The metric with the index of the location. It is absent if there is no such location. */
   public static final String INDEX_METRIC = "locationIndex";
 
@@ -24,10 +29,18 @@ public record OutputLookup(List<String> locations, boolean readsCentroids) {
   /** The entry of the schemas with the content of a location that is a {@code job.json}. */
   public static final String JOB_JSON = "jobJson";
 
+  /** The entry of the schemas with the location that was found. */
+  public static final String LOCATION = "location";
+
+  /** The entry of the schemas with the location's {@link ExportTimes#readSubmitMillis}. */
+  public static final String EXPORT_MILLIS = "exportMillis";
+
+  public static final int MAX_LOCATION_COUNT = 100;
+
+  private static final String CHILDREN_BEFORE = "lookup-children-before";
   private static final String LOCATIONS = "lookup-locations";
   private static final String READS_CENTROIDS = "lookup-reads-centroids";
   private static final String SEPARATOR = "\0";
-  private static final int MAX_LOCATION_COUNT = 100;
 
   public OutputLookup {
     if (locations.isEmpty()
@@ -38,6 +51,14 @@ public record OutputLookup(List<String> locations, boolean readsCentroids) {
       throw StaggerException.invalidInput(
           "locations must be 1 to %d absolute paths".formatted(MAX_LOCATION_COUNT));
     }
+    if (childrenBefore != null && (readsCentroids || locations.size() > 1)) {
+      throw StaggerException.invalidInput(
+          "childrenBefore requires exactly one location, and excludes readsCentroids");
+    }
+  }
+
+  public OutputLookup(List<String> locations, boolean readsCentroids) {
+    this(locations, readsCentroids, null);
   }
 
   public static Optional<OutputLookup> parseOptions(Map<String, String> options) {
@@ -45,12 +66,17 @@ public record OutputLookup(List<String> locations, boolean readsCentroids) {
         .map(text ->
             new OutputLookup(
                 List.of(text.split(SEPARATOR, -1)),
-                Boolean.parseBoolean(options.get(READS_CENTROIDS))));
+                Boolean.parseBoolean(options.get(READS_CENTROIDS)),
+                options.get(CHILDREN_BEFORE)));
   }
 
   public Map<String, String> toOptions() {
-    return Map.of(
-        LOCATIONS, String.join(SEPARATOR, locations),
-        READS_CENTROIDS, Boolean.toString(readsCentroids));
+    Map<String, String> options = new HashMap<>();
+    options.put(LOCATIONS, String.join(SEPARATOR, locations));
+    options.put(READS_CENTROIDS, Boolean.toString(readsCentroids));
+    if (childrenBefore != null) {
+      options.put(CHILDREN_BEFORE, childrenBefore);
+    }
+    return options;
   }
 }

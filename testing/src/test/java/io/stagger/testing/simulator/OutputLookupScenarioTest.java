@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutputLookupScenarioTest extends CoordinatorScenario {
   private MachineLocalDirectory disks;
@@ -75,6 +76,56 @@ class OutputLookupScenarioTest extends CoordinatorScenario {
     Files.delete(disks.mountHost("host-1").resolve("latest/_GENERATION"));
 
     assertThat(runLookup().getSummary().getMetricsOrThrow(OutputLookup.INDEX_METRIC)).isEqualTo(1);
+  }
+
+  @Test
+  void selectsTheLaterOfADownloadAndAGeneration() throws IOException {
+    writeDownload("2027-01-01");
+    assertThat(getResult(runLookup()).getEntries(0).getBlock().getLength()).isEqualTo(7);
+
+    writeExportTime("host-3", "2027-01-03");
+    assertThat(getResult(runLookup()).getEntries(0).getBlock().getLength()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail("only the disk of its machine records a download")
+  void skipsAGenerationThatADownloadOnAnAbsentHostHasReplaced() throws IOException {
+    writeDownload("2027-01-03");
+    cluster.listWorkers().get(3).losePower();
+    cluster.listWorkers().get(7).losePower();
+
+    assertThat(runLookupToEnd().getSummary().getSchemasMap())
+        .doesNotContainEntry(OutputLookup.GENERATION, "7");
+  }
+
+  /** Writes 3 bytes of centroids on host-3, and dates the highest generation 2027-01-02. */
+  private void writeDownload(String date) throws IOException {
+    writeOutput("host-3", "latest", 3);
+    Files.delete(disks.mountHost("host-3").resolve("latest/_GENERATION"));
+    writeExportTime("host-3", date);
+    writeExportTime("host-2", "2027-01-02");
+  }
+
+  private void writeExportTime(String host, String date) throws IOException {
+    Files.writeString(
+        disks.mountHost(host).resolve("latest/job.json"),
+        "{\"exportSubmitTime\": \"%sT00:00:00Z\"}".formatted(date));
+  }
+
+  @Test
+  void readsTheLatestOutputOfAReleaseWithoutGenerations() throws IOException {
+    for (String host : new String[] {"host-0", "host-2"}) {
+      Path output = disks.mountHost(host).resolve("latest");
+      Files.delete(output.resolve("_GENERATION"));
+      Path table = Files.createDirectory(output.resolve("centroids"));
+      Files.move(output.resolve("centroids.npy"), table.resolve("part-00000.npy"));
+    }
+    Files.createDirectory(disks.mountHost("host-1").resolve("latest"));
+    writeExportTime("host-0", "2027-01-02");
+    writeExportTime("host-1", "2027-01-02");
+    writeExportTime("host-2", "2027-01-01");
+
+    assertThat(getResult(runLookup()).getEntries(0).getBlock().getLength()).isEqualTo(5);
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.stagger.api.result.ResultCodec;
 import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.output.ExportTimes;
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.OutputGenerations.Generation;
 import io.stagger.formats.output.OutputLookup;
@@ -20,6 +21,7 @@ import io.stagger.worker.runtime.Channel;
 import io.stagger.worker.runtime.RuntimeStage;
 import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.stage.StageContext;
+import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -35,6 +37,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** Runs an {@link OutputLookup} on the workers that are up. It waits for no absent host. */
@@ -47,8 +50,15 @@ public final class OutputLookupStage extends RuntimeStage {
 
   private static final Comparator<OutputCopy> PREFERENCE =
       Comparator.comparingLong(OutputCopy::getGeneration)
+          .thenComparingLong(copy -> copy.getGeneration() == 0 ? copy.getExportMillis() : 0)
           .thenComparing(OutputCopy::getIsUsable)
           .thenComparing(OutputCopy::getNeedsAbsentHost);
+
+  private static final Comparator<OutputCopy> SEARCH_ORDER =
+      Comparator.comparingInt(OutputCopy::getLocationIndex)
+          .thenComparing(
+              copy -> new File(copy.getLocation()).getParent(),
+              Comparator.nullsLast(Comparator.<String>reverseOrder()));
 
   private final OutputLookup lookup;
   private final FileAccess files;
@@ -56,7 +66,7 @@ public final class OutputLookupStage extends RuntimeStage {
   private final List<String> absentHosts;
   private final WorkerTree tree;
   private final Channel<LookupMessage> channel;
-  private final Map<Integer, OutputCopy> copiesByIndex = new TreeMap<>();
+  private final Map<OutputCopy, OutputCopy> copiesByLocation = new TreeMap<>(SEARCH_ORDER);
   private int reportCount;
 
   public OutputLookupStage(StageContext context, OutputLookup lookup) {
@@ -82,13 +92,42 @@ public final class OutputLookupStage extends RuntimeStage {
           }
         });
     executor.runBlocking(
-        () -> IntStream.range(0, lookup.locations().size()).mapToObj(this::describeCopy).toList(),
+        () ->
+            IntStream.range(0, lookup.locations().size())
+                .boxed()
+                .flatMap(this::describeCopies)
+                .toList(),
         this::mergeCopies);
   }
 
-  private OutputCopy describeCopy(int index) {
+  private Stream<OutputCopy> describeCopies(int index) {
     String location = lookup.locations().get(index);
-    OutputCopy.Builder copy = OutputCopy.newBuilder().setLocationIndex(index).setWorker(worker);
+    String bound = lookup.childrenBefore();
+    if (bound == null) {
+      return Stream.of(describeCopy(index, location));
+    }
+    return listChildNames(location).stream()
+        .filter(name -> !name.startsWith(".") && !name.startsWith("_stagger"))
+        .filter(name -> bound.isEmpty() || name.compareTo(bound) < 0)
+        .sorted(Comparator.reverseOrder())
+        .map(name -> describeCopy(index, location + "/" + name + "/" + StagedOutput.JOB_FILE))
+        .filter(copy -> copy.getGeneration() != 0)
+        .limit(OutputLookup.MAX_LOCATION_COUNT);
+  }
+
+  private List<String> listChildNames(String location) {
+    try {
+      String[] names = files.isVisible(location) ? new File(location).list() : null;
+      return names == null ? List.of() : List.of(names);
+    } catch (StaggerException e) {
+      // Another host may be able to read its directory.
+      return List.of();
+    }
+  }
+
+  private OutputCopy describeCopy(int index, String location) {
+    OutputCopy.Builder copy =
+        OutputCopy.newBuilder().setLocationIndex(index).setLocation(location).setWorker(worker);
     try {
       Optional<Generation> generation = findGeneration(location);
       generation.ifPresent(found -> copy.setGeneration(found.number()));
@@ -97,9 +136,15 @@ public final class OutputLookupStage extends RuntimeStage {
         return copy.setIsUsable(generation.isPresent() && isVisible).build();
       }
       boolean hasCentroids = isVisible && !listCentroidFiles(location).isEmpty();
-      if (generation.isPresent()) {
-        copy.setIsUsable(hasCentroids)
-            .setNeedsAbsentHost(!hasCentroids && mayIncludeAbsentHost(generation.get()));
+      long exportMillis = ExportTimes.readSubmitMillis(files, location);
+      if (generation.isPresent() || (exportMillis != 0 && lacksWholeArray(location))) {
+        copy.setExportMillis(exportMillis)
+            .setIsUsable(hasCentroids)
+            .setNeedsAbsentHost(
+                !hasCentroids
+                    && generation.map(this::mayIncludeAbsentHost).orElse(!absentHosts.isEmpty()));
+      } else if (hasCentroids && exportMillis != 0) {
+        copy.setLatestDownload(copy.clone().setExportMillis(exportMillis).setIsUsable(true));
       } else if (hasCentroids) {
         copy.addChecksumsWithoutGeneration(computeChecksum(readCentroidFiles(location)));
       }
@@ -108,6 +153,12 @@ public final class OutputLookupStage extends RuntimeStage {
       // Another host may be able to read its copy.
       return copy.build();
     }
+  }
+
+  /** Distinguishes a download from an output on the workers of a release without generations. */
+  private boolean lacksWholeArray(String location) {
+    return files.isVisible(location + "/" + StagedOutput.JOB_FILE)
+        && !files.isVisible(location + "/centroids.npy");
   }
 
   private Optional<Generation> findGeneration(String location) throws IOException {
@@ -158,22 +209,35 @@ public final class OutputLookupStage extends RuntimeStage {
     return BinaryOperator.maxBy(PREFERENCE).apply(first, second).toBuilder()
         .clearChecksumsWithoutGeneration()
         .addAllChecksumsWithoutGeneration(checksums)
+        .setLatestDownload(
+            BinaryOperator.maxBy(Comparator.comparingLong(OutputCopy::getExportMillis))
+                .apply(first.getLatestDownload(), second.getLatestDownload()))
         .build();
   }
 
+  /** A download at a path without an output on the workers belongs to its machine alone. */
+  private static OutputCopy selectLatestExport(OutputCopy copy) {
+    return (copy.getGeneration() != 0 || copy.getExportMillis() != 0)
+            && copy.getLatestDownload().getExportMillis() > copy.getExportMillis()
+        ? copy.getLatestDownload().toBuilder()
+            .addAllChecksumsWithoutGeneration(copy.getChecksumsWithoutGenerationList())
+            .build()
+        : copy;
+  }
+
   private void mergeCopies(List<OutputCopy> copies) {
-    copies.forEach(
-        copy -> copiesByIndex.merge(copy.getLocationIndex(), copy, OutputLookupStage::selectCopy));
+    copies.forEach(copy -> copiesByLocation.merge(copy, copy, OutputLookupStage::selectCopy));
     reportCount++;
     if (reportCount <= tree.listChildren(worker).length) {
       return;
     }
     LookupMessage.Builder message = LookupMessage.newBuilder();
     if (worker != WorkerTree.ROOT) {
-      channel.send(tree.getParent(worker), message.addAllCopies(copiesByIndex.values()).build());
+      channel.send(tree.getParent(worker), message.addAllCopies(copiesByLocation.values()).build());
       return;
     }
-    copiesByIndex.values().stream()
+    copiesByLocation.values().stream()
+        .map(OutputLookupStage::selectLatestExport)
         .filter(copy -> copy.getIsUsable() || copy.getNeedsAbsentHost())
         .findFirst()
         .ifPresentOrElse(
@@ -187,13 +251,15 @@ public final class OutputLookupStage extends RuntimeStage {
             .setSummary(
                 JobSummary.newBuilder()
                     .putMetrics(OutputLookup.INDEX_METRIC, copy.getLocationIndex())
+                    .putSchemas(OutputLookup.LOCATION, copy.getLocation())
+                    .putSchemas(OutputLookup.EXPORT_MILLIS, Long.toString(copy.getExportMillis()))
                     .putSchemas(OutputLookup.GENERATION, Long.toString(copy.getGeneration())));
     if (copy.getNeedsAbsentHost()) {
       result.getSummaryBuilder().putMetrics(OutputLookup.LACKS_CENTROIDS_METRIC, 1);
     }
     executor.runBlocking(
         () -> {
-          readJobJson(lookup.locations().get(copy.getLocationIndex()))
+          readJobJson(copy.getLocation())
               .ifPresent(
                   json -> result.getSummaryBuilder().putSchemas(OutputLookup.JOB_JSON, json));
           return readCentroids(copy);
@@ -221,7 +287,7 @@ public final class OutputLookupStage extends RuntimeStage {
 
   /** Returns nothing if {@code copy} has been replaced. */
   private Optional<List<MemorySegment>> readCentroids(OutputCopy copy) {
-    String location = lookup.locations().get(copy.getLocationIndex());
+    String location = copy.getLocation();
     List<MemorySegment> contents;
     try {
       contents =
@@ -239,15 +305,16 @@ public final class OutputLookupStage extends RuntimeStage {
     if (copy.getIsUsable()
         && copy.getChecksumsWithoutGenerationList().stream().anyMatch(other -> other != checksum)) {
       throw StaggerException.invalidInput(
-          "%s is in an output on the workers, and a host has other centroids at that path without a _GENERATION, such as a downloaded result; delete one of the two, or export the result again"
+          "%s is in an output on the workers, and a host has other centroids at that path without a _GENERATION or a job.json; delete one of the two, or export the result again"
               .formatted(location));
     }
     return Optional.of(contents);
   }
 
   private boolean isUnchanged(OutputCopy copy) {
-    return describeCopy(copy.getLocationIndex())
-        .equals(copy.toBuilder().clearChecksumsWithoutGeneration().build());
+    OutputCopy current = describeCopy(copy.getLocationIndex(), copy.getLocation());
+    return (current.hasLatestDownload() ? current.getLatestDownload() : current)
+        .equals(copy.toBuilder().clearChecksumsWithoutGeneration().clearLatestDownload().build());
   }
 
   /** Writes each of {@code contents} as one block of {@code result}, and commits that. */
