@@ -4,7 +4,7 @@
 - **Symptom:** the backup had an unfinished export with `on-workers`, and a later output of that path was entirely on machines that were still down. The restored export published a higher `_GENERATION` on the others, so readers preferred the older result.
 - **Cause:** a generation was the id of an attempt, and the restored export's attempt started last. No running node can tell this from a restart.
 - **Fix:** the submission reserves 100,000 ids, from which the export's attempts take their generations. Every later export, also in a lost history, is above that range. Reverting and fencing still have what they need:
-  - Each attempt has its own generation, above those of its predecessors.
+  - Each attempt has its own generation, above those of its predecessors, and [other than that of another history](two-histories-share-a-generation.md).
   - The generations at a path increase. An export through a link can overtake a queue. The overtaken attempt then ends at its first checkpoint, before it publishes, and the export goes on [above the other one](overtaken-export-generation.md).
   - A staging directory's name also has the attempt id, so no attempt takes a lost history's directory for its own.
 - **Rejected, not built:** the job id as the generation, since two attempts on different machines would form one output with duplicate rows.

@@ -3,6 +3,9 @@ package io.stagger.coordinator.metadata;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.transport.proto.StageAssignment;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * Gives the attempts of an export on the workers generations from a range that its submission has
@@ -21,6 +24,11 @@ final class ReservedGenerations {
     if (ExportOptions.parse(job.getSpec().getExport().getOptionsMap()).onWorkers()) {
       long rangeStart = state.allocateScopes(RANGE_LENGTH);
       job.setLastGeneration(rangeStart).setGenerationLimit(rangeStart + RANGE_LENGTH);
+      state.getWorkers().listWorkers().stream()
+          .map(worker -> worker.getInfo().getHost())
+          .distinct()
+          .sorted()
+          .forEach(job::addGenerationHosts);
     }
   }
 
@@ -28,7 +36,7 @@ final class ReservedGenerations {
   static void assignGeneration(JobRecord.Builder job, StageAssignment.Builder assignment) {
     // The arbitrary step separates the attempts of two histories that continue one backup.
     long step = 1 + (assignment.getIsFromEarlierTerm() ? assignment.getAttemptId() % MAX_STEP : 0);
-    long generation = job.getLastGeneration() + step;
+    long generation = findMemberGeneration(job, assignment, job.getLastGeneration() + step);
     if (generation < job.getGenerationLimit()) {
       job.setLastGeneration(generation);
       assignment.setReservedGeneration(generation);
@@ -45,6 +53,22 @@ final class ReservedGenerations {
   static JobRecord.Builder skipGenerations(JobRecord.Builder job, long generation, long attemptId) {
     // The minimum prevents an overflow, since a generation from a disk may have any value.
     return job.setLastGeneration(Math.min(generation, attemptId)).setGenerationLimit(attemptId);
+  }
+
+  /**
+   * Returns the first generation from {@code minimum} that belongs to a member's host, if any does.
+   * Attempts of two histories on disjoint hosts cannot observe each other, and differ this way.
+   */
+  private static long findMemberGeneration(
+      JobRecord.Builder job, StageAssignment.Builder assignment, long minimum) {
+    Set<String> memberHosts = new HashSet<>();
+    assignment.getMembersList().forEach(member -> memberHosts.add(member.getHost()));
+    int hostCount = job.getGenerationHostsCount();
+    return LongStream.range(minimum, minimum + hostCount)
+        .filter(generation ->
+            memberHosts.contains(job.getGenerationHosts(Math.floorMod(generation, hostCount))))
+        .findFirst()
+        .orElse(minimum);
   }
 
   static long getGeneration(JobStage stage) {

@@ -165,7 +165,6 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
 
   /** Simulated elections occur at multiples of 400 ms, so both histories compute the same step. */
   @Test
-  @ExpectedToFail("Attempt ids that are equal modulo 5,000 select the same reserved generation.")
   void anExportThatRunsOnDisjointHostsInTwoHistoriesHasEachRowOnce() throws IOException {
     createLocalDisks();
     String exportId = submitUnfinishedExport();
