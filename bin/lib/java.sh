@@ -73,8 +73,9 @@ build_module() {
 run_java() {
   local terminal=false
   if [[ -t 2 && ${TERM:-dumb} != dumb ]]; then terminal=true; fi
-  # In the C locale, as under cron, Java cannot open files with non-ASCII names.
-  case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in C | POSIX) export LC_ALL=C.UTF-8 ;; esac
+  # In the C locale, as under cron, Java cannot open files with non-ASCII names. It also falls
+  # back to that locale if a variable names one that is not installed, for which `locale` warns.
+  case $(locale charmap 2>&1) in ANSI_X3.4-1968 | *locale:*) export LC_ALL=C.UTF-8 ;; esac
   # STAGGER_JAVA_OPTIONS is split into words.
   exec "$JAVA_HOME/bin/java" "@$STAGGER_HOME/bin/lib/jvm.options" -Dstagger.home="$STAGGER_HOME" \
     -Dstagger.terminal=$terminal -Djava.io.tmpdir="${TMPDIR:-/tmp}" \

@@ -74,6 +74,20 @@ class InstallationStateTest {
     assertThat(runBash(script, "")).contains("Stagger ");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"LC_ALL=C", "LC_ALL=xx_XX.UTF-8", "LC_TIME=xx_XX.UTF-8"})
+  void fileNamesAreUtf8WithoutAnInstalledLocale(String variable) throws IOException {
+    String script =
+        """
+        source "$1/bin/lib/java.sh"
+        unset LC_ALL
+        export LANG=C.UTF-8 "$3" 2>/dev/null
+        run_java -XshowSettings:properties -version 2>&1
+        """;
+
+    assertThat(runBash(script, variable)).contains("sun.jnu.encoding = UTF-8");
+  }
+
   @Test
   void stopFindsTheNodesOfAMovedDirectory() throws IOException {
     Path original = directory.resolve("original");
