@@ -64,6 +64,15 @@ class DroppedRowTest {
   }
 
   @Test
+  void rejectsAPreambleLineThatHasAPointsColumns() {
+    InputFile file = createFile("% change,1.5\nHome,0.5\n");
+
+    assertThatThrownBy(() -> readPoints(file, Map.of("columns", "2"), 100))
+        .hasMessageContaining("may start a comment or a row");
+    assertThat(readPoints(file, Map.of("columns", "2", "comments", "false"), 100)).hasSize(2);
+  }
+
+  @Test
   void skipsTheLeadingCommentsOfConcatenatedFiles() {
     InputFile file = createFile("# crawled on Monday, by host\n# src,dst\na,b\n# note\n".repeat(2));
 

@@ -1,6 +1,7 @@
 package io.stagger.formats.text;
 
 import io.stagger.formats.Column;
+import io.stagger.formats.Delimiter;
 import io.stagger.formats.IdType;
 import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
@@ -19,11 +20,30 @@ record LayoutChecks(
     List<Fields> rows,
     Verdict verdict) {
   void checkAll() {
+    checkPreamble();
     checkNoTitle();
     checkStatedHeader();
     checkDelimiter();
     checkNoSecondHeader();
     checkNotAmbiguous();
+  }
+
+  /** {@link RowCursor} checks the other comments, but starts after those with a percent sign. */
+  private void checkPreamble() {
+    if (options.hasComments() != null
+        || rows.isEmpty()
+        || layout.getDialect().delimiter() == Delimiter.SPACE) {
+      return;
+    }
+    for (String comment : layout.listLeadingComments()) {
+      Fields fields = Fields.splitText(layout.getDialect(), comment);
+      if (comment.startsWith("%")
+          && fields.getCount() == rows.getFirst().getCount()
+          && Numbers.classifyColumn(layout.listDataRows(), 0) == Column.Kind.TEXT
+          && FirstRowEvidence.parseNumbers(fields).length > 0) {
+        throw file.createError(RowCursor.describeAmbiguousComment(fields, options));
+      }
+    }
   }
 
   private void checkNoTitle() {

@@ -171,12 +171,15 @@ final class RowCursor {
             || hasValuesOfRow(comment);
     if (SPREADSHEET_ERROR.matcher(first).lookingAt()
         || (hasTextColumn && mayBeId && hasColumnCount())) {
-      throw createError(
-          "%s may start a comment or a row; %s"
-              .formatted(
-                  fields.quoteField(0),
-                  options.formatChoice("comments", "true", "it is a comment", "false")));
+      throw createError(describeAmbiguousComment(fields, options));
     }
+  }
+
+  static String describeAmbiguousComment(Fields fields, ReadOptions options) {
+    return "%s may start a comment or a row; %s"
+        .formatted(
+            fields.quoteField(0),
+            options.formatChoice("comments", "true", "it is a comment", "false"));
   }
 
   /** Without numeric columns, only its position tells a row from prose or a commented header. */
