@@ -6,11 +6,13 @@ import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
 import io.stagger.transport.proto.ExportSpec;
 import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.MissedPublication;
 import io.stagger.transport.proto.PublicationAttempt;
 import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.ReplacedGeneration;
 import io.stagger.transport.proto.StageAssignment;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -179,6 +181,7 @@ public final class OutputTable {
     return output
         .setLocation(export.getLocation())
         .setSourceJobId(export.getSourceJobId())
+        .setSubmitMillis(stage.getAssignment().getSubmitMillis())
         .clearOptions()
         .putAllOptions(export.getOptionsMap())
         .removeOptions(ExportOptions.JOB_JSON)
@@ -224,6 +227,30 @@ public final class OutputTable {
         .forEach(output -> assignment.addPublishedPathHashes(output.getPathHash()));
     if (assignment.getAbsentHostsCount() > 0) {
       assignment.addAllOutputPathHashes(pathHashes);
+    }
+  }
+
+  /** Lets the members recognize a replaced generation while no holder of the current one is up. */
+  void addMissedPublications(StageAssignment.Builder assignment) {
+    if (assignment.getAbsentHostsCount() == 0) {
+      return;
+    }
+    Set<String> memberHosts = new HashSet<>();
+    assignment.getMembersList().forEach(member -> memberHosts.add(member.getHost()));
+    for (PublishedOutput output : outputsByPathHash.values()) {
+      List<String> staleHosts =
+          output.getAbsentHostsList().stream().filter(memberHosts::contains).toList();
+      Set<String> possibleHolders = new TreeSet<>(assignment.getAbsentHostsList());
+      output.getAbsentHostsList().forEach(possibleHolders::remove);
+      if (!staleHosts.isEmpty() && !possibleHolders.isEmpty()) {
+        assignment.addMissedPublications(
+            MissedPublication.newBuilder()
+                .setPathHash(output.getPathHash())
+                .setGeneration(output.getGeneration())
+                .setSubmitMillis(output.getSubmitMillis())
+                .addAllStaleHosts(staleHosts)
+                .addAllPossibleHolders(possibleHolders));
+      }
     }
   }
 

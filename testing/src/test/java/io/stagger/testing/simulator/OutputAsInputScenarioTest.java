@@ -188,30 +188,67 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("A lookup compares only the generations of the workers that are up.")
   void aLookupSkipsAReplacedGenerationWhileTheHostsOfTheHighestAreDown() throws IOException {
     replaceOutputOnHostsThatStop();
-    String replacedGeneration = Files.readString(getOutput(0).resolve("_GENERATION")).strip();
-    String location = getOutput(0).toString();
-    InputSpec.Builder input =
-        InputSpec.newBuilder()
-            .setLocation(location)
-            .putAllOptions(new OutputLookup(List.of(location), false).toOptions());
+    String replacedGeneration = readGeneration(0);
 
-    JobView lookup = awaitEnd(submitJob(JobSpec.newBuilder().setListingOnly(true).setInput(input)));
+    JobView lookup = runLookup();
 
     assertThat(lookup.getSummary().getSchemasMap())
-        .doesNotContainEntry(OutputLookup.GENERATION, replacedGeneration);
+        .doesNotContainEntry(OutputLookup.GENERATION, replacedGeneration)
+        .containsEntry(OutputLookup.GENERATION, readGeneration(2));
+    assertThat(lookup.getSummary().getMetricsMap())
+        .containsKey(OutputLookup.LACKS_CENTROIDS_METRIC);
   }
 
   @Test
-  @ExpectedToFail("A listing compares only the generations of the workers that are up.")
   void aJobRefusesAReplacedGenerationWhileTheHostsOfTheHighestAreDown() throws IOException {
     replaceOutputOnHostsThatStop();
     // Without a manifest, the job waits for the absent hosts and then fails.
     writeManifest(2);
 
     assertRefusesLocation("out/ranks");
+  }
+
+  @Test
+  void aReplacedGenerationIsReadOnRequestOrAsACopy() throws IOException {
+    replaceOutputOnHostsThatStop();
+    writeManifest(2);
+
+    inputOptions.put("accept-lost-shards", "host-2,host-3");
+    assertReadsWholeTable("ranks");
+
+    inputOptions.clear();
+    Files.writeString(getOutput(1).resolve("_INODE"), "0\n");
+    assertReadsGenerationOfHost(0);
+  }
+
+  @Test
+  void aReplacedGenerationIsReadAfterTheHostsOfTheHighestAreRemoved() throws IOException {
+    replaceOutputOnHostsThatStop();
+    writeManifest(2);
+
+    for (String nodeId : List.of("worker-2", "worker-3")) {
+      client.call(service -> service.removeWorker(nodeId).thenApply(_ -> nodeId));
+    }
+
+    assertReadsGenerationOfHost(0);
+  }
+
+  @Test
+  void aGenerationThatWasRestoredOnAHostOfItsReplacementIsRead() throws IOException {
+    startOnlyHostPair(0);
+    sourceJob = awaitEnd(submitJob(workload.createSpec()));
+    exportResult();
+    writeManifest(2);
+    moveOutput(1, "out", "archive");
+    startOnlyHostPair(1);
+    exportResult();
+    startOnlyHostPair(0);
+    moveOutput(1, "out", "rejected");
+    moveOutput(1, "archive", "out");
+
+    assertReadsGenerationOfHost(0);
   }
 
   @Test
@@ -254,6 +291,25 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
       Files.delete(getOutput(host).resolve("_GENERATION_PARTS"));
     }
 
+    assertReadsWholeTable("ranks");
+  }
+
+  private JobView runLookup() {
+    String location = getOutput(0).toString();
+    InputSpec.Builder input =
+        InputSpec.newBuilder()
+            .setLocation(location)
+            .putAllOptions(new OutputLookup(List.of(location), false).toOptions());
+    return awaitEnd(submitJob(JobSpec.newBuilder().setListingOnly(true).setInput(input)));
+  }
+
+  private String readGeneration(int host) throws IOException {
+    return Files.readString(getOutput(host).resolve("_GENERATION")).strip();
+  }
+
+  private void assertReadsGenerationOfHost(int host) throws IOException {
+    assertThat(runLookup().getSummary().getSchemasMap())
+        .containsEntry(OutputLookup.GENERATION, readGeneration(host));
     assertReadsWholeTable("ranks");
   }
 

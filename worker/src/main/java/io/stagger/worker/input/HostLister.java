@@ -119,7 +119,8 @@ final class HostLister {
         return describeInput(spec, _ -> {});
       }
       while (true) {
-        HostOutputs outputs = new HostOutputs(spec.getLocation(), hosts, worker);
+        HostOutputs outputs =
+            new HostOutputs(spec.getLocation(), rules.assignment(), hosts, worker);
         try {
           ListedInput input =
               outputs.divideInput(describeInput(spec, outputs::visitDirectory), nowMillis);

@@ -8,9 +8,11 @@ import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.OutputGenerations.Generation;
 import io.stagger.formats.output.OutputParts;
+import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.ListedOutput;
+import io.stagger.worker.stage.MissedPublications;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +34,7 @@ final class HostOutputs {
   private final String location;
   private final ByteString hostSet;
   private final String host;
+  private final MissedPublications missedPublications;
   private final Map<Path, Optional<Generation>> generationsByRealPath = new HashMap<>();
 
   /** The real path of each listed directory. The first is the root of the listing. */
@@ -41,8 +44,10 @@ final class HostOutputs {
   private final Optional<Output> enclosingOutput;
 
   /** {@code location} need not exist, and may end in a glob. */
-  HostOutputs(String location, Hosts hosts, int worker) throws IOException {
+  HostOutputs(String location, StageAssignment assignment, Hosts hosts, int worker)
+      throws IOException {
     this.location = location;
+    missedPublications = new MissedPublications(assignment, worker);
     hostSet = hosts.getHostSet(worker);
     host = hosts.getFirstName(hostSet);
     enclosingOutput = findOutput(FileAccess.resolveRealPath(location), PART_DEPTH);
@@ -108,7 +113,11 @@ final class HostOutputs {
           .orElse(divided)
           .putAliasSizes(alias.getKey(), alias.getValue());
     }
-    for (ListedOutput.Builder output : listedOutputs.values()) {
+    for (var entry : listedOutputs.entrySet()) {
+      ListedOutput.Builder output = entry.getValue();
+      missedPublications
+          .findReplacement(entry.getKey().realPath(), entry.getKey().generation())
+          .ifPresent(found -> output.addAllReplacementHosts(found.getPossibleHoldersList()));
       divided.addOutputs(
           output.setIsSelected(
               output.getContainsLocation()

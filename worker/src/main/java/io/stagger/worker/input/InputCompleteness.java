@@ -52,6 +52,9 @@ record InputCompleteness(
               : spec.getLocation()
                   + " does not exist on any worker, or is outside the workers' allowed roots");
     }
+    if (!isHint()) {
+      InputGenerations.checkNotReplaced(spec.getLocation(), input, listAcceptedHosts(), assignment);
+    }
     if (!isHint() && !isSingleFile()) {
       InputGenerations.checkStaleHosts(spec.getLocation(), input, listExemptHosts());
     }

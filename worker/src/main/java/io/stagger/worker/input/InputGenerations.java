@@ -3,9 +3,11 @@ package io.stagger.worker.input;
 import com.google.protobuf.ByteString;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.output.OutputParts;
+import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.ListedOutput;
+import io.stagger.worker.stage.AbsentHostsException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -66,6 +68,8 @@ final class InputGenerations {
             .setIsCopy(true);
     List<ListedInput> contents = new ArrayList<>();
     Map<String, ByteString> hostsByTable = new HashMap<>();
+    Set<String> replacementHosts = new TreeSet<>();
+    outputs.forEach(output -> replacementHosts.addAll(output.getReplacementHostsList()));
     for (ListedOutput output : outputs) {
       merged
           .addAllStaleHosts(output.getStaleHostsList())
@@ -84,12 +88,14 @@ final class InputGenerations {
           .getHostsByTableMap()
           .forEach((table, hostSet) -> hostsByTable.merge(table, hostSet, Hosts::mergeSets));
       contents.add(output.getContent());
+      replacementHosts.retainAll(output.getReplacementHostsList());
     }
     Set<String> foundParts = new TreeSet<>(merged.getFoundPartsList());
     foundParts.forEach(merged::removeHostsByMissingPart);
     return merged
         .clearFoundParts()
         .addAllFoundParts(foundParts)
+        .addAllReplacementHosts(replacementHosts)
         .putAllHostsByTable(hostsByTable)
         .setContent(contentMerger.apply(contents))
         .build();
@@ -192,6 +198,27 @@ final class InputGenerations {
     }
     missingHosts.removeAll(holders);
     return String.join("\n", missingHosts);
+  }
+
+  /**
+   * Throws if only absent hosts have the current generation, unless all are {@code acceptedHosts}.
+   */
+  static void checkNotReplaced(
+      String location,
+      ListedInput input,
+      Collection<String> acceptedHosts,
+      StageAssignment assignment) {
+    for (ListedOutput output : input.getOutputsList()) {
+      if (output.getIsSelected() && !acceptedHosts.containsAll(output.getReplacementHostsList())) {
+        throw new AbsentHostsException(
+            "%s, and a later export has replaced the _GENERATION %d of hosts %s"
+                .formatted(
+                    describeOutput(location, output),
+                    output.getGeneration(),
+                    new TreeSet<>(output.getHostsList())),
+            assignment);
+      }
+    }
   }
 
   /**

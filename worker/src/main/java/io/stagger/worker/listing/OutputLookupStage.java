@@ -20,6 +20,7 @@ import io.stagger.worker.listing.proto.OutputCopy;
 import io.stagger.worker.runtime.Channel;
 import io.stagger.worker.runtime.RuntimeStage;
 import io.stagger.worker.runtime.proto.Envelope;
+import io.stagger.worker.stage.MissedPublications;
 import io.stagger.worker.stage.StageContext;
 import java.io.File;
 import java.io.IOException;
@@ -64,6 +65,7 @@ public final class OutputLookupStage extends RuntimeStage {
   private final FileAccess files;
   private final int worker;
   private final List<String> absentHosts;
+  private final MissedPublications missedPublications;
   private final WorkerTree tree;
   private final Channel<LookupMessage> channel;
   private final Map<OutputCopy, OutputCopy> copiesByLocation = new TreeMap<>(SEARCH_ORDER);
@@ -75,6 +77,7 @@ public final class OutputLookupStage extends RuntimeStage {
     files = context.getFiles();
     worker = context.getWorkerIndex();
     absentHosts = context.getAssignment().getAbsentHostsList();
+    missedPublications = new MissedPublications(context.getAssignment(), worker);
     tree = new WorkerTree(context.getGroups());
     channel = messenger.getChannel(Envelope.Channel.INPUT);
   }
@@ -129,8 +132,20 @@ public final class OutputLookupStage extends RuntimeStage {
     OutputCopy.Builder copy =
         OutputCopy.newBuilder().setLocationIndex(index).setLocation(location).setWorker(worker);
     try {
-      Optional<Generation> generation = findGeneration(location);
-      generation.ifPresent(found -> copy.setGeneration(found.number()));
+      Optional<Path> output =
+          OutputGenerations.findEnclosingOutput(location)
+              .filter(path -> files.isVisible(path.toString()));
+      Optional<Generation> generation =
+          output.isPresent() ? OutputGenerations.findGeneration(output.get()) : Optional.empty();
+      if (generation.isPresent()) {
+        copy.setGeneration(generation.get().number());
+        missedPublications
+            .findReplacement(output.orElseThrow(), generation.get())
+            .ifPresent(found ->
+                copy.getReplacementBuilder()
+                    .setGeneration(found.getGeneration())
+                    .setExportMillis(found.getSubmitMillis()));
+      }
       boolean isVisible = files.isVisible(location);
       if (!lookup.readsCentroids()) {
         return copy.setIsUsable(generation.isPresent() && isVisible).build();
@@ -159,13 +174,6 @@ public final class OutputLookupStage extends RuntimeStage {
   private boolean lacksWholeArray(String location) {
     return files.isVisible(location + "/" + StagedOutput.JOB_FILE)
         && !files.isVisible(location + "/centroids.npy");
-  }
-
-  private Optional<Generation> findGeneration(String location) throws IOException {
-    Optional<Path> output = OutputGenerations.findEnclosingOutput(location);
-    return output.isPresent() && files.isVisible(output.get().toString())
-        ? OutputGenerations.findGeneration(output.get())
-        : Optional.empty();
   }
 
   private boolean mayIncludeAbsentHost(Generation generation) {
@@ -206,7 +214,12 @@ public final class OutputLookupStage extends RuntimeStage {
   private static OutputCopy selectCopy(OutputCopy first, OutputCopy second) {
     Set<Long> checksums = new TreeSet<>(first.getChecksumsWithoutGenerationList());
     checksums.addAll(second.getChecksumsWithoutGenerationList());
-    return BinaryOperator.maxBy(PREFERENCE).apply(first, second).toBuilder()
+    OutputCopy.Builder selected = BinaryOperator.maxBy(PREFERENCE).apply(first, second).toBuilder();
+    if (first.getGeneration() == second.getGeneration()
+        && first.hasReplacement() != second.hasReplacement()) {
+      selected.clearReplacement();
+    }
+    return selected
         .clearChecksumsWithoutGeneration()
         .addAllChecksumsWithoutGeneration(checksums)
         .setLatestDownload(
@@ -218,11 +231,15 @@ public final class OutputLookupStage extends RuntimeStage {
   /** A download at a path without an output on the workers belongs to its machine alone. */
   private static OutputCopy selectLatestExport(OutputCopy copy) {
     return (copy.getGeneration() != 0 || copy.getExportMillis() != 0)
-            && copy.getLatestDownload().getExportMillis() > copy.getExportMillis()
+            && copy.getLatestDownload().getExportMillis() > getCurrentExport(copy).getExportMillis()
         ? copy.getLatestDownload().toBuilder()
             .addAllChecksumsWithoutGeneration(copy.getChecksumsWithoutGenerationList())
             .build()
         : copy;
+  }
+
+  private static OutputCopy getCurrentExport(OutputCopy copy) {
+    return copy.hasReplacement() ? copy.getReplacement() : copy;
   }
 
   private void mergeCopies(List<OutputCopy> copies) {
@@ -252,10 +269,18 @@ public final class OutputLookupStage extends RuntimeStage {
                 JobSummary.newBuilder()
                     .putMetrics(OutputLookup.INDEX_METRIC, copy.getLocationIndex())
                     .putSchemas(OutputLookup.LOCATION, copy.getLocation())
-                    .putSchemas(OutputLookup.EXPORT_MILLIS, Long.toString(copy.getExportMillis()))
-                    .putSchemas(OutputLookup.GENERATION, Long.toString(copy.getGeneration())));
-    if (copy.getNeedsAbsentHost()) {
+                    .putSchemas(
+                        OutputLookup.EXPORT_MILLIS,
+                        Long.toString(getCurrentExport(copy).getExportMillis()))
+                    .putSchemas(
+                        OutputLookup.GENERATION,
+                        Long.toString(getCurrentExport(copy).getGeneration())));
+    if (copy.hasReplacement() || copy.getNeedsAbsentHost()) {
       result.getSummaryBuilder().putMetrics(OutputLookup.LACKS_CENTROIDS_METRIC, 1);
+    }
+    if (copy.hasReplacement()) {
+      commitResult(result, List.of());
+      return;
     }
     executor.runBlocking(
         () -> {
@@ -313,8 +338,16 @@ public final class OutputLookupStage extends RuntimeStage {
 
   private boolean isUnchanged(OutputCopy copy) {
     OutputCopy current = describeCopy(copy.getLocationIndex(), copy.getLocation());
-    return (current.hasLatestDownload() ? current.getLatestDownload() : current)
-        .equals(copy.toBuilder().clearChecksumsWithoutGeneration().clearLatestDownload().build());
+    return clearMergedFields(current.hasLatestDownload() ? current.getLatestDownload() : current)
+        .equals(clearMergedFields(copy));
+  }
+
+  private static OutputCopy clearMergedFields(OutputCopy copy) {
+    return copy.toBuilder()
+        .clearChecksumsWithoutGeneration()
+        .clearLatestDownload()
+        .clearReplacement()
+        .build();
   }
 
   /** Writes each of {@code contents} as one block of {@code result}, and commits that. */
