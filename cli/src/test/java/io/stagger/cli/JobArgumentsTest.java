@@ -6,19 +6,27 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
 import io.stagger.client.ClientConfig;
 import io.stagger.client.JobInput;
 import io.stagger.client.JobRequest;
 import io.stagger.client.StaggerClient;
+import io.stagger.client.model.DatasetStatus;
+import io.stagger.client.model.EmbeddedApi;
 import io.stagger.client.model.InputKind;
 import io.stagger.client.model.JobStatus;
+import io.stagger.transport.security.ClientCredentials;
 import java.io.File;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -121,6 +129,41 @@ class JobArgumentsTest {
                 .putVertexValues("teleport", edges))) {
       assertThatThrownBy(() -> client.submitJob(request, _ -> {})).hasMessageContaining("only to");
     }
+  }
+
+  @Test
+  void aRetriedDeletionKeepsALaterDatasetOfThatName() throws IOException {
+    JobInput edges = JobInput.of(directory.resolve("edges.csv").toString());
+    Runnable importDataset =
+        () -> client.runJob(JobRequest.forImport("retried", InputKind.GRAPH, edges), _ -> {});
+    importDataset.run();
+    ClientConfig config = ClientConfig.read(directory.resolve("cluster"));
+    var credentials = ClientCredentials.load(directory.resolve("cluster/credentials"));
+    var deleteCount = new AtomicInteger();
+
+    try (var http = HttpClient.newBuilder().sslContext(credentials.createSslContext()).build()) {
+      EmbeddedApi proxy =
+          (method, target, _) -> {
+            HttpRequest request =
+                HttpRequest.newBuilder(client.getCoordinators().getFirst().url().resolve(target))
+                    .header("Authorization", "Bearer " + config.token())
+                    .method(method, HttpRequest.BodyPublishers.noBody())
+                    .build();
+            var response = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+            if (method.equals("DELETE") && deleteCount.incrementAndGet() == 1) {
+              importDataset.run();
+              throw new StaggerException(ErrorCode.OUTCOME_UNKNOWN, "the response is lost");
+            }
+            if (response.statusCode() == 404) {
+              throw new StaggerException(ErrorCode.NOT_FOUND, "status 404");
+            }
+            return response.body();
+          };
+      StaggerClient.createEmbedded(config, proxy).deleteDataset("retried");
+    }
+
+    assertThat(deleteCount).hasValue(2);
+    assertThat(client.listDatasets()).map(DatasetStatus::name).contains("retried");
   }
 
   @Test

@@ -257,8 +257,18 @@ public final class StaggerClient {
     return List.of(leader.sendRequest(ApiRequest.of("GET", "/v1/datasets"), DatasetStatus[].class));
   }
 
+  /** Deletes the dataset that has {@code name} now. No retry deletes a later one of that name. */
   public void deleteDataset(String name) {
-    leader.sendRequest(ApiRequest.of("DELETE", "/v1/datasets/%s", name).asStateChange());
+    long createMillis =
+        listDatasets().stream()
+            .filter(dataset -> dataset.name().equals(name))
+            .mapToLong(dataset -> Instant.parse(dataset.createTime()).toEpochMilli())
+            .findFirst()
+            .orElseThrow(() ->
+                new StaggerException(ErrorCode.NOT_FOUND, "dataset '" + name + "' does not exist"));
+    leader.sendRequest(
+        ApiRequest.of("DELETE", "/v1/datasets/%s?createMillis=%s", name, createMillis)
+            .asStateChange());
   }
 
   public ClusterStatus getCluster() {

@@ -40,7 +40,8 @@ public interface ClusterService {
 
   CompletableFuture<List<DatasetView>> listDatasets();
 
-  CompletableFuture<Void> deleteDataset(String name);
+  /** Deletes the dataset only if it has {@code createMillis}, unless that is 0. */
+  CompletableFuture<Void> deleteDataset(String name, long createMillis);
 
   CompletableFuture<ClusterView> getCluster();
 

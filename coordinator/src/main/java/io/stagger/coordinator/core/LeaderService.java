@@ -195,8 +195,9 @@ final class LeaderService implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<Void> deleteDataset(String name) {
-    return runCommand(_ -> LogEntry.newBuilder().setDeleteDataset(name));
+  public CompletableFuture<Void> deleteDataset(String name, long createMillis) {
+    return runCommand(
+        _ -> LogEntry.newBuilder().setDeleteDataset(name).setDatasetCreateMillis(createMillis));
   }
 
   @Override

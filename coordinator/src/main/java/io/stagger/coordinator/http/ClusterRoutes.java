@@ -27,7 +27,7 @@ final class ClusterRoutes {
     router.addCommand("POST /v1/workers/*/drain", service::drainWorker);
     router.addCommand("DELETE /v1/workers/*", service::removeWorker);
     router.addRoute("GET /v1/datasets", _ -> listDatasets());
-    router.addCommand("DELETE /v1/datasets/*", service::deleteDataset);
+    router.addRoute("DELETE /v1/datasets/*", this::deleteDataset);
     router.addRoute(
         "GET /metrics",
         _ -> PrometheusMetrics.collectMetrics(service, coordinator.raftStatus().get()));
@@ -51,6 +51,15 @@ final class ClusterRoutes {
         ServiceCalls.awaitReply(service.listDatasets()).stream()
             .map(ClusterRoutes::convertDataset)
             .toList());
+  }
+
+  private Response deleteDataset(Request request) {
+    String createMillis = request.findQueryParameter("createMillis").orElse("0");
+    ServiceCalls.awaitReply(
+        service.deleteDataset(
+            request.getPathParameter(0),
+            Request.parseInteger("createMillis", createMillis, 0, Long.MAX_VALUE)));
+    return Response.ofSuccess();
   }
 
   private static ClusterStatus.Worker convertWorker(WorkerView worker) {

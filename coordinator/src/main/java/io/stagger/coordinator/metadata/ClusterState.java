@@ -178,7 +178,11 @@ public final class ClusterState {
     blocks.replaceReferences(List.of(), List.of(dataset.getManifest()));
   }
 
-  void removeDataset(String name) {
+  void removeDataset(String name, long createMillis) {
+    if (createMillis != 0 && createMillis != getDataset(name).getCreateMillis()) {
+      throw new StaggerException(
+          ErrorCode.NOT_FOUND, "dataset '" + name + "' was deleted and imported again");
+    }
     blocks.replaceReferences(List.of(getDataset(name).getManifest()), List.of());
     datasets.remove(name);
   }

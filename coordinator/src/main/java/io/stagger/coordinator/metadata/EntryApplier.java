@@ -56,7 +56,8 @@ public final class EntryApplier {
         case ADMIT_RESULT -> commits.admitResult(entry.getAdmitResult());
         case END_JOB -> termination.endJob(entry.getEndJob());
         case DELETE_JOB -> termination.deleteJob(entry.getDeleteJob());
-        case DELETE_DATASET -> state.removeDataset(entry.getDeleteDataset());
+        case DELETE_DATASET ->
+            state.removeDataset(entry.getDeleteDataset(), entry.getDatasetCreateMillis());
         case OPEN_LEASE -> reply.setLeaseId(leases.openLease(entry.getOpenLease()));
         case ADD_LEASE_BLOCK -> leases.addBlock(entry.getAddLeaseBlock());
         case CLOSE_LEASE -> leases.closeLease(entry.getCloseLease());

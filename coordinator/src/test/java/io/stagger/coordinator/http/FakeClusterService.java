@@ -28,6 +28,7 @@ import java.util.function.Supplier;
 
 /** A cluster whose jobs end at once, and whose workers cannot write any output directory. */
 final class FakeClusterService implements ClusterService {
+  volatile List<DatasetView> datasets = List.of();
   final List<JobSpec> submissions = new CopyOnWriteArrayList<>();
   volatile int refusedSubmissionCount;
   volatile int vanishingJobCount;
@@ -129,11 +130,11 @@ final class FakeClusterService implements ClusterService {
 
   @Override
   public CompletableFuture<List<DatasetView>> listDatasets() {
-    return runCall(List::of);
+    return runCall(() -> datasets);
   }
 
   @Override
-  public CompletableFuture<Void> deleteDataset(String name) {
+  public CompletableFuture<Void> deleteDataset(String name, long createMillis) {
     return recordCommand("delete dataset " + name);
   }
 

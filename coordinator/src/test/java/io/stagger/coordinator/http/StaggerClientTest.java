@@ -18,6 +18,7 @@ import io.stagger.client.StaggerClient;
 import io.stagger.client.model.InputKind;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
+import io.stagger.coordinator.proto.DatasetView;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.formats.output.ExportTimes;
@@ -296,6 +297,7 @@ class StaggerClientTest {
   @Test
   void namesReachTheServiceUnchanged() {
     String name = "a b+c/../%2F?é\r\n#";
+    api.service.datasets = List.of(DatasetView.newBuilder().setName(name).build());
     client.deleteDataset(name);
     client.drainWorker(name);
     client.removeWorker(name);
