@@ -13,6 +13,9 @@
 | Refuse every such row | It refuses a spreadsheet's export whose labels are all right. |
 | Allow them at the end of each file | The end of one shard shifts the next shard's labels. |
 
+**Failed attempt.** The first version counted delimiters. A tester (model) of the fix lost `[]` among JSON lists, and the blanks that `to_csv(sep=" ")` writes.
+Both now count, the second only with exactly one blank between each two columns.
+
 **Cost.** Four numbers in each worker's report. An empty spreadsheet row between points now needs deleting or an id column.
 
 **Open.** With one column, a writer that does not quote the missing value gives a blank line, which the manual promises to skip: `x\n0.5\n\n1.5\n` has both meanings.

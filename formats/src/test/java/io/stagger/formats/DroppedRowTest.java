@@ -19,6 +19,8 @@ class DroppedRowTest {
   @ValueSource(
       strings = {
         "x,y\n0.5,1.5\n,\n\n2.5,3.5\n",
+        "x y z\n0.5 1.5 2.5\n  \n3.5 4.5 5.5\n",
+        "[0.5, 1.5]\n[]\n[2.5, 3.5]\n",
         "x\ty\r\n\t\r\n0.5\t1.5\r\n",
         "x\n0.5\n\"\"\n1.5\n"
       })
@@ -60,6 +62,14 @@ class DroppedRowTest {
     InputFile file = createFile("src,dst\n# of links,a\na,b\n");
 
     assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 100))
+        .hasMessageContaining("may start a comment or a row");
+  }
+
+  @Test
+  void rejectsACommentThatHasAnEdgesColumnsAndAMissingNumber() {
+    InputFile file = createFile("src,dst,clicks\na,b,1\n# of links,a,\n");
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of("columns", "src,dst"), 100))
         .hasMessageContaining("may start a comment or a row");
   }
 

@@ -43,6 +43,7 @@ final class Fields {
   private boolean[] quotedFlags = new boolean[4];
   private int count;
   private int emptyCount;
+  private int emptyLineLength;
   private long parsedInteger;
   private long byteUnion;
   private boolean hasQuotedBackslashes;
@@ -85,13 +86,16 @@ final class Fields {
     bytes = line;
     count = 0;
     emptyCount = 0;
+    emptyLineLength = 0;
     byteUnion = 0;
     hasQuotedBackslashes = false;
     hasDroppedBlanks = false;
     hasSeenBackslash = false;
     isOpenWithBackslashQuoting = false;
+    int lineStart = position;
     position = findContent(position);
-    if (hasBrackets && !LineBuffer.isTerminator(line[position])) {
+    boolean isEnclosed = hasBrackets && !LineBuffer.isTerminator(line[position]);
+    if (isEnclosed) {
       position = removeBrackets(position);
       if (position < 0) {
         defect = Defect.MISSING_BRACKET;
@@ -117,7 +121,9 @@ final class Fields {
       int next = skipBlanks(position);
       if (LineBuffer.isTerminator(line[next])) {
         if (!hasContent) {
-          emptyCount = count > 1 || quotedFlags[0] ? count : 0;
+          int delimitedCount = count > 1 || quotedFlags[0] ? count : 0;
+          emptyCount = isEnclosed ? Integer.MAX_VALUE : delimitedCount;
+          emptyLineLength = next - lineStart;
           count = 0;
         }
         return next + 1;
@@ -266,9 +272,10 @@ final class Fields {
     return character == ' ' || (character == '\t' && separator != '\t');
   }
 
-  /** Returns the number of fields of a line that has only empty ones and is not blank, or 0. */
-  int getEmptyCount() {
-    return emptyCount;
+  /** Returns whether the line is a row of {@code columnCount} missing values, or an empty list. */
+  boolean isEmptyRow(int columnCount) {
+    return emptyCount >= Math.max(1, columnCount)
+        || (separator == ' ' && columnCount > 1 && emptyLineLength == columnCount - 1);
   }
 
   int getCount() {

@@ -133,7 +133,7 @@ final class RowCursor {
 
   /** Returns the position of the current line if it has a row's columns, all empty, or else -1. */
   long getEmptyRowPosition() {
-    return fields.getEmptyCount() >= Math.max(1, columnCount) ? rowPosition : -1;
+    return fields.isEmptyRow(columnCount) ? rowPosition : -1;
   }
 
   /** Returns whether the next line of {@code lines} is a comment. */
@@ -182,18 +182,17 @@ final class RowCursor {
             options.formatChoice("comments", "true", "it is a comment", "false"));
   }
 
-  /** Without numeric columns, only its position tells a row from prose or a commented header. */
+  /** Without a number, only its position tells a row from prose or a commented header. */
   private boolean hasValuesOfRow(String comment) {
     if (fields.getDelimiter() == Delimiter.SPACE || columnCount < 2 || !hasColumnCount()) {
       return false;
     }
-    return numericColumns.length > 0
-        ? Arrays.stream(numericColumns)
+    return Arrays.stream(numericColumns)
             .anyMatch(column -> Numbers.classifyField(fields, column).isNumeric())
-        : fields.getTrimmedCount() > 1
+        || (fields.getTrimmedCount() > 1
             && !leadingComments.contains(comment)
             && (names.isEmpty()
-                || !TextLayout.splitComment(dialect, comment, names.size()).equals(names));
+                || !TextLayout.splitComment(dialect, comment, names.size()).equals(names)));
   }
 
   private boolean endsInNumbers() {
