@@ -21,7 +21,7 @@ A stray quote before the valid field `",x"` was refused, since that field's firs
 
 **Rejected.** Refusing every pair of quotes at any distance is simpler, but refuses one stray quote in a large file with an id such as `5"` (`skipsAStrayQuoteThatADistantValidRowWouldClose`).
 
-**Cost.** If the quotes are in different splits, the error comes after the whole input is read, and has a byte offset in place of a line number. Four tests now accept either. A split with a quote or a bad row adds 56 bytes to the import's summaries, unless it is a whole file. A file that means case 4 as two rows needs `--quotes double`.
+**Cost.** If the quotes are in different splits, the error comes after the whole input is read, and has a byte offset in place of a line number. Four tests now accept either if the file has several splits. A split with a quote or a bad row adds 56 bytes to the import's summaries, unless it is a whole file. A file that means case 4 as two rows needs `--quotes double`.
 
 Every line outside the fast path for integer pairs is searched for quotes. `FormatBenchmark` on pairs of URLs, alternately on a busy machine, in ns a row:
 

@@ -16,6 +16,7 @@ import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -50,7 +51,10 @@ class BadRowTest {
         int size = splitBytes;
         assertThatThrownBy(
                 () -> readEdges(createFile("part", content), RowShape.EDGE, options, size))
-            .hasMessageFindingMatch("part, line (3|at byte offset 21): a quoted field spans lines");
+            .hasMessageFindingMatch(
+                "part"
+                    + formatErrorPattern(
+                        3, 21, Arrays.equals(content, text) && size < text.length));
       }
     }
   }
@@ -76,7 +80,9 @@ class BadRowTest {
         assertThatThrownBy(
                 () -> readEdges(createFile("part", content), RowShape.EDGE, OPTIONS, splitBytes))
             .hasMessageFindingMatch(
-                "part, line (42|at byte offset 168): a quoted field spans lines");
+                "part"
+                    + formatErrorPattern(
+                        42, 168, Arrays.equals(content, text) && splitBytes < text.length));
       }
     }
   }
@@ -91,7 +97,7 @@ class BadRowTest {
       int size = splitBytes;
       assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, options, size))
           .hasMessageFindingMatch(
-              "line (3|at byte offset 21): a quoted field spans lines.*--quotes double");
+              formatErrorPattern(3, 21, size < file.size()) + ".*--quotes double");
     }
   }
 
@@ -236,7 +242,7 @@ class BadRowTest {
       // Without the option, the same bytes may be one field.
       assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, OPTIONS, splitBytes))
           .hasMessageFindingMatch(
-              "line (2|at byte offset 8): a quoted field spans lines.*--quotes double");
+              formatErrorPattern(2, 8, splitBytes < file.size()) + ".*--quotes double");
     }
   }
 
@@ -290,5 +296,14 @@ class BadRowTest {
     InputFile file = createFile("id,x,y\n" + "a,.5,1.5\n".repeat(40) + "b,16777217,x\n");
 
     assertThat(readPoints(file, Map.of("max-bad-rows", "1", "id-column", "id"), 1000)).hasSize(40);
+  }
+
+  /**
+   * Only a file with several splits may report {@code byteOffset} instead of {@code lineNumber}.
+   */
+  private static String formatErrorPattern(
+      int lineNumber, int byteOffset, boolean hasSeveralSplits) {
+    return ", line (%d%s): a quoted field spans lines"
+        .formatted(lineNumber, hasSeveralSplits ? "|at byte offset " + byteOffset : "");
   }
 }
