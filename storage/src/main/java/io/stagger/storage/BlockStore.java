@@ -73,6 +73,9 @@ public interface BlockStore extends BlockClient {
   void copyBlock(
       BlockRef block, List<WorkerInfo> holders, Runnable onSynced, Consumer<Throwable> onFailure);
 
-  /** Deletes a block that a committed tombstone covers. Segments already read stay valid. */
+  /** Reads the local copy from the disk, and runs {@code onIntact} only if it is {@code block}. */
+  void verifyCopy(BlockRef block, Runnable onIntact);
+
+  /** Deletes garbage or a surplus copy. Segments already read stay valid. */
   void deleteBlock(BlockId id);
 }

@@ -116,6 +116,23 @@ final class DiskShortagePolicy {
     }
   }
 
+  /** Returns the free space per worker that lets any blocked job continue, or 0 without one. */
+  long computeRequiredFreeBytes() {
+    long requiredBytes = 0;
+    for (Shortage shortage : shortagesByJob.values()) {
+      JobStage stage = jobs.findAttempt(shortage.attemptId());
+      if (stage != null) {
+        long shareBytes =
+            DiskSpace.estimateResultBytes(stage.job().getSpec(), stage.getSource())
+                / stage.getAssignment().getMembersCount();
+        requiredBytes =
+            Math.max(
+                requiredBytes, shareBytes + DiskSpace.estimateFileBytes(shortage.blockBytes()));
+      }
+    }
+    return requiredBytes;
+  }
+
   /** Returns null, and ends the job's suspension, once its turn or enough space has come. */
   @Nullable String updateWaitReason(JobRecord job, List<WorkerInfo> workers) {
     Suspension suspension = suspensionsByJob.get(job.getId());

@@ -174,10 +174,14 @@ final class DiskSpace {
         BlockClient.DURABLE_COPY_COUNT * smallerDomainBytes);
   }
 
+  /** A block's file has a trailer, and is padded to whole pages. */
+  static long estimateFileBytes(long blockBytes) {
+    return blockBytes + 2L * Disk.ALIGNMENT;
+  }
+
   /** Returns whether enough failure domains can store a block of {@code blockBytes}. */
   boolean canStoreBlock(long blockBytes) {
-    // A block's file has a trailer, and is padded to whole pages.
-    long fileBytes = blockBytes + 2L * Disk.ALIGNMENT;
+    long fileBytes = estimateFileBytes(blockBytes);
     return freeBytesByLocation.entrySet().stream()
             .filter(entry -> entry.getValue() >= fileBytes)
             .map(entry -> entry.getKey().failureDomain())

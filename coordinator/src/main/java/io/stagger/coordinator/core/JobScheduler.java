@@ -84,6 +84,10 @@ final class JobScheduler {
     jobs = term.getState().getJobs();
   }
 
+  long computeRequiredFreeBytes() {
+    return diskShortages.computeRequiredFreeBytes();
+  }
+
   void advanceJobs() {
     List<JobRecord> activeJobs = jobs.listActiveJobs();
     List<String> activeIds = activeJobs.stream().map(JobRecord::getId).toList();

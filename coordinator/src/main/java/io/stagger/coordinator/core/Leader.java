@@ -37,6 +37,7 @@ final class Leader {
   private final JobScheduler scheduler;
   private final CommitQueue commits;
   private final RepairScheduler repair;
+  private final SurplusCopyPolicy surplusCopies;
   private final LeaseTracker leases;
   private final LostDiskProbe lostDiskProbe;
   private final LossTimeRecorder lossTimes;
@@ -57,6 +58,7 @@ final class Leader {
     domainProbe = new FailureDomainProbe(term, sessions, directives, waiters);
     admission = new Admission(term, sessions);
     repair = new RepairScheduler(term, sessions, random);
+    surplusCopies = new SurplusCopyPolicy(term, sessions);
     var deferredFailures = new DeferredFailures(term.getState().getWorkers(), sessions);
     var aborter = new JobAborter(term, sessions, monitor, deferredFailures);
     rollbacks = new RollbackDetector(term, sessions, aborter, () -> stopped);
@@ -244,7 +246,9 @@ final class Leader {
       lostDiskProbe.onTick();
       lossTimes.recordPendingTimes();
       monitor.onTick();
-      repair.onTick();
+      long requiredFreeBytes = scheduler.computeRequiredFreeBytes();
+      repair.onTick(/* hasDiskShortage= */ requiredFreeBytes > 0);
+      surplusCopies.onTick(requiredFreeBytes);
       leases.onTick();
       directives.onTick();
       workerLists.onTick();

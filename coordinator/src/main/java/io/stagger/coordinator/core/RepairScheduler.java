@@ -114,7 +114,7 @@ final class RepairScheduler {
     }
   }
 
-  void onTick() {
+  void onTick(boolean hasDiskShortage) {
     proposeUpdates();
     long nowNanos = term.getLoop().nanoTime();
     runningCopies
@@ -125,7 +125,7 @@ final class RepairScheduler {
     if (++tickCount % TICKS_PER_SCAN == 0
         && healthyVersion != term.getState().getVersion()
         && !sessions.isSettling()) {
-      scanBlocks();
+      scanBlocks(hasDiskShortage);
     }
     if (!queuedBlocks.isEmpty()) {
       startCopies();
@@ -144,25 +144,26 @@ final class RepairScheduler {
         _ -> {});
   }
 
-  private void scanBlocks() {
+  private void scanBlocks(boolean hasDiskShortage) {
     queuedBlocks.clear();
     blocks.listBlocks().stream().filter(blocks::isUnderReplicated).forEach(queuedBlocks::add);
     int resultCopyCount =
         Math.min(
             RESULT_COPY_COUNT,
             WorkerTable.countFailureDomains(term.getState().getWorkers().listSchedulable()));
-    boolean hasRecentResult = false;
+    boolean hasDeferredResult = false;
     for (JobRecord job : term.getState().getJobs().listJobs()) {
-      if (Math.abs(term.getLoop().currentTimeMillis() - job.getEndMillis())
-          < THIRD_COPY_DELAY_MILLIS) {
-        hasRecentResult = true;
+      if (hasDiskShortage
+          || Math.abs(term.getLoop().currentTimeMillis() - job.getEndMillis())
+              < THIRD_COPY_DELAY_MILLIS) {
+        hasDeferredResult = true;
       } else {
         BlockTable.listBlockIds(job.getLastRound()).stream()
             .filter(block -> blocks.countSchedulableCopies(block) < resultCopyCount)
             .forEach(queuedBlocks::add);
       }
     }
-    if (queuedBlocks.isEmpty() && !hasRecentResult) {
+    if (queuedBlocks.isEmpty() && !hasDeferredResult) {
       healthyVersion = term.getState().getVersion();
     }
     queuedBlocks.removeAll(runningCopies.keySet());

@@ -230,15 +230,33 @@ public final class LocalBlocks {
       onFinished.run();
       return;
     }
+    verifyFile(file, _ -> onFinished.run());
+  }
+
+  /** As {@link #verifyBlock}, but runs {@code onIntact} only if the file has passed. */
+  public void verifyCopy(BlockRef block, Runnable onIntact) {
+    BlockFile file = findMatchingBlock(block) == null ? null : files.get(block.getId());
+    if (file != null && BlockFormat.isSameContent(file.block(), block)) {
+      verifyFile(
+          file,
+          isIntact -> {
+            if (isIntact && file.equals(files.get(block.getId()))) {
+              onIntact.run();
+            }
+          });
+    }
+  }
+
+  private void verifyFile(BlockFile file, Consumer<Boolean> onResult) {
     ioPool.submit(
         () -> findDefect(file),
         defect -> {
           defect.ifPresent(cause -> handleDefect(file, cause));
-          onFinished.run();
+          onResult.accept(defect.isEmpty());
         },
         cause -> {
           LOG.warn("Cannot verify the block file {}: {}", file.name(), cause.toString());
-          onFinished.run();
+          onResult.accept(false);
         });
   }
 

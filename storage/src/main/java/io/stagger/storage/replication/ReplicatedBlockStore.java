@@ -95,6 +95,11 @@ public final class ReplicatedBlockStore implements BlockStore {
   }
 
   @Override
+  public void verifyCopy(BlockRef block, Runnable onIntact) {
+    blocks.verifyCopy(block, onIntact);
+  }
+
+  @Override
   public void deleteBlock(BlockId id) {
     blocks.deleteBlock(id);
   }

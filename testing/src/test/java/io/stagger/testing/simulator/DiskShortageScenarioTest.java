@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
-import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.testing.promises.UserJarFixture;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
@@ -29,8 +28,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Full disks end in a refusal before acceptance, and in a wait after it. */
 class DiskShortageScenarioTest extends ShortageScenario {
-  private static final long LARGE_DISK_BYTES = 1L << 40;
-
   /** About one copy of the result of {@code kMeans}. */
   private static final long LABEL_BYTES = 80_000;
 
@@ -300,11 +297,5 @@ class DiskShortageScenarioTest extends ShortageScenario {
   private void setAllFreeBytes(long freeBytes) {
     cluster.listWorkers().forEach(worker -> setFreeBytes(worker, freeBytes));
     simulator.runFor(Duration.ofSeconds(5));
-  }
-
-  private static void setFreeBytes(WorkerSlot worker, long freeBytes) {
-    SimulatedDisk disk = worker.getDisk();
-    disk.setCapacityBytes(LARGE_DISK_BYTES);
-    disk.setCapacityBytes(LARGE_DISK_BYTES - disk.getFreeBytes() + freeBytes);
   }
 }

@@ -2,6 +2,7 @@ package io.stagger.testing.simulator;
 
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.transport.proto.JobSpec;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A simulated cluster with both workloads, for tests that take memory or disk away from a job. */
 abstract class ShortageScenario extends CoordinatorScenario {
   static final long LARGE_MEMORY_BYTES = 1L << 32;
+  static final long LARGE_DISK_BYTES = 1L << 40;
 
   KMeansWorkload kMeans;
 
@@ -36,6 +38,12 @@ abstract class ShortageScenario extends CoordinatorScenario {
 
   void setSlowdown(int factor) {
     cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(factor));
+  }
+
+  static void setFreeBytes(WorkerSlot worker, long freeBytes) {
+    SimulatedDisk disk = worker.getDisk();
+    disk.setCapacityBytes(LARGE_DISK_BYTES);
+    disk.setCapacityBytes(LARGE_DISK_BYTES - disk.getFreeBytes() + freeBytes);
   }
 
   void restartWorker(WorkerSlot worker, long memoryBytes) {

@@ -103,12 +103,13 @@ public final class ObservedHistory {
     saveIfChanged();
   }
 
+  boolean isCollectable(BlockId block) {
+    return block.getScope() >= firstCollectableScope;
+  }
+
   BlockList selectCollectable(BlockList garbage) {
     return BlockList.newBuilder()
-        .addAllBlocks(
-            garbage.getBlocksList().stream()
-                .filter(block -> block.getScope() >= firstCollectableScope)
-                .toList())
+        .addAllBlocks(garbage.getBlocksList().stream().filter(this::isCollectable).toList())
         .build();
   }
 

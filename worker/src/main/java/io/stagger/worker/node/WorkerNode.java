@@ -54,6 +54,7 @@ public final class WorkerNode {
   private final ObservedHistory history;
   private final LeaderConnection leader;
   private final BlockMaintenance maintenance;
+  private final SurplusCopyDeleter surplusCopies;
   private final AttemptTable attempts;
   private final StaleOutputs staleOutputs;
   private Directive directive = Directive.getDefaultInstance();
@@ -80,6 +81,7 @@ public final class WorkerNode {
     this.onFatalError = onFatalError;
     leader = new LeaderConnection(environment, settings.coordinators());
     maintenance = new BlockMaintenance(environment.loop(), environment.store(), leader);
+    surplusCopies = new SurplusCopyDeleter(environment, maintenance::recordLostBlock);
     staleOutputs = new StaleOutputs(environment.files(), settings.findOutputStateFile());
     attempts = new AttemptTable(environment, new Host(stageFactory));
   }
@@ -160,7 +162,19 @@ public final class WorkerNode {
         case REPLY -> leader.onReply(message.getReply());
         case GARBAGE -> maintenance.deleteGarbage(history.selectCollectable(message.getGarbage()));
         case ROLLBACK -> onRollback(message.getRollback());
-        case COPY -> maintenance.copyBlock(message.getCopy());
+        case COPY -> {
+          surplusCopies.cancelDeletion(message.getCopy().getBlock().getId());
+          maintenance.copyBlock(message.getCopy());
+        }
+        case SURPLUS_COPY -> {
+          if (history.isCollectable(message.getSurplusCopy().getBlock().getId())) {
+            surplusCopies.startDeletion(message.getSurplusCopy());
+          }
+        }
+        case VERIFICATION_REQUEST ->
+            surplusCopies.verifyCopy(sender, message.getVerificationRequest());
+        case PASSED_VERIFICATION ->
+            surplusCopies.recordVerification(sender, message.getPassedVerification());
         case BODY_NOT_SET -> LOG.warn("ignoring an unknown control message from {}", sender);
       }
     } catch (InvalidProtocolBufferException e) {
@@ -222,6 +236,8 @@ public final class WorkerNode {
   }
 
   private void sendRegistration(long previousIncarnation) {
+    // Registration makes every copy of the inventory count again.
+    surplusCopies.cancelAllDeletions();
     Peer self = environment.network().getLocalPeer();
     WorkerInfo.Builder worker =
         WorkerInfo.newBuilder()

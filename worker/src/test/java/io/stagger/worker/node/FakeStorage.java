@@ -222,6 +222,13 @@ final class FakeStorage {
     }
 
     @Override
+    public void verifyCopy(BlockRef block, Runnable onIntact) {
+      if (hasBlock(block.getId())) {
+        onIntact.run();
+      }
+    }
+
+    @Override
     public void deleteBlock(BlockId id) {
       throw new UnsupportedOperationException("stages do not delete blocks");
     }

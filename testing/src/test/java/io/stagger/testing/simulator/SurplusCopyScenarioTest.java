@@ -1,0 +1,165 @@
+package io.stagger.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.coordinator.core.ClusterService;
+import io.stagger.coordinator.metadata.BlockTable;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.simulation.SimulatedProcess;
+import io.stagger.storage.local.BlockFormat;
+import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
+import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
+import io.stagger.transport.Network;
+import io.stagger.transport.Peer;
+import io.stagger.transport.Service;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.LeaderMessage;
+import io.stagger.transport.proto.SurplusCopy;
+import io.stagger.transport.proto.WorkerInfo;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Copies beyond two yield their space to a blocked job, and their deletion leaves two intact. */
+class SurplusCopyScenarioTest extends ShortageScenario {
+  private List<BlockId> datasetBlocks;
+
+  @BeforeEach
+  void importPoints() {
+    startCluster(3, LARGE_MEMORY_BYTES);
+    importDataset(kMeans.createSpec());
+    datasetBlocks =
+        BlockTable.listBlockIds(cluster.findLeader().getState().getDataset("stored").getManifest());
+  }
+
+  @Test
+  void repairedCopiesYieldTheirSpaceToAnAcceptedJob() {
+    createSurplusCopies();
+
+    assertJobCompletes(blockAcceptedJob());
+  }
+
+  @Test
+  void thirdCopiesOfResultsYieldTheirSpaceToAnAcceptedJob() {
+    for (int index = 0; index < 8; index++) {
+      awaitEnd(submitJob(createStoredSpec(kMeans)));
+    }
+    simulator.runFor(Duration.ofSeconds(40));
+
+    assertJobCompletes(blockAcceptedJob());
+  }
+
+  @Test
+  void aJobCompletesIfAllNodesLosePowerDuringADeletion() {
+    createSurplusCopies();
+    String jobId = blockAcceptedJob();
+    runUntil(() ->
+        datasetBlocks.stream().anyMatch(block -> getBlocks().countSchedulableCopies(block) == 2));
+
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+
+    assertJobCompletes(jobId);
+  }
+
+  @Test
+  void conflictingRequestsLeaveTwoCopies() {
+    createSurplusCopies();
+    cluster.getNetwork().setDelay(Duration.ofMillis(1), Duration.ofMillis(200));
+    cluster.getNetwork().setDuplicationProbability(0.5);
+
+    requestDeletions(cluster.listWorkers());
+
+    for (int step = 0; step < 2_000; step++) {
+      simulator.runFor(Duration.ofMillis(1));
+      assertThat(datasetBlocks).allMatch(block -> countFiles(block) >= 2);
+    }
+  }
+
+  @Test
+  void aCopyStaysIfARemainingOneIsSilentlyDamaged() {
+    createSurplusCopies();
+    WorkerSlot deletingWorker = cluster.listWorkers().getFirst();
+    WorkerSlot damagedWorker = cluster.listWorkers().getLast();
+    BlockId block = datasetBlocks.getFirst();
+    List<String> expectedFiles = listFiles(deletingWorker, block);
+    damagedWorker.getDisk().corruptFile(listFiles(damagedWorker, block).getFirst(), 0);
+
+    requestDeletions(List.of(deletingWorker));
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(listFiles(deletingWorker, block)).isEqualTo(expectedFiles);
+    assertThat(listFiles(deletingWorker, datasetBlocks.getLast())).isEmpty();
+  }
+
+  private void createSurplusCopies() {
+    for (WorkerSlot worker : cluster.listWorkers()) {
+      worker.losePower();
+      simulator.runFor(Duration.ofSeconds(20));
+      worker.startIfStopped();
+      simulator.runFor(Duration.ofSeconds(5));
+    }
+    assertThat(datasetBlocks).allMatch(block -> countFiles(block) == 3);
+  }
+
+  private String blockAcceptedJob() {
+    long leaseId = client.call(ClusterService::openUpload);
+    BlockRef centroids =
+        client.call(service -> service.uploadBlock(leaseId, kMeans.encodeInitialCentroids()));
+    setSlowdown(1000);
+    String jobId =
+        submitJob(
+            createStoredSpec(kMeans).putAttachments("init", centroids).setDeadlineMillis(200_000));
+    runUntil(() -> getLastStage(jobId).isRunning());
+    cluster.listWorkers().forEach(worker -> setFreeBytes(worker, 0));
+    setSlowdown(1);
+    return jobId;
+  }
+
+  /** Sends requests that no committed state supports, as deposed leaders could. */
+  private void requestDeletions(List<WorkerSlot> workers) {
+    Network endpoint =
+        cluster
+            .getNetwork()
+            .attach(new SimulatedProcess(simulator), new Peer("deposed-leader", 1, 1));
+    for (BlockId block : datasetBlocks) {
+      List<WorkerInfo> holders = getBlocks().listLiveHolders(block);
+      for (WorkerInfo holder : holders) {
+        if (workers.stream().anyMatch(worker -> worker.getHost().equals(holder.getHost()))) {
+          SurplusCopy.Builder surplus =
+              SurplusCopy.newBuilder().setBlock(getBlocks().describeBlock(block));
+          holders.stream()
+              .filter(other -> !other.equals(holder))
+              .forEach(surplus::addRemainingHolders);
+          endpoint.send(
+              Peer.of(holder),
+              Service.CONTROL,
+              LeaderMessage.newBuilder().setSurplusCopy(surplus).build().toByteArray());
+        }
+      }
+    }
+  }
+
+  private void assertJobCompletes(String jobId) {
+    assertThat(awaitEnd(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    kMeans.checkFinalResult(client.readRound(jobId, false));
+    assertThat(getBlocks().listBlocks()).allMatch(block -> countFiles(block) >= 2);
+  }
+
+  private BlockTable getBlocks() {
+    return cluster.findLeader().getState().getBlocks();
+  }
+
+  private long countFiles(BlockId block) {
+    return cluster.listWorkers().stream()
+        .filter(worker -> !listFiles(worker, block).isEmpty())
+        .count();
+  }
+
+  private static List<String> listFiles(WorkerSlot worker, BlockId block) {
+    String prefix = BlockFormat.formatId(block) + ".";
+    return worker.getDisk().listFiles().stream().filter(name -> name.startsWith(prefix)).toList();
+  }
+}
