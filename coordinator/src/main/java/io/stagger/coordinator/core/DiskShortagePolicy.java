@@ -1,9 +1,11 @@
 package io.stagger.coordinator.core;
 
+import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.transport.proto.AttemptReport;
+import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>It restarts if workers outside its attempt have the space.
  *   <li>Otherwise it is refused if it is not accepted. Such jobs go first, the latest first.
  *   <li>An accepted job is <em>suspended</em> if other jobs wait, and accepted jobs take turns.
- *       Alone, it keeps its state and retries the write.
+ *       Alone, it keeps its state and retries the write, unless it may map deleted copies.
  * </ol>
  */
 final class DiskShortagePolicy {
@@ -174,7 +177,7 @@ final class DiskShortagePolicy {
               .formatted(Admission.formatBytes(resultBytes), reason));
     } else if (!job.getAccepted()) {
       aborter.refuseAttempt(stage, reason);
-    } else if (!waitingJobIds.isEmpty()) {
+    } else if (!waitingJobIds.isEmpty() || mayMapDeletedCopies(stage)) {
       long resumeBytes =
           space.computeUsableBytes()
               + 2 * blockBytes
@@ -186,6 +189,15 @@ final class DiskShortagePolicy {
       admission.setAwaitsDisk(job, true);
       aborter.abortAttempt(stage, reason);
     }
+  }
+
+  /** A deleted file keeps its space while a job maps it, and a suspension ends the mappings. */
+  private boolean mayMapDeletedCopies(JobStage stage) {
+    Set<BlockId> sourceBlocks = Set.copyOf(BlockTable.listBlockIds(stage.getSource()));
+    return stage.listLiveWorkers().stream()
+        .map(worker -> sessions.getLastHeartbeat(worker.getIncarnation()))
+        .flatMap(heartbeat -> heartbeat.getLostBlocksList().stream())
+        .anyMatch(sourceBlocks::contains);
   }
 
   private boolean isProgressing(String jobId) {

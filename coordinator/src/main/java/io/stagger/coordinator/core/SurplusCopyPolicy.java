@@ -64,8 +64,8 @@ final class SurplusCopyPolicy {
   }
 
   /**
-   * Selects at most one copy of each block. The newest go first: jobs map the original ones, and a
-   * mapped file keeps its space after its deletion.
+   * Selects at most one copy of each block. The newest go first, because manifests and backups name
+   * the original holders.
    */
   private List<ReplicaUpdate> selectSurplusCopies(long requiredFreeBytes) {
     List<Candidate> candidates = new ArrayList<>();

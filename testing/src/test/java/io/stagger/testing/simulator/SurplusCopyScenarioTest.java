@@ -65,6 +65,19 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   @Test
+  void aJobIsSuspendedIfDeletedCopiesKeepTheirSpace() {
+    createSurplusCopies();
+    String jobId = blockAcceptedJob();
+    // As with mapped files, no deletion frees space while the attempt runs.
+    cluster.listWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(0));
+
+    runUntil(() -> !getLastStage(jobId).isRunning());
+    cluster.listWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(LARGE_DISK_BYTES));
+
+    assertJobCompletes(jobId);
+  }
+
+  @Test
   void conflictingRequestsLeaveTwoCopies() {
     createSurplusCopies();
     cluster.getNetwork().setDelay(Duration.ofMillis(1), Duration.ofMillis(200));
