@@ -119,7 +119,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `--force-vote` reuses block ids | Fixed: [ids-reused-after-rollback](ids-reused-after-rollback.md) |
 | Downloads and repair match a copy by its id alone | Fixed: [copies-matched-by-id-alone](copies-matched-by-id-alone.md) |
 | A missing block directory is noticed at the scrub rate | Fixed: [dead-disk-counts-as-replica](dead-disk-counts-as-replica.md), [unreadable-block-directory](unreadable-block-directory.md) |
-| Surplus replicas are never deleted | Untried |
+| Surplus replicas are never deleted | Fixed for running jobs: [surplus-copies-fill-disks](surplus-copies-fill-disks.md). Admission still counts them as used space. |
 | A full disk counts as a damaged log | Fixed: [full-disk-counted-as-damaged-log](full-disk-counted-as-damaged-log.md) |
 | A torn append keeps one or two coordinators from starting | Fixed: [torn-log-append](torn-log-append.md). No real power loss was run. |
 | A zeroed segment header or an empty directory passes as a shorter log, and blocks are deleted | Fixed: [damaged-log-passed-as-shorter](damaged-log-passed-as-shorter.md), [rolled-back-metadata-deleted-blocks](rolled-back-metadata-deleted-blocks.md) |
