@@ -12,8 +12,6 @@ Storing the time of the first heartbeat itself was rejected: it would refuse inp
 
 **Cost.** A new kind of log entry, at most one for each of the 32 hosts of a loss. If the leader changes before any worker has run, the age counts from the new term, and input written between the removal and that term needs `--accept-lost-shards` or a manifest. Without a trusted wall clock, such input cannot be told from older input.
 
-**Limit.** The leader's wall clock still decides alone for input with no file on those 32 hosts, or if the leader has changed and none of the hosts that have a time answers.
-Both give a wrong answer: a job completes without the removed machine's shard. `aStepOfTheLeadersClockHidesNoRemovalFromAHostWithoutItsTime`, whose host registers after the removal, and `aStepOfTheLeadersClockHidesNoRemovalWhoseTimeIsOnAnAbsentHost` are expected to fail.
-No fix was built. Treating a host without a time as evidence would refuse input that was written after the loss. The first case needs the age of the loss from another host's clock at each listing.
+**Limit.** Hosts without a time: see [clock-step-with-unrecorded-hosts.md](clock-step-with-unrecorded-hosts.md).
 
 **Tests.** In `LostShardScenarioTest`, `aStepOfTheLeadersClockHidesNoRemovalWhileAllWorkersAreStopped` and `aLaterLeaderRecordsTheTimeOfARemoval` fail without the fix. `inputMayBeWrittenBetweenARemovalAndTheStartOfTheWorkers` guards against a false refusal.

@@ -8,7 +8,15 @@ public final class LostDisks {
   /** In {@code LostDisk.millis_by_host}, marks a host whose clock is yet to be read. */
   public static final long PENDING_MILLIS = 0;
 
+  /** Bounds the size of a {@code LostDisk}, which every import's assignment contains. */
+  public static final int MAX_HOST_CLOCKS = 32;
+
   private LostDisks() {}
+
+  /** Returns whether {@code disk} has the time of its loss on the clock of {@code host}. */
+  public static boolean hasTime(LostDisk disk, String host) {
+    return disk.getMillisByHostOrDefault(host, PENDING_MILLIS) != PENDING_MILLIS;
+  }
 
   /** Returns the fields of {@code disk} that never change. */
   public static LostDisk getKey(LostDisk disk) {

@@ -57,6 +57,7 @@ final class JobScheduler {
   private final LateWorkerPolicy lateWorkers;
   private final BrokenLinkPolicy brokenLinks;
   private final DeferredFailures deferredFailures;
+  private final LossTimeRecorder lossTimes;
   private final int maxRunningJobs;
   private final Map<String, JobTimers> timersByJob = new HashMap<>();
 
@@ -68,6 +69,7 @@ final class JobScheduler {
       DeferredFailures deferredFailures,
       JobAborter aborter,
       ResultConfirmer confirmer,
+      LossTimeRecorder lossTimes,
       int maxRunningJobs) {
     this.term = term;
     this.sessions = sessions;
@@ -76,6 +78,7 @@ final class JobScheduler {
     this.deferredFailures = deferredFailures;
     this.aborter = aborter;
     this.confirmer = confirmer;
+    this.lossTimes = lossTimes;
     this.maxRunningJobs = maxRunningJobs;
     outOfMemory = admission.getOutOfMemoryPolicy();
     diskShortages = new DiskShortagePolicy(term, sessions, monitor, aborter, admission);
@@ -230,6 +233,7 @@ final class JobScheduler {
             .setDisablesReassignment(outOfMemory.isIsolated(job))
             .setMaxPartitionsPerWorker(
                 outOfMemory.computePartitionLimit(stage, List.copyOf(members)))
+            .putAllAgesByLossMillis(lossTimes.estimateAges())
             .setRefreshesHolders(true);
     term.getState().getWorkers().listSchedulable().stream()
         .filter(worker -> !members.contains(worker))

@@ -63,6 +63,7 @@ final class Leader {
     var aborter = new JobAborter(term, sessions, monitor, deferredFailures);
     rollbacks = new RollbackDetector(term, sessions, aborter, () -> stopped);
     var confirmer = new ResultConfirmer(term, sessions, monitor, aborter, repair);
+    lossTimes = new LossTimeRecorder(term, sessions);
     scheduler =
         new JobScheduler(
             term,
@@ -72,11 +73,11 @@ final class Leader {
             deferredFailures,
             aborter,
             confirmer,
+            lossTimes,
             settings.maxRunningJobs());
     commits = new CommitQueue(term, admission, monitor, aborter);
     leases = new LeaseTracker(term, sessions, blockClient, random);
     lostDiskProbe = new LostDiskProbe(term, sessions, directives);
-    lossTimes = new LossTimeRecorder(term, sessions);
     views = new ViewBuilder(term.getState(), sessions, monitor);
   }
 

@@ -8,20 +8,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Records the time of a disk loss on the clocks of the hosts that were silent at that event: a
- * host's present time minus the age of the loss. No leader's wall clock takes part.
+ * Measures the age of each disk loss without any leader's wall clock. For later leaders, it keeps
+ * the time of the loss on the clocks of registered hosts: a host's present time minus that age.
  */
 final class LossTimeRecorder {
   private final Term term;
   private final WorkerSessions sessions;
 
-  /** The time of each loss on this leader's monotonic clock, or an upper bound. */
+  /** When this leader first saw each loss, on its monotonic clock. */
   private final Map<LostDisk, Long> lossNanosByKey = new HashMap<>();
 
   LossTimeRecorder(Term term, WorkerSessions sessions) {
@@ -30,10 +30,7 @@ final class LossTimeRecorder {
   }
 
   void recordPendingTimes() {
-    List<LostDisk> disks =
-        term.getState().getShards().listLostDisks().stream()
-            .filter(disk -> disk.getMillisByHostMap().containsValue(LostDisks.PENDING_MILLIS))
-            .toList();
+    List<LostDisk> disks = listDisksWithHostTimes();
     lossNanosByKey
         .keySet()
         .retainAll(disks.stream().map(LostDisks::getKey).collect(Collectors.toSet()));
@@ -41,28 +38,19 @@ final class LossTimeRecorder {
       return;
     }
     Map<String, Long> nowMillisByHost = sessions.estimateHostClocks();
-    long nowNanos = term.getLoop().nanoTime();
+    Set<String> registeredHosts = term.getState().getWorkers().listHosts();
     LostDiskList.Builder updates = LostDiskList.newBuilder();
     Set<String> updatedHosts = new TreeSet<>();
     for (LostDisk disk : disks) {
-      LostDisk key = LostDisks.getKey(disk);
-      Long lossNanos =
-          lossNanosByKey.computeIfAbsent(key, _ -> findLossNanos(disk, nowMillisByHost, nowNanos));
-      if (lossNanos == null) {
-        continue;
-      }
-      long ageMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lossNanos);
-      LostDisk.Builder update = key.toBuilder();
-      disk.getMillisByHostMap()
-          .forEach((host, lossMillis) -> {
-            Long nowMillis = nowMillisByHost.get(host);
-            if (lossMillis == LostDisks.PENDING_MILLIS && nowMillis != null) {
-              update.putMillisByHost(host, nowMillis - ageMillis);
-              updatedHosts.add(host);
-            }
-          });
-      if (update.getMillisByHostCount() > 0) {
+      List<String> hosts = listHostsToRecord(disk, registeredHosts, nowMillisByHost.keySet());
+      // The first call starts the monotonic measurement, so it cannot wait for a host.
+      long ageMillis = estimateAgeMillis(disk, nowMillisByHost);
+      if (!hosts.isEmpty()) {
+        LostDisk.Builder update = LostDisks.getKey(disk).toBuilder();
+        hosts.forEach(host ->
+            update.putMillisByHost(host, nowMillisByHost.getOrDefault(host, 0L) - ageMillis));
         updates.addDisks(update);
+        updatedHosts.addAll(hosts);
       }
     }
     if (!updatedHosts.isEmpty()) {
@@ -72,19 +60,52 @@ final class LossTimeRecorder {
     }
   }
 
-  /** Returns null while only silent hosts have a time for {@code disk}. */
-  private static @Nullable Long findLossNanos(
-      LostDisk disk, Map<String, Long> nowMillisByHost, long nowNanos) {
-    Map<String, Long> lossMillisByHost = new HashMap<>(disk.getMillisByHostMap());
-    lossMillisByHost.values().removeIf(millis -> millis == LostDisks.PENDING_MILLIS);
-    if (lossMillisByHost.isEmpty()) {
-      return nowNanos;
+  /** Returns {@code StageAssignment.ages_by_loss_millis} for an attempt that starts now. */
+  Map<Long, Long> estimateAges() {
+    Map<String, Long> nowMillisByHost = sessions.estimateHostClocks();
+    Map<Long, Long> ages = new TreeMap<>();
+    for (LostDisk disk : listDisksWithHostTimes()) {
+      ages.merge(disk.getLossMillis(), estimateAgeMillis(disk, nowMillisByHost), Math::min);
     }
-    return lossMillisByHost.entrySet().stream()
-        .filter(loss -> nowMillisByHost.containsKey(loss.getKey()))
-        .map(loss -> nowMillisByHost.getOrDefault(loss.getKey(), 0L) - loss.getValue())
-        .min(Long::compare)
-        .map(ageMillis -> nowNanos - TimeUnit.MILLISECONDS.toNanos(Math.max(0, ageMillis)))
-        .orElse(null);
+    return ages;
+  }
+
+  /** A loss that an earlier release recorded has only the leader's wall time. */
+  private List<LostDisk> listDisksWithHostTimes() {
+    return term.getState().getShards().listLostDisks().stream()
+        .filter(disk -> disk.getMillisByHostCount() > 0)
+        .toList();
+  }
+
+  /** Returns no host while only silent hosts have a time, since they may yet tell the exact age. */
+  private static List<String> listHostsToRecord(
+      LostDisk disk, Set<String> registeredHosts, Set<String> answeringHosts) {
+    List<String> recordedHosts =
+        disk.getMillisByHostMap().keySet().stream()
+            .filter(host -> LostDisks.hasTime(disk, host) && registeredHosts.contains(host))
+            .toList();
+    if (!recordedHosts.isEmpty() && recordedHosts.stream().noneMatch(answeringHosts::contains)) {
+      return List.of();
+    }
+    return answeringHosts.stream()
+        .filter(host -> !LostDisks.hasTime(disk, host))
+        .limit(LostDisks.MAX_HOST_CLOCKS - recordedHosts.size())
+        .toList();
+  }
+
+  /** Takes the median over the hosts, so that a step of one host's clock does not decide. */
+  private long estimateAgeMillis(LostDisk disk, Map<String, Long> nowMillisByHost) {
+    long nowNanos = term.getLoop().nanoTime();
+    long lossNanos = lossNanosByKey.computeIfAbsent(LostDisks.getKey(disk), _ -> nowNanos);
+    long minAgeMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lossNanos);
+    long[] ages =
+        disk.getMillisByHostMap().keySet().stream()
+            .filter(host -> LostDisks.hasTime(disk, host) && nowMillisByHost.containsKey(host))
+            .mapToLong(
+                host -> nowMillisByHost.getOrDefault(host, 0L) - disk.getMillisByHostOrThrow(host))
+            .filter(ageMillis -> ageMillis >= 0)
+            .sorted()
+            .toArray();
+    return ages.length == 0 ? minAgeMillis : Math.max(minAgeMillis, ages[(ages.length - 1) / 2]);
   }
 }

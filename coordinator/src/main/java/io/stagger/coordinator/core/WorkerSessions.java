@@ -45,9 +45,6 @@ final class WorkerSessions {
 
   private static final int MIN_OVERLOADED_WORKERS = 20;
 
-  /** Bounds the size of a {@code LostDisk}, which every import's assignment contains. */
-  private static final int MAX_HOST_CLOCKS = 32;
-
   /** The workers of one machine exit together, and should cost one placement change. */
   private static final Duration EXIT_BATCH_DELAY = Duration.ofMillis(20);
 
@@ -70,6 +67,7 @@ final class WorkerSessions {
   private final Set<Long> deferredIncarnations = new HashSet<>();
   private final Set<WorkerInfo> exitedWorkers = new LinkedHashSet<>();
   private final Map<String, Long> downTicksByNodeId = new HashMap<>();
+  private final Map<String, Long> preStepMillisByHost = new HashMap<>();
   private long tickCount;
   private long lastRegistrationTick;
   private long overloadEndTick;
@@ -91,6 +89,11 @@ final class WorkerSessions {
     session.receiveNanos = term.getLoop().nanoTime();
     session.clockOffset.addSample(heartbeat.getSendMillis(), term.getLoop().currentTimeMillis());
     session.lastTick = tickCount;
+    WorkerRecord worker = workers.findIncarnation(incarnation);
+    if (worker != null && heartbeat.getPreStepMillis() > 0) {
+      preStepMillisByHost.merge(
+          worker.getInfo().getHost(), heartbeat.getPreStepMillis(), Math::max);
+    }
     return true;
   }
 
@@ -128,9 +131,14 @@ final class WorkerSessions {
             clocks.keySet().stream(),
             workers.listWorkers().stream().map(worker -> worker.getInfo().getHost()))
         .distinct()
-        .limit(MAX_HOST_CLOCKS)
+        .limit(LostDisks.MAX_HOST_CLOCKS)
         .forEach(
             host -> millisByHost.put(host, clocks.getOrDefault(host, LostDisks.PENDING_MILLIS)));
+    // A file from before a backward step can have a later time than the present one.
+    millisByHost.replaceAll((host, millis) ->
+        clocks.containsKey(host)
+            ? Math.max(millis, preStepMillisByHost.getOrDefault(host, millis))
+            : millis);
     return millisByHost;
   }
 

@@ -41,6 +41,9 @@ final class AttemptTransitions {
           if (command.getRefreshesHolders() && stage.hasDurableInput()) {
             refreshHolders(assignment);
           }
+          if (assignment.getLostDisksCount() > 0) {
+            assignment.putAllAgesByLossMillis(command.getAgesByLossMillisMap());
+          }
           if (command.getDisablesReassignment()) {
             assignment.setSpec(assignment.getSpec().toBuilder().putTuning("reassignment", "false"));
           }

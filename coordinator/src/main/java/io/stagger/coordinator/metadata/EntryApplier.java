@@ -43,7 +43,10 @@ public final class EntryApplier {
         case FORGET_LOST_DISKS ->
             state.getShards().forgetLostDisks(entry.getForgetLostDisks().getDisksList());
         case RECORD_LOSS_TIMES ->
-            state.getShards().recordLossTimes(entry.getRecordLossTimes().getDisksList());
+            state
+                .getShards()
+                .recordLossTimes(
+                    entry.getRecordLossTimes().getDisksList(), state.getWorkers().listHosts());
         case MARK_DOWN -> workers.markDown(entry.getMarkDown().getIncarnationsList());
         case DRAIN_WORKER -> workers.drainWorker(entry.getDrainWorker());
         case REMOVE_WORKER -> workers.removeWorker(entry);

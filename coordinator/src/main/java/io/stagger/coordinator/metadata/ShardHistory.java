@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -131,21 +132,35 @@ public final class ShardHistory {
     lostDisks.removeIf(disk -> keys.contains(LostDisks.getKey(disk)));
   }
 
-  /** Replaces pending times with those in {@code updates}. */
-  void recordLossTimes(List<LostDisk> updates) {
+  /** Adds the times in {@code updates} for the hosts that have none. */
+  void recordLossTimes(List<LostDisk> updates, Set<String> registeredHosts) {
     Map<LostDisk, LostDisk> updatesByKey = new HashMap<>();
     updates.forEach(update -> updatesByKey.put(LostDisks.getKey(update), update));
     lostDisks.replaceAll(disk -> {
-      LostDisk update = updatesByKey.getOrDefault(LostDisks.getKey(disk), disk);
-      LostDisk.Builder updated = disk.toBuilder();
-      disk.getMillisByHostMap()
-          .forEach((host, millis) -> {
-            if (millis == LostDisks.PENDING_MILLIS) {
-              updated.putMillisByHost(host, update.getMillisByHostOrDefault(host, millis));
-            }
-          });
-      return updated.build();
+      LostDisk update = updatesByKey.get(LostDisks.getKey(disk));
+      return update == null ? disk : mergeTimes(disk, update, registeredHosts);
     });
+  }
+
+  /** Beyond the limit, drops removed hosts and pending times first. */
+  private static LostDisk mergeTimes(LostDisk disk, LostDisk update, Set<String> registeredHosts) {
+    Map<String, Long> millisByHost = new TreeMap<>(disk.getMillisByHostMap());
+    update
+        .getMillisByHostMap()
+        .forEach((host, millis) -> {
+          if (!LostDisks.hasTime(disk, host)) {
+            millisByHost.put(host, millis);
+          }
+        });
+    LostDisk.Builder merged = disk.toBuilder().clearMillisByHost();
+    millisByHost.entrySet().stream()
+        .sorted(
+            Comparator.comparing(time ->
+                !registeredHosts.contains(time.getKey())
+                    || time.getValue() == LostDisks.PENDING_MILLIS))
+        .limit(LostDisks.MAX_HOST_CLOCKS)
+        .forEach(time -> merged.putMillisByHost(time.getKey(), time.getValue()));
+    return merged.build();
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The registered workers, each with its current incarnation. */
@@ -61,6 +62,12 @@ public final class WorkerTable {
   /** Returns null for an incarnation that has been replaced. */
   public @Nullable WorkerRecord findIncarnation(long incarnation) {
     return byIncarnation.get(incarnation);
+  }
+
+  public Set<String> listHosts() {
+    return listWorkers().stream()
+        .map(worker -> worker.getInfo().getHost())
+        .collect(Collectors.toSet());
   }
 
   public boolean isUp(long incarnation) {

@@ -331,7 +331,6 @@ class LostShardScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("The only host that has a time for the removal never answers the new leader.")
   void aStepOfTheLeadersClockHidesNoRemovalWhoseTimeIsOnAnAbsentHost() {
     removeMachineWithSlowClockAndNoWorkers();
     cluster.listWorkers().getFirst().startIfStopped();
@@ -343,13 +342,10 @@ class LostShardScenarioTest extends CoordinatorScenario {
         .forEach(SimulatedCluster.WorkerSlot::startIfStopped);
     simulator.runFor(Duration.ofSeconds(15));
 
-    assertThat(awaitEnd(submitAcceptingLoss("host-0")).getState())
-        .isEqualTo(JobState.JOB_STATE_FAILED);
+    assertNamesLostMachine(submitAcceptingLoss("host-0"));
   }
 
-  /** The leader treats a host that registers after the removal like one beyond the first 32. */
   @Test
-  @ExpectedToFail("A removal has no time on the clock of the only other host with a shard.")
   void aStepOfTheLeadersClockHidesNoRemovalFromAHostWithoutItsTime() throws IOException {
     var lateWorkers = List.of(cluster.listWorkers().get(2), cluster.listWorkers().get(6));
     lateWorkers.forEach(SimulatedCluster.WorkerSlot::losePower);
@@ -370,7 +366,99 @@ class LostShardScenarioTest extends CoordinatorScenario {
     }
     simulator.runFor(Duration.ofSeconds(5));
 
-    assertThat(awaitEnd(submitJob(createSpec())).getState()).isEqualTo(JobState.JOB_STATE_FAILED);
+    assertNamesLostMachine(submitJob(createSpec()));
+  }
+
+  @Test
+  void aSlowClockOfAHostWithoutShardsDoesNotRedateARemoval() throws IOException {
+    killMachine();
+    removeMachine();
+    simulator.runFor(Duration.ofSeconds(5));
+    for (int shard = 0; shard < 4; shard++) {
+      Files.delete(shards.mountHost("host-" + shard).resolve("part-" + shard));
+      writeShard(shard, "host-1");
+    }
+    simulator.runFor(Duration.ofSeconds(30));
+    cluster.listWorkers().stream()
+        .filter(worker -> worker.getHost().equals("host-0"))
+        .forEach(worker -> worker.getProcess().setClockOffset(Duration.ofSeconds(-20)));
+    restartCoordinators();
+
+    assertCompletesCorrectly(submitJob(createSpec()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 70"})
+  void aBackwardStepOfAllClocksHidesNoRemoval(boolean changesLeader, int delaySeconds) {
+    setAllClocksSlow();
+    if (changesLeader) {
+      restartCoordinators();
+      setAllClocksSlow();
+    }
+    killMachine();
+    removeMachine();
+    simulator.runFor(Duration.ofSeconds(delaySeconds));
+
+    assertNamesLostMachine(submitJob(createSpec()));
+  }
+
+  @Test
+  @ExpectedToFail("No process has seen the step, so the shards look newer than the removal.")
+  void aBackwardStepWhileTheWorkersAreStoppedHidesNoRemoval() {
+    cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::losePower);
+    cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::startIfStopped);
+    setAllClocksSlow();
+    killMachine();
+    removeMachine();
+
+    assertNamesLostMachine(submitJob(createSpec()));
+  }
+
+  @Test
+  void inputIsUsableOnceTheClocksHavePassedABackwardStep() throws IOException {
+    setAllClocksSlow();
+
+    assertAcceptsInputAfterRemoval(Duration.ofSeconds(70));
+  }
+
+  private void assertAcceptsInputAfterRemoval(Duration writeDelay) throws IOException {
+    killMachine();
+    removeMachine();
+    simulator.runFor(writeDelay);
+    for (int shard = 0; shard < 4; shard++) {
+      writeShard(shard, "host-" + shard % 3);
+    }
+
+    assertCompletesCorrectly(submitJob(createSpec()));
+  }
+
+  @Test
+  void aClockThatWasAYearFastRefusesNoLaterInput() throws IOException {
+    for (Duration offset : List.of(Duration.ofDays(365), Duration.ZERO)) {
+      cluster.listWorkers().getFirst().getProcess().setClockOffset(offset);
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    assertAcceptsInputAfterRemoval(Duration.ofSeconds(5));
+  }
+
+  @Test
+  @ExpectedToFail("The cluster cannot tell whether the client has the file and would upload it.")
+  void waitsForTheOnlyHolderOfASingleFile() throws IOException {
+    Path input = Files.copy(getEdgeFile(), shards.mountHost("host-3").resolve("edges"));
+    killMachine();
+
+    String jobId =
+        submitJob(createSpec().setInput(InputSpec.newBuilder().setLocation(input.toString())));
+    simulator.runFor(Duration.ofSeconds(5));
+    listMachineWorkers().forEach(SimulatedCluster.WorkerSlot::startIfStopped);
+
+    assertCompletesCorrectly(jobId);
+  }
+
+  private void setAllClocksSlow() {
+    cluster.listNodes().forEach(node -> node.getProcess().setClockOffset(Duration.ofMinutes(-1)));
+    simulator.runFor(Duration.ofSeconds(5));
   }
 
   private void removeMachineWithSlowClockAndNoWorkers() {

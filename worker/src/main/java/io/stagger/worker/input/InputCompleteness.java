@@ -115,7 +115,7 @@ record InputCompleteness(
       return lostHosts;
     }
     for (LostDisk disk : assignment.getLostDisksList()) {
-      if ((mayHaveExistedAt(disk.getLossMillis()) || hasFileOlderThan(disk.getMillisByHostMap()))
+      if (mayPrecedeLoss(disk)
           && assignment.getMembersList().stream()
               .noneMatch(member -> LostDisks.isWitness(member, disk))) {
         lostHosts.add(disk.getHost());
@@ -365,6 +365,14 @@ record InputCompleteness(
 
   private boolean isPartialHint() {
     return isHint() && hasLocalShards() && !listSuspectHosts().isEmpty();
+  }
+
+  /** Any one clock that puts a file before the loss suffices, since the others may have stepped. */
+  private boolean mayPrecedeLoss(LostDisk disk) {
+    long ageMillis = assignment.getAgesByLossMillisOrDefault(disk.getLossMillis(), Long.MAX_VALUE);
+    return input.getMaxAgeMillis() >= ageMillis
+        || mayHaveExistedAt(disk.getLossMillis())
+        || hasFileOlderThan(disk.getMillisByHostMap());
   }
 
   /** Compares two ages, so the clocks of the leader and of the hosts need not agree. */

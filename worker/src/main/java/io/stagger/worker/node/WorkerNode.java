@@ -57,6 +57,7 @@ public final class WorkerNode {
   private final SurplusCopyDeleter surplusCopies;
   private final AttemptTable attempts;
   private final StaleOutputs staleOutputs;
+  private final ClockStepDetector clockSteps = new ClockStepDetector();
   private Directive directive = Directive.getDefaultInstance();
   private long heartbeatCount;
   private long outputVersion;
@@ -133,6 +134,8 @@ public final class WorkerNode {
   }
 
   private void sendHeartbeat() {
+    long nowMillis = environment.loop().currentTimeMillis();
+    clockSteps.addSample(nowMillis, environment.loop().nanoTime());
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setNodeId(settings.nodeId())
@@ -140,7 +143,8 @@ public final class WorkerNode {
             .setTerm(directive.getTerm())
             .setProbe(directive.getProbe())
             .setSeenPosition(history.getPosition())
-            .setSendMillis(environment.loop().currentTimeMillis())
+            .setSendMillis(nowMillis)
+            .setPreStepMillis(clockSteps.getPreStepMillis())
             .setOutputVersion(outputVersion)
             .setFreeDiskBytes(environment.store().getFreeBytes())
             .addAllAttempts(attempts.takeReports())
