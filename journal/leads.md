@@ -12,7 +12,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A TSV output with a line break, NUL or U+FEFF in an id cannot be read back | Fixed, but for one known issue: [warm-start-own-output](warm-start-own-output.md) |
 | Python strips the final `/` that selects an S3 prefix | Fixed: [python-s3-final-slash](python-s3-final-slash.md) |
 | `read_table` raises `ArrowInvalid` for TSV ids that are not UTF-8 | Fixed: [read-table-invalid-utf8](read-table-invalid-utf8.md) |
-| `find_latest_output` misses the latest output on the workers | Present: [latest-output-from-client-disk](latest-output-from-client-disk.md) |
+| `find_latest_output` misses the latest output on the workers | Fixed: [latest-output-from-client-disk](latest-output-from-client-disk.md) |
 | An export to a new directory such as `ranks[1]` fails | No longer reproduces, from Python and on the workers. |
 | A run file's `json` key and dotted option names are lost | Fixed: [run-date-option](run-date-option.md) |
 | A run file refuses `columns = ["src", "dst"]` | Fixed: [run-file-column-array](run-file-column-array.md) |
@@ -120,6 +120,9 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Downloads and repair match a copy by its id alone | Fixed: [copies-matched-by-id-alone](copies-matched-by-id-alone.md) |
 | A missing block directory is noticed at the scrub rate | Fixed: [dead-disk-counts-as-replica](dead-disk-counts-as-replica.md), [unreadable-block-directory](unreadable-block-directory.md) |
 | Surplus replicas are never deleted | Fixed for running jobs: [surplus-copies-fill-disks](surplus-copies-fill-disks.md). Admission still counts them as used space. |
+| Names are resolved synchronously, so slow DNS may block an event loop | Untried |
+| After a forward clock step, restored histories may share id ranges, which would hide a rollback | Untried |
+| Failed snapshots on a coordinator's full disk log a stack trace about every 100 ms | Untried since it was seen |
 | A full disk counts as a damaged log | Fixed: [full-disk-counted-as-damaged-log](full-disk-counted-as-damaged-log.md) |
 | A torn append keeps one or two coordinators from starting | Fixed: [torn-log-append](torn-log-append.md). No real power loss was run. |
 | A zeroed segment header or an empty directory passes as a shorter log, and blocks are deleted | Fixed: [damaged-log-passed-as-shorter](damaged-log-passed-as-shorter.md), [rolled-back-metadata-deleted-blocks](rolled-back-metadata-deleted-blocks.md) |
@@ -148,6 +151,8 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A drain survives a new disk, and cannot be undone | Fixed: a new disk ends it, as does a removal: [replacement-inherits-drain](replacement-inherits-drain.md) |
 | `curl` rejects a replacement coordinator's new host name | Fixed in the manual's steps for a replacement |
 | A cloned machine starts under the original's identity | Untried since it was seen. Jobs stayed correct then, and no election was forced. |
+| `cluster wait` counts drained workers, and `/metrics` omits failed exports | Untried |
+| Clients with an old `client.json` find no leader while a moved coordinator leads | Untried. The manual says to distribute the change. |
 | Allowed roots that contain the cluster directory expose other nodes' files | Within the promise, which names a worker's own directories |
 
 ## Dashboard

@@ -12,3 +12,4 @@
 - **Cost, not measured:** three control messages, and no new stored format. Each deletion reads two copies, and causes at most one full garbage collection a second. A deleted copy's id stays in its worker's heartbeats until the block is garbage or the worker restarts. A job that maps deleted copies waits 35 s and returns to its checkpoint; that repeats if the disks stay full.
 - **Limits:** admission does not count surplus copies as free space, so it can refuse a job that would fit without them. A retained copy that was selected keeps its space, and counts again only when its block lacks a copy.
 - **Test:** `SurplusCopyScenarioTest`. With the policy off, its first three tests failed. `conflictingRequestsLeaveTwoCopies` and `aCopyStaysIfARemainingOneIsSilentlyDamaged` failed with their guards removed. No test combines a deletion with a metadata restore.
+- **Open:** admission counts surplus copies as used space. `aJobThatFitsWithoutSurplusCopiesIsAccepted` is expected to fail.

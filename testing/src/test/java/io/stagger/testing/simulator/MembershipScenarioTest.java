@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipScenarioTest extends CoordinatorScenario {
   @Test
@@ -93,6 +94,29 @@ class MembershipScenarioTest extends CoordinatorScenario {
     assertThat(state.getWorkers().isUp(replacement.getIncarnation())).isEqualTo(!stopsReplacement);
     assertThat(state.getWorkers().getWorker("worker-2").getUp()).isFalse();
     assertThat(state.getShards().listLostDisks()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("The restored metadata has the old disk, so its address is not probed.")
+  void replacedMachineDoesNotRejoinAfterARestore() {
+    startCluster(3, 1L << 32);
+    var backup = cluster.getConsensus().takeBackup();
+    var worker = cluster.listWorkers().getFirst();
+    var oldWorker = cluster.new WorkerSlot(worker.getHost(), 0);
+    oldWorker.replaceDisk(worker.getDisk());
+    worker.replaceDisk(new SimulatedDisk());
+    restartWorker(worker);
+    cluster.getNetwork().pinHost(worker.getHost());
+
+    cluster.listNodes().forEach(SimulatedCluster.NodeSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(2));
+    cluster.getConsensus().restoreBackup(backup);
+    cluster.listCoordinators().forEach(SimulatedCluster.NodeSlot::startIfStopped);
+    oldWorker.startIfStopped();
+    simulator.runFor(Duration.ofSeconds(90));
+
+    assertThat(cluster.findLeader().getState().getWorkers().getWorker("worker-0").getUp())
+        .isFalse();
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies beyond two yield their space to a blocked job, and their deletion leaves two intact. */
 class SurplusCopyScenarioTest extends ShortageScenario {
@@ -39,6 +40,17 @@ class SurplusCopyScenarioTest extends ShortageScenario {
     createSurplusCopies();
 
     assertJobCompletes(blockAcceptedJob());
+  }
+
+  @Test
+  @ExpectedToFail("Admission counts surplus copies as used space.")
+  void aJobThatFitsWithoutSurplusCopiesIsAccepted() {
+    createSurplusCopies();
+    cluster.listWorkers().forEach(worker -> setFreeBytes(worker, 0));
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(awaitEnd(submitJob(createStoredSpec(kMeans))).getState())
+        .isEqualTo(JobState.JOB_STATE_COMPLETE);
   }
 
   @Test
