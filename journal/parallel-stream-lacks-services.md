@@ -13,6 +13,12 @@
 | One context loader that delegates to the caller's jar | The JVM caches a class by name and initiating loader, so a second jar would get the first one's classes. |
 | A fork-join pool for each job | Its tasks would leave the worker's compute threads, which the scheduler counts and replaces. |
 
+**Failed attempt.** The first version kept a loader that a job had set until it was restored. A tester (model) of the fix omitted that step, and another jar's job then gave 4,000 instead of 8,000.
+Such a loader now applies only to calls from the jar that set it. `aContextLoaderThatAParallelStreamSetsDoesNotReachTheNextJob` failed before.
+
+**Open.** The same tester showed the symptom in a job's own `new ForkJoinPool(2)`, also at 83cadd4. The JDK's default factory is a constant that sets the system loader, and replacing that loader has the first option's defect.
+`aJobsOwnForkJoinPoolFindsTheServicesOfItsJar` is expected to fail.
+
 **Cost and limit.** A stack walk for each call on those threads, not measured. A task without any frame of the jar, which only composes JDK functions, keeps the system loader.
 
 **Test.** `CustomJobIsolationTest.aParallelStreamFindsTheServicesOfItsJar` failed before. It now also runs a second job after the first has restored its context loader.

@@ -100,6 +100,14 @@ class AmbiguousInputTest {
         () -> assertThat(readPoints(createFile("x\n0.5\n\n1.5\n"), Map.of(), 100)).hasSize(3));
   }
 
+  @Test
+  @ExpectedToFail("the two lines equal one field of Spark that spans them")
+  void readsAFinalBackslashAboveACommentWithAQuote() {
+    InputFile file = createFile("src,dst\na,\"C:\\\"\n# disks of 3.5\"\na,b\n");
+
+    assertThat(readEdges(file, RowShape.EDGE, Map.of(), 100)).hasSize(2);
+  }
+
   /** An error that names the ambiguity is as right as the intended meaning. */
   private static void allowRefusal(Runnable assertion) {
     try {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One job, or one worker's temporary directory, must not stop the cluster's other work. */
 class CustomJobIsolationTest {
@@ -143,10 +144,20 @@ class CustomJobIsolationTest {
             var barrier = new java.util.concurrent.Phaser(2);
             java.util.stream.IntStream.range(0, 2).parallel().forEach(_ -> {
               barrier.arriveAndAwaitAdvance();
-              requireService("a parallel stream");
+              if (parameters.findString("parallel").orElseThrow().equals("true")) {
+                requireService("a parallel stream");
+              }
               // Libraries restore the loader, which must not affect the next job.
               Thread.currentThread().setContextClassLoader(Thread.currentThread().getContextClassLoader());
+              if (parameters.findString("parallel").orElseThrow().equals("replace-loader") && Thread.currentThread() instanceof java.util.concurrent.ForkJoinWorkerThread) {
+                Thread.currentThread().setContextClassLoader(ClassLoader.getPlatformClassLoader());
+              }
             });
+          }
+          if (parameters.findString("own-pool").isPresent()) {
+            try (var pool = new java.util.concurrent.ForkJoinPool(1)) {
+              java.util.concurrent.CompletableFuture.runAsync(() -> requireService("the job's pool"), pool).join();
+            }
           }
           FixedPointJob job = new io.stagger.algorithms.graph.PageRank().createJob(parameters, graph);
           return (FixedPointJob) Proxy.newProxyInstance(
@@ -206,6 +217,24 @@ class CustomJobIsolationTest {
 
     runOnCluster(SUBMIT + " --parameter parallel=true --output out").requireSuccess();
     runOnCluster(SUBMIT + " --parameter parallel=true --output second").requireSuccess();
+  }
+
+  @Test
+  void aContextLoaderThatAParallelStreamSetsDoesNotReachTheNextJob() throws IOException {
+    writeJar("job.jar", "ServiceUser", SERVICE_SOURCE);
+    startCluster("");
+    runOnCluster(SUBMIT + " --parameter parallel=replace-loader --output out").requireSuccess();
+
+    runOnCluster(SUBMIT + " --parameter parallel=true --output second").requireSuccess();
+  }
+
+  @Test
+  @ExpectedToFail("the JDK's default thread factory sets the system class loader")
+  void aJobsOwnForkJoinPoolFindsTheServicesOfItsJar() throws IOException {
+    writeJar("job.jar", "ServiceUser", SERVICE_SOURCE);
+    startCluster("");
+
+    runOnCluster(SUBMIT + " --parameter own-pool=true --output out").requireSuccess();
   }
 
   @Test

@@ -1,7 +1,7 @@
 package io.stagger.worker.node;
 
 import java.net.URLClassLoader;
-import java.util.Objects;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -26,6 +26,11 @@ public final class CommonPoolThreadFactory implements ForkJoinPool.ForkJoinWorke
 
     private @Nullable ClassLoader explicitLoader;
 
+    /**
+     * The loader of the code that set {@link #explicitLoader}, which applies only below its calls.
+     */
+    private @Nullable ClassLoader ownerLoader;
+
     PoolThread(ForkJoinPool pool) {
       super(null, pool, /* preserveThreadLocals= */ false);
       // An inherited loader would retain the classes of the job that started this thread.
@@ -34,24 +39,29 @@ public final class CommonPoolThreadFactory implements ForkJoinPool.ForkJoinWorke
 
     @Override
     public ClassLoader getContextClassLoader() {
-      return Objects.requireNonNullElseGet(explicitLoader, PoolThread::findCallerLoader);
+      List<ClassLoader> loaders = listCallerLoaders();
+      return explicitLoader != null && loaders.contains(ownerLoader)
+          ? explicitLoader
+          : loaders.getFirst();
     }
 
-    /** Restoring the result of {@link #getContextClassLoader} leaves nothing for the next job. */
     @Override
     public void setContextClassLoader(@Nullable ClassLoader loader) {
-      explicitLoader = findCallerLoader().equals(loader) ? null : loader;
+      ownerLoader = listCallerLoaders().getLast();
+      explicitLoader = loader;
     }
 
-    /** Only the classes of a job's jar have a {@link URLClassLoader}. */
-    private static ClassLoader findCallerLoader() {
-      return STACK_WALKER
-          .walk(frames ->
+    /**
+     * Lists them from the innermost call. Only the classes of jobs have a {@link URLClassLoader}.
+     */
+    private static List<ClassLoader> listCallerLoaders() {
+      List<ClassLoader> loaders =
+          STACK_WALKER.walk(frames ->
               frames
                   .map(frame -> frame.getDeclaringClass().getClassLoader())
                   .filter(URLClassLoader.class::isInstance)
-                  .findFirst())
-          .orElseGet(ClassLoader::getSystemClassLoader);
+                  .toList());
+      return loaders.isEmpty() ? List.of(ClassLoader.getSystemClassLoader()) : loaders;
     }
   }
 }
