@@ -33,12 +33,14 @@ final class ResultExporter {
   private static final int BLOCKED_TIMEOUT_SECONDS = 15;
 
   private final long startNanos = System.nanoTime();
-  private final Instant startTime = Instant.now();
   private final LeaderConnection leader;
   private final JobWatcher watcher;
   private final JobStatus job;
   private final JobOutput output;
   private double lastUnblockedSeconds;
+
+  /** Dates a download without an {@code openTime}. An export job sets it to the leader's time. */
+  private Instant fallbackSubmitTime = Instant.now();
 
   ResultExporter(LeaderConnection leader, JobWatcher watcher, JobStatus job, JobOutput output) {
     this.leader = leader;
@@ -85,6 +87,7 @@ final class ResultExporter {
     try (StagedOutput staged = createStagedOutput()) {
       JobStatus export =
           runExportJob(staged.getStagingLocation(), output.options(), this::isBlocked);
+      fallbackSubmitTime = Instant.parse(export.submitTime());
       if (!export.state().hasEnded()) {
         leader.trySendRequest(ApiRequest.of("POST", "/v1/jobs/%s/cancel", export.id()));
       }
@@ -165,7 +168,9 @@ final class ResultExporter {
             return index;
           });
       writer.finish();
-      return publishOutput(staged, result.job(), startTime);
+      String openTime = result.openTime();
+      return publishOutput(
+          staged, result.job(), openTime == null ? fallbackSubmitTime : Instant.parse(openTime));
     } finally {
       leader.trySendRequest(ApiRequest.of("DELETE", "/v1/leases/%s?staged=true", result.leaseId()));
     }

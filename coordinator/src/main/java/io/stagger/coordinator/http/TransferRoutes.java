@@ -15,6 +15,7 @@ import io.stagger.transport.proto.Manifest;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -70,12 +71,14 @@ final class TransferRoutes {
             .filter(index -> manifest.getEntries(index).getRole().equals(ResultCodec.ROLE))
             .boxed()
             .toList();
+    Instant openTime = Instant.now();
     return Response.ofJson(
         new OpenResult(
             Long.toString(lease.getLeaseId()),
             blockIndexes,
             manifest.getResultScale(),
-            JobDocuments.convertJob(job, System.currentTimeMillis())));
+            JobDocuments.convertJob(job, openTime.toEpochMilli()),
+            openTime.toString()));
   }
 
   private Response readBlock(Request request) {

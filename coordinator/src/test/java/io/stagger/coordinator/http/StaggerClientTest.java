@@ -229,6 +229,20 @@ class StaggerClientTest {
     assertThat(Json.parse(Files.readAllBytes(jobFile), JobStatus.class)).isEqualTo(exported);
   }
 
+  /** The fake's export job has the submit time 0, so only {@code openTime} can be in the range. */
+  @Test
+  void downloadRecordsTheOpenTimeOfItsResult() throws IOException {
+    addJobWithResult(JobState.JOB_STATE_COMPLETE);
+    Path output = directory.resolve("output");
+    Instant startTime = Instant.now();
+
+    client.exportResult("job-0", JobOutput.of(output.toString()));
+
+    String jobJson = Files.readString(output.resolve("job.json"));
+    assertThat(ExportTimes.findSubmitTime(jobJson).orElseThrow())
+        .isBetween(startTime, Instant.now());
+  }
+
   @Test
   void latestRoundIsDescribedByItsOwnFigures() {
     addJobWithResult(JobState.JOB_STATE_RUNNING);
