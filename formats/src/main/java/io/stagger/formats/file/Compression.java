@@ -11,13 +11,13 @@ import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 
 /** The compression of a whole file. */
-enum Compression {
+public enum Compression {
   NONE,
   GZIP,
   ZSTD,
   BZIP2;
 
-  private static final Set<String> SUFFIXES = Set.of(".gz", ".gzip", ".zst", ".zstd", ".bz2");
+  public static final Set<String> SUFFIXES = Set.of(".gz", ".gzip", ".zst", ".zstd", ".bz2");
   private static final int ZSTD_MAGIC = 0xFD2FB528;
 
   /** As in {@code zstd --long=31}. The decoder touches only as much window as it has output. */

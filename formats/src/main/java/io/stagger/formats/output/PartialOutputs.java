@@ -10,10 +10,10 @@ import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.Map;
 
 /** Keeps a client from uploading its machine's parts of an output on the workers as a table. */
 public final class PartialOutputs {
@@ -27,7 +27,9 @@ public final class PartialOutputs {
     if (FileAccess.isS3Location(location) || Files.isRegularFile(Path.of(location))) {
       return;
     }
-    LocationListing listing = FileAccess.createUnrestricted().listLocation(location);
+    List<Path> directories = new ArrayList<>();
+    LocationListing listing =
+        FileAccess.createUnrestricted().listLocation(location, directories::add);
     for (InputFile file : listing.getFiles()) {
       List<String> hosts = listExportHosts(file.name());
       if (hosts.size() > 1) {
@@ -36,34 +38,29 @@ public final class PartialOutputs {
                 .formatted(location, hosts));
       }
     }
-    Stream.concat(
-            listing.getFiles().stream().map(InputFile::name),
-            listing.getAliasSizes().keySet().stream())
-        .map(Path::of)
-        .collect(Collectors.groupingBy(file -> file.resolveSibling("")))
-        .forEach((table, files) -> checkNoMissingParts(listing, table, files));
+    if (listing.readManifest().isEmpty()) {
+      Map<String, Long> sizesByName = new HashMap<>(listing.getAliasSizes());
+      listing.getFiles().forEach(file -> sizesByName.put(file.name(), file.size()));
+      var parts = new OutputParts(Path.of(listing.getRoot()), listing.getGlob(), sizesByName);
+      directories.forEach(directory -> checkNoMissingParts(parts, directory));
+    }
   }
 
-  private static void checkNoMissingParts(LocationListing listing, Path table, List<Path> files) {
-    if (listing.readManifest().isPresent()
-        || Files.exists(table.resolve(InputManifest.FILE_NAME))) {
+  private static void checkNoMissingParts(OutputParts parts, Path directory) {
+    if (Files.exists(directory.resolve(InputManifest.FILE_NAME))) {
       return;
     }
     try {
-      Path realTable = table.toRealPath();
-      Path listedTable = Path.of(listing.getRoot()).relativize(table);
-      var missingParts =
-          new TreeSet<>(
-              OutputParts.readSelectedParts(realTable, listedTable, listing.getGlob()).keySet());
-      files.forEach(file -> missingParts.remove(OutputParts.formatPartId(realTable, file)));
-      if (!missingParts.isEmpty()) {
+      var hostsByPart =
+          parts.compareDirectory(directory, directory.toRealPath()).hostsByMissingPart();
+      if (!hostsByPart.isEmpty()) {
         throw StaggerException.invalidInput(
-            "%s lacks %d of the parts in the %s of its output, such as %s; copy them there, or pass --upload always to run without them"
+            "%s lacks %d of the parts in the %s of its output, such as %s, or has them truncated; copy them there, or pass --upload always to run without them"
                 .formatted(
-                    table, missingParts.size(), OutputParts.FILE_NAME, missingParts.first()));
+                    directory, hostsByPart.size(), OutputParts.FILE_NAME, hostsByPart.firstKey()));
       }
     } catch (IOException e) {
-      throw InputFile.createReadError(table.toString(), e);
+      throw InputFile.createReadError(directory.toString(), e);
     }
   }
 

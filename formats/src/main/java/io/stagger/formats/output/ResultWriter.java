@@ -12,6 +12,7 @@ import io.stagger.formats.store.PendingFile;
 import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -37,7 +39,7 @@ public final class ResultWriter implements AutoCloseable {
   private final double scale;
   private final Map<String, ArrayFile> arrays = new LinkedHashMap<>();
   private final Queue<Path> temporaryPaths = new ConcurrentLinkedQueue<>();
-  private final Queue<String> fileNames = new ConcurrentLinkedQueue<>();
+  private final Map<String, Long> committedSizes = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
   /**
@@ -201,9 +203,12 @@ public final class ResultWriter implements AutoCloseable {
     }
   }
 
-  /** Lists the paths in the output of the parts that this writer has created. */
-  public List<String> listPartNames() {
-    return fileNames.stream().filter(StagingArea.PART_NAME.asMatchPredicate()).toList();
+  /** Returns the lines of {@link OutputParts#FILE_NAME} for the parts that were committed here. */
+  public List<String> formatPartLines(String host) {
+    return committedSizes.entrySet().stream()
+        .filter(file -> StagingArea.PART_NAME.matcher(file.getKey()).matches())
+        .map(file -> OutputParts.formatLine(file.getKey(), host, file.getValue()))
+        .toList();
   }
 
   private synchronized ArrayFile getArrayFile(ResultPart.ArraySlice slice) throws IOException {
@@ -218,9 +223,20 @@ public final class ResultWriter implements AutoCloseable {
   private PendingFile createFile(String name) throws IOException {
     PendingFile file = files.createFile(stagingLocation, name);
     temporaryPaths.add(file.getTemporaryPath());
-    fileNames.add(name);
     checkOpen();
-    return file;
+    return new PendingFile() {
+      @Override
+      public Path getTemporaryPath() {
+        return file.getTemporaryPath();
+      }
+
+      @Override
+      public void commit() throws IOException {
+        long size = Files.size(file.getTemporaryPath());
+        file.commit();
+        committedSizes.put(name, size);
+      }
+    };
   }
 
   private void checkOpen() {

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -267,6 +268,61 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void aGlobOfCompressedPartsRefusesOnlyADeletedPart() throws IOException {
+    exportResult();
+    compressParts(getOutput(0));
+    compressParts(getOutput(1));
+    Path part = disks.getPath().relativize(listParts(getOutput(1)).getFirst());
+    moveOutput(1, part.toString(), "deleted");
+    assertRefusesLocation("out/ranks/*.gz");
+
+    moveOutput(1, "deleted", part.toString());
+    assertThat(runOnTable("ranks/*.gz").getFailure().getMessage()).isEmpty();
+  }
+
+  @Test
+  void aJobRefusesATableThatNoHostHas(@TempDir Path copy) throws IOException {
+    exportResult("runs/1");
+    exportResult();
+    Files.move(gatherOutput(copy, "runs/2").resolve("ranks"), copy.resolve("deleted"));
+
+    assertThat(runOnLocation("runs/*/ranks").getFailure().getMessage()).contains("of the parts");
+    assertReadsTables("runs/[1]/ranks", 1);
+  }
+
+  @Test
+  void anUploadRefusesAnEmptyOrDeletedTable(@TempDir Path shared) throws IOException {
+    exportResult(shared.resolve("1").toString());
+    exportResult(shared.resolve("2").toString());
+    String location = shared + "/*/ranks";
+    PartialOutputs.checkNoPartialOutput(location);
+
+    for (Path part : listParts(shared.resolve("2"))) {
+      Files.delete(part);
+    }
+    assertThatThrownBy(() -> PartialOutputs.checkNoPartialOutput(location))
+        .hasMessageContaining("of the parts");
+    Files.delete(shared.resolve("2/ranks"));
+    assertThatThrownBy(() -> PartialOutputs.checkNoPartialOutput(location))
+        .hasMessageContaining("of the parts");
+    PartialOutputs.checkNoPartialOutput(shared + "/*/components");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aJobRefusesATruncatedPart(int rowCount, @TempDir Path copy) throws IOException {
+    exportResult();
+    Path output = gatherOutput(copy, "copy");
+    Path part = listParts(output).getFirst();
+    Files.write(part, Files.readAllLines(part).subList(0, rowCount));
+
+    assertThatThrownBy(() -> PartialOutputs.checkNoPartialOutput(output + "/ranks"))
+        .hasMessageContaining("lacks 1 of the parts");
+    assertThat(runOnLocation("c*/ranks").getFailure().getMessage())
+        .contains("lacks 1 of the parts");
+  }
+
+  @Test
   void aJobReadsTheRemainingPartsOnRequest() throws IOException {
     exportResult();
     deleteFirstPart(getOutput(3));
@@ -348,8 +404,21 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   private static void deleteFirstPart(Path output) throws IOException {
+    Files.delete(listParts(output).getFirst());
+  }
+
+  private static List<Path> listParts(Path output) throws IOException {
     try (Stream<Path> parts = Files.list(output.resolve("ranks"))) {
-      Files.delete(parts.min(Path::compareTo).orElseThrow());
+      return parts.sorted().toList();
+    }
+  }
+
+  private static void compressParts(Path output) throws IOException {
+    for (Path part : listParts(output)) {
+      try (var compressed = new GZIPOutputStream(Files.newOutputStream(Path.of(part + ".gz")))) {
+        Files.copy(part, compressed);
+      }
+      Files.delete(part);
     }
   }
 

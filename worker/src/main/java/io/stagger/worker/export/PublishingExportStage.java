@@ -15,10 +15,8 @@ import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.WorkQueue;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +55,7 @@ final class PublishingExportStage extends ResultStage {
       ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_WRITTEN);
 
   private final Set<String> resultNames = new TreeSet<>();
-  private final Map<String, String> hostsByPart = new TreeMap<>();
+  private final Set<String> partLines = new TreeSet<>();
   private final Set<Long> observedGenerations = new TreeSet<>();
 
   /** This worker and the children that have not published, or later not ended the publication. */
@@ -118,7 +116,7 @@ final class PublishingExportStage extends ResultStage {
     switch (message.getKind()) {
       case KIND_STAGING_CREATED -> startWriting();
       case KIND_WRITTEN -> {
-        hostsByPart.putAll(message.getHostsByPartMap());
+        partLines.addAll(message.getPartLinesList());
         resultNames.addAll(message.getResultNamesList());
         observedGenerations.addAll(message.getObservedGenerationsList());
         written.addAllEarlierFiles(message.getEarlierFilesList());
@@ -131,7 +129,7 @@ final class PublishingExportStage extends ResultStage {
           queue.onGrant(sender, message.getGrantedTasksList().stream().map(tasks::get).toList());
       case KIND_DRAINED -> queue.onDrained(sender);
       case KIND_PUBLISH -> {
-        hostsByPart.putAll(message.getHostsByPartMap());
+        partLines.addAll(message.getPartLinesList());
         resultNames.addAll(message.getResultNamesList());
         publishOutput();
       }
@@ -217,9 +215,7 @@ final class PublishingExportStage extends ResultStage {
     }
     if (!output.isShared()) {
       String host = assignment.getMembers(worker).getHost();
-      Objects.requireNonNull(arrayWriter)
-          .listPartNames()
-          .forEach(name -> hostsByPart.put(name, host));
+      partLines.addAll(Objects.requireNonNull(arrayWriter).formatPartLines(host));
     }
     if (worker == WorkerTree.ROOT && output.isShared()) {
       completeSharedOutput();
@@ -230,7 +226,7 @@ final class PublishingExportStage extends ResultStage {
           tree.getParent(worker),
           written
               .addAllResultNames(resultNames)
-              .putAllHostsByPart(hostsByPart)
+              .addAllPartLines(partLines)
               .addAllObservedGenerations(observedGenerations)
               .build());
     }
@@ -326,12 +322,12 @@ final class PublishingExportStage extends ResultStage {
           child,
           ExportMessage.newBuilder()
               .setKind(ExportMessage.Kind.KIND_PUBLISH)
-              .putAllHostsByPart(hostsByPart)
+              .addAllPartLines(partLines)
               .addAllResultNames(resultNames)
               .build());
     }
     Set<String> names = Set.copyOf(resultNames);
-    Map<String, String> parts = Map.copyOf(hostsByPart);
+    List<String> parts = List.copyOf(partLines);
     executor.runBlocking(() -> output.publishStaging(names, parts), this::onPublished);
   }
 

@@ -22,7 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -184,13 +183,13 @@ final class WorkerOutput implements AutoCloseable {
    * Returns the message of a failure that other machines must learn, or "". {@code resultNames} are
    * the tables and arrays that have parts on any machine.
    */
-  synchronized String publishStaging(Set<String> resultNames, Map<String, String> hostsByPart) {
+  synchronized String publishStaging(Set<String> resultNames, List<String> partLines) {
     if (ownedOutput != null && !isClosed) {
       retainsStaging = !isShared();
       try {
         if (!isShared()) {
           ownedOutput.createResultDirectories(resultNames);
-          OutputParts.writeParts(files, ownedOutput.getStagingLocation(), hostsByPart);
+          OutputParts.writeParts(files, ownedOutput.getStagingLocation(), partLines);
         }
         ownedOutput.publish(formatJobJson().getBytes(UTF_8), resultNames, this::checkNoNewerOutput);
       } catch (StaggerException e) {

@@ -18,14 +18,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Finds the outputs on the workers that one listing of a local location reaches. Blocks. */
 final class HostOutputs {
@@ -133,13 +130,13 @@ final class HostOutputs {
    */
   private void addListedDirectories(ListedInput input, ListedInput emptySection)
       throws IOException {
-    Map<Path, List<Path>> filesByDirectory =
-        Stream.concat(
-                input.getFilesList().stream().map(ListedFile::getName),
-                input.getAliasSizesMap().keySet().stream())
-            .map(Path::of)
-            .collect(Collectors.groupingBy(file -> file.resolveSibling("")));
     Map.Entry<Path, Path> root = realDirectories.firstEntry();
+    if (root == null || generationsByRealPath.values().stream().allMatch(Optional::isEmpty)) {
+      return;
+    }
+    Map<String, Long> sizesByName = new HashMap<>(input.getAliasSizesMap());
+    input.getFilesList().forEach(file -> sizesByName.put(file.getName(), file.getSize()));
+    var parts = new OutputParts(root.getKey(), input.getGlob(), sizesByName);
     for (Map.Entry<Path, Path> directory : realDirectories.entrySet()) {
       Optional<Output> output = findOutput(directory.getValue(), PART_DEPTH - 1);
       if (output.isPresent()) {
@@ -154,14 +151,9 @@ final class HostOutputs {
         if (!table.isEmpty() && !directory.equals(root)) {
           listed.putHostsByTable(table, hostSet);
         }
-        listed.putAllHostsByMissingPart(
-            OutputParts.readSelectedParts(
-                directory.getValue(),
-                root.getKey().relativize(directory.getKey()),
-                input.getGlob()));
-        for (Path file : filesByDirectory.getOrDefault(directory.getKey(), List.of())) {
-          listed.addFoundParts(OutputParts.formatPartId(directory.getValue(), file));
-        }
+        var comparison = parts.compareDirectory(directory.getKey(), directory.getValue());
+        listed.putAllHostsByMissingPart(comparison.hostsByMissingPart());
+        listed.addAllFoundParts(comparison.foundParts());
         listed.getFoundPartsList().forEach(listed::removeHostsByMissingPart);
       }
     }

@@ -281,7 +281,7 @@ final class InputGenerations {
       hostsByPart.values().removeAll(acceptedHosts);
       if (!hostsByPart.isEmpty()) {
         throw StaggerException.invalidInput(
-            "%s, which lacks %d of the parts in its %s, such as %s; restore them, export the result again, list all files in a _MANIFEST, or pass --%s %s"
+            "%s, which lacks %d of the parts in its %s, such as %s, or has them truncated; restore them, export the result again, list all files in a _MANIFEST, or pass --%s %s"
                 .formatted(
                     describeOutput(location, output),
                     hostsByPart.size(),
