@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats commands after their jobs, outputs or datasets have changed. */
 class RepeatedCommandTest {
@@ -200,6 +201,29 @@ class RepeatedCommandTest {
     assertThat(runOnCluster(command).requireSuccess().at("/jobs/merged/id")).isEqualTo(jobId);
     Files.setLastModifiedTime(otherPart, FileTime.fromMillis(1000));
     runOnCluster(command).requireError(2, "merged already exists");
+  }
+
+  @Test
+  @ExpectedToFail("the listing includes job.json, whose submit time each export changes")
+  void runSkipsAJobThatNamesARewrittenOutputByALink() throws IOException {
+    Files.createSymbolicLink(directory.resolve("teleport-link"), Path.of("teleport-source"));
+    Files.writeString(
+        directory.resolve("teleport-link.toml"),
+        """
+        [pagerank]
+        input = 'edges.csv'
+        output = 'teleport-source'
+        output-on-workers = true
+        [reader]
+        command = 'pagerank'
+        input = 'edges.csv'
+        teleport = 'teleport-link'
+        output = 'teleport-reader'
+        """);
+    String command = "run @teleport-link.toml --run-id 1";
+    JsonNode jobId = runOnCluster(command).requireSuccess().requiredAt("/jobs/reader/id");
+
+    assertThat(runOnCluster(command).requireSuccess().at("/jobs/reader/id")).isEqualTo(jobId);
   }
 
   @Test

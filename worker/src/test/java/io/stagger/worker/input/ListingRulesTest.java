@@ -130,10 +130,22 @@ class ListingRulesTest {
     assertThat(version.matchesVersion(computeVersion(2))).isFalse();
   }
 
-  /** Runs both passes while a host is absent. Two hosts have a manifest, and one has its file. */
+  @Test
+  @ExpectedToFail("a listing without an absent host has no checksums")
+  void aVersionMatchesAfterTheHostOfItsCopyIsRemoved() throws Exception {
+    InputVersion afterRemoval = computeVersionFromHost(createRules(), 1, 2, 7);
+
+    assertThat(computeVersionFromHost(0, 1, 7).matchesVersion(afterRemoval)).isTrue();
+  }
+
   private static InputVersion computeVersionFromHost(int host, long modifiedNanos, int checksum)
       throws Exception {
-    ListingRules rules = createRules("absent");
+    return computeVersionFromHost(createRules("absent"), host, modifiedNanos, checksum);
+  }
+
+  /** Runs both passes. Two hosts have a manifest, and one has its file. */
+  private static InputVersion computeVersionFromHost(
+      ListingRules rules, int host, long modifiedNanos, int checksum) throws Exception {
     Listing.Builder own = createListing(rules, 2 * host, "a", 1).toBuilder();
     ListedInput.Builder input = own.getInputsBuilder(0).setManifest("a\n").addManifestChecksums(1);
     Listing other =
