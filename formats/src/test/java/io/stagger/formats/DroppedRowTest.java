@@ -83,6 +83,23 @@ class DroppedRowTest {
   }
 
   @Test
+  void rejectsAPreambleLineThatEqualsAWordVector() {
+    InputFile file = createFile("% 1.5 2.5\nthe 0.5 3.5\nof 4.5 1.5\n");
+
+    assertThatThrownBy(() -> readPoints(file, Map.of("id-column", "1"), 100))
+        .hasMessageContaining("may start a comment or a row");
+  }
+
+  @Test
+  void rejectsAStatedHeaderBelowACommentedOne() {
+    InputFile file = createFile("# src\tdst\nann\tbob\neve\tjoe\n");
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of("header", "true"), 100))
+        .hasMessageContaining("looks like data");
+    assertThat(readEdges(file, RowShape.EDGE, Map.of("column-names", "src,dst"), 100)).hasSize(2);
+  }
+
+  @Test
   void skipsTheLeadingCommentsOfConcatenatedFiles() {
     InputFile file = createFile("# crawled on Monday, by host\n# src,dst\na,b\n# note\n".repeat(2));
 

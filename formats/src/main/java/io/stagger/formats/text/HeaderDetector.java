@@ -71,10 +71,14 @@ record HeaderDetector(
 
   /**
    * Returns whether the row contradicts {@code --header}. The user may have stated that option for
-   * the schema's file, without knowing that another file differs.
+   * the schema's file, without knowing that another file differs, or for a header that is a
+   * comment.
    */
-  boolean contradictsOption(boolean hasHeader) {
+  boolean contradictsOption(boolean hasHeader, List<String> commentNames) {
     boolean hasData = hasAddress() || FirstRowEvidence.parseNumbers(first).length > 0;
+    if (hasHeader && !commentNames.isEmpty() && areUsualNames(commentNames)) {
+      return !hasKnownNames() && !hasUsualNames();
+    }
     if (hasHeader) {
       return isLaterFile()
           && !hasKnownNames()
@@ -231,7 +235,11 @@ record HeaderDetector(
   }
 
   private boolean hasUsualNames() {
-    return first.listTexts().stream().limit(2).allMatch(ColumnNames.USUAL::matchesName);
+    return areUsualNames(first.listTexts());
+  }
+
+  private static boolean areUsualNames(List<String> names) {
+    return names.stream().limit(2).allMatch(ColumnNames.USUAL::matchesName);
   }
 
   private boolean hasAddress() {

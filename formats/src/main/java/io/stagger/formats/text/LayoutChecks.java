@@ -30,17 +30,18 @@ record LayoutChecks(
 
   /** {@link RowCursor} checks the other comments, but starts after those with a percent sign. */
   private void checkPreamble() {
-    if (options.hasComments() != null
-        || rows.isEmpty()
-        || layout.getDialect().delimiter() == Delimiter.SPACE) {
+    if (options.hasComments() != null || rows.isEmpty()) {
       return;
     }
     for (String comment : layout.listLeadingComments()) {
       Fields fields = Fields.splitText(layout.getDialect(), comment);
+      // Blanks split any prose, so there only a whole row of numbers is evidence.
+      int minNumberCount =
+          fields.getDelimiter() == Delimiter.SPACE ? Math.max(1, fields.getCount() - 1) : 1;
       if (comment.startsWith("%")
           && fields.getCount() == rows.getFirst().getCount()
           && Numbers.classifyColumn(layout.listDataRows(), 0) == Column.Kind.TEXT
-          && FirstRowEvidence.parseNumbers(fields).length > 0) {
+          && FirstRowEvidence.parseNumbers(fields).length >= minNumberCount) {
         throw file.createError(RowCursor.describeAmbiguousComment(fields, options));
       }
     }
@@ -86,7 +87,10 @@ record LayoutChecks(
     boolean hasHeader = verdict == Verdict.HEADER;
     if (Boolean.valueOf(hasHeader).equals(options.hasHeader())
         && layout.mayHaveHeader()
-        && layout.createDetector().contradictsOption(hasHeader)) {
+        && layout
+            .createDetector()
+            .contradictsOption(
+                hasHeader, layout.listCommentNames(rows.getFirst().getTrimmedCount()))) {
       throw file.createError(
           "the first row, which starts with %s, looks like %s, despite %s; pass %s instead, so that only a row with those names is a header"
               .formatted(

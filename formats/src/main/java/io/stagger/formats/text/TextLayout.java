@@ -250,7 +250,7 @@ final class TextLayout {
   }
 
   /** NumPy's savetxt and the SNAP collection write the header as the last comment. */
-  private List<String> listCommentNames(int columnCount) {
+  List<String> listCommentNames(int columnCount) {
     List<String> comments =
         sample.listLeadingComments().stream()
             .filter(comment -> comment.chars().anyMatch(Character::isLetterOrDigit))
