@@ -55,6 +55,14 @@ public final class SimulatedNetwork {
     pinnedHosts.add(host);
   }
 
+  /** Resolves {@code host} to its later processes. The current ones still exchange messages. */
+  public void reassignHost(String host) {
+    endpoints.values().stream()
+        .filter(endpoint -> endpoint.peer.host().equals(host))
+        .forEach(endpoint -> outboundOnlyEndpoints.put(endpoint.peer, endpoint));
+    endpoints.keySet().removeIf(address -> address.host().equals(host));
+  }
+
   /** Sets the range of delays. Each message draws its own, so messages overtake each other. */
   public void setDelay(Duration min, Duration max) {
     minDelayNanos = min.toNanos();

@@ -52,10 +52,13 @@ final class AddressProbe {
 
   private boolean hasHostChangedDisks(WorkerInfo worker) {
     WorkerRecord recorded = term.getState().getWorkers().findWorker(worker.getNodeId());
+    if (recorded == null) {
+      return term.getState().getWorkers().listWorkers().stream()
+          .anyMatch(other -> other.getInfo().getHost().equals(worker.getHost()));
+    }
     // A replacement machine with fewer workers leaves the old disks in the other records.
-    return recorded != null
-        && (recorded.getInfo().getDiskId() != worker.getDiskId()
-            || term.getState().getShards().listLostDisks().stream()
-                .anyMatch(disk -> disk.getHost().equals(worker.getHost())));
+    return recorded.getInfo().getDiskId() != worker.getDiskId()
+        || term.getState().getShards().listLostDisks().stream()
+            .anyMatch(disk -> disk.getHost().equals(worker.getHost()));
   }
 }

@@ -283,7 +283,7 @@ final class WorkerSessions {
     return tickCount - getSession(worker.getIncarnation()).lastTick >= ticks;
   }
 
-  private void markDown(List<WorkerInfo> failed, String reason) {
+  void markDown(List<WorkerInfo> failed, String reason) {
     IncarnationList.Builder incarnations = IncarnationList.newBuilder();
     for (WorkerInfo worker : failed) {
       incarnations.addIncarnations(worker.getIncarnation());

@@ -120,6 +120,32 @@ class MembershipScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void runningWorkerOfAReplacedMachineIsNoWitnessOfItsDisks() {
+    startCluster(4, 2, 1L << 32);
+    var worker = cluster.listWorkers().getFirst();
+    cluster.getNetwork().reassignHost(worker.getHost());
+    worker.replaceDisk(new SimulatedDisk());
+    restartWorker(worker);
+
+    ClusterState state = cluster.findLeader().getState();
+    assertThat(state.getShards().listLostDisks()).isNotEmpty();
+    assertThat(listSchedulableWorkers())
+        .extracting(WorkerInfo::getNodeId)
+        .containsExactly("worker-0", "worker-1", "worker-3");
+  }
+
+  @Test
+  void newWorkerDoesNotJoinWhileItsHostResolvesToAnotherMachine() {
+    startCluster(3, 1L << 32);
+    String host = cluster.listWorkers().getFirst().getHost();
+    cluster.getNetwork().pinHost(host);
+    cluster.new WorkerSlot(host, 3).startIfStopped();
+    simulator.runFor(Duration.ofSeconds(30));
+
+    assertThat(listSchedulableWorkers()).hasSize(3);
+  }
+
+  @Test
   void originalDiskRejoinsAtTheAddressOfItsHost() {
     startCluster(3, 1L << 32);
     var worker = cluster.listWorkers().getFirst();
