@@ -113,6 +113,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `--init` with a glob reads a replaced generation while the current one is down | Untried since it was seen |
 | A complete keyed k-means cannot be repeated while the current generation of its `--init` is down | Untried since it was seen |
 | A copy of a replaced table still waits for absent machines, and their removal gives `DATA_LOST` | Untried since it was seen |
+| A wrong client clock misorders a `--local` output and an export on the workers at one path | Untried: [client-clock-orders-download](client-clock-orders-download.md) |
 | `_GENERATION` decreases after a restore | Fixed: [ids-reused-after-rollback](ids-reused-after-rollback.md) |
 
 ## Storage and coordinators
@@ -156,6 +157,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A cloned machine starts under the original's identity | Untried since it was seen. Jobs stayed correct then, and no election was forced. |
 | `cluster wait` counts drained workers, and `/metrics` omits failed exports | Untried |
 | Clients with an old `client.json` find no leader while a moved coordinator leads | Untried. The manual says to distribute the change. |
+| An import may erase the record of a replaced machine's lost shards, if that machine still runs undrained | Untried: [old-worker-hides-lost-shards](old-worker-hides-lost-shards.md) |
 | Allowed roots that contain the cluster directory expose other nodes' files | Within the promise, which names a worker's own directories |
 
 ## Dashboard
