@@ -17,3 +17,8 @@ including the digest of the centroids.
 Attaching without the listing or lookup was rejected, since it returns the old result for a changed shard or replaced centroids.
 Running them with one domain was not attempted: they are jobs, and a lookup returns its centroids as a result, which needs two copies.
 `SingleDomainScenarioTest.aListingCompletesWhileOneFailureDomainIsUp` is expected to fail.
+
+**Python has the same limit**, found by an independent tester (model), membership. With one failure domain up, `Client.find_latest_output` raises `REFUSED`,
+so a retry of the manual's night never reaches its accepted job. `stagger.find_latest_output` warns instead, and the retry attaches.
+That fallback was rejected for the method: it has no key, so a new job could start from an older output once the second domain is back.
+`test_latest_output_is_found_with_one_failure_domain` is expected to fail.

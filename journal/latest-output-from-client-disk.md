@@ -15,6 +15,6 @@ The released function has no cluster argument, so it calls the method of the lat
 **Cost.** One lookup job for each call with a local parent, and one more for each incomplete output that it skips. Not timed.
 
 **Limits.** The function is documented to need no cluster, so after a failed lookup it warns and searches only its own disk. The method raises, and the manual's night uses it.
-The workers report only outputs with a `_GENERATION`, which 637f048 did not write.
+At first the workers reported only outputs with a `_GENERATION`: see [latest-output-skips-download](latest-output-skips-download.md).
 
 **Tests.** `test_latest_output_is_that_of_the_workers` and `test_night_starts_from_an_output_that_only_the_workers_have` failed before.

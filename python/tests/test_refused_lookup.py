@@ -11,6 +11,22 @@ from conftest import wait_until
 import stagger
 
 
+@pytest.mark.xfail(
+    strict=True, raises=stagger.StaggerError, reason="a lookup needs two failure domains"
+)
+def test_latest_output_is_found_with_one_failure_domain(cluster, tmp_path):
+    cluster = replace(cluster, directory=tmp_path / "cluster")
+    try:
+        cluster.run_command("cluster", "start", "--workers", "2", "--coordinators", "1")
+        client = stagger.Client(cluster.directory)
+        cluster.send_signal("worker-1", signal.SIGKILL)
+        wait_until(client._list_absent_hosts)
+
+        assert client.find_latest_output(tmp_path / "topics") is None
+    finally:
+        cluster.run_command("cluster", "stop")
+
+
 def test_repeated_key_returns_the_accepted_job(cluster, tmp_path):
     cluster = replace(cluster, directory=tmp_path / "cluster")
     points, warm_start = tmp_path / "points.npy", tmp_path / "yesterday"

@@ -133,6 +133,36 @@ def test_night_starts_from_an_output_that_only_the_workers_have(cluster, client,
     assert client.find_latest_output(disk / "topics", before="01") is None
 
 
+def test_night_starts_from_a_download_on_a_worker(cluster, client, tmp_path, disk):
+    points, outputs = tmp_path / "points.npy", cluster.directory.parent / "downloads"
+    np.save(points, np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
+    cluster.run_command("kmeans", "--k", "3", "--input", points, "--output", outputs / "01")
+    (outputs / "02").mkdir()
+    (outputs / "02/job.json").write_text("{}")
+
+    latest = client.find_latest_output(disk / "downloads")
+
+    assert latest is not None
+    output = client.run_job(stagger.define_kmeans(points, k=3, warm_start=latest), "next")
+    expected = np.load(outputs / "01/centroids.npy")
+    assert np.array_equal(output.read_array("initial-centroids"), expected)
+
+
+def test_warm_start_checks_the_shape_of_the_latest_export(cluster, client, tmp_path, disk):
+    points, location = tmp_path / "points.npy", disk / "resized"
+    np.save(points, np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
+    command = ["kmeans", "--input", points, "--output", location]
+    cluster.run_command(*command, "--k", "3", working_directory=tmp_path)
+    with pytest.raises(stagger.StaggerError, match=r"shape \(3, 4\), but k is 5"):
+        client.submit_job(stagger.define_kmeans(points, k=5, warm_start=location))
+    cluster.run_command(*command, "--k", "5", "--output-on-workers")
+
+    output = client.run_job(stagger.define_kmeans(points, k=5, warm_start=location), "next")
+
+    expected = np.load(cluster.directory.parent / "resized/centroids.npy")
+    assert np.array_equal(output.read_array("initial-centroids"), expected)
+
+
 def test_warm_start_rejects_a_higher_generation_that_this_machine_published(
     cluster, client, tmp_path, disk
 ):

@@ -26,8 +26,10 @@ from stagger.fingerprints import (
 )
 from stagger.input_protection import check_input_survives, check_side_inputs_survive
 from stagger.jobs import (
+    CentroidSource,
     Input,
     JobRequest,
+    check_centroid_shape,
     encode_centroids,
     encode_options,
     encode_request,
@@ -152,7 +154,9 @@ class Client:
         parent = resolve_location(parent)
         own = find_latest_visible_output(parent, before=before)
         while before != "" and not parent.startswith(S3_SCHEME):
-            lookup = self._run_lookup({"locations": [parent], "childrenBefore": before or ""})
+            lookup = self._run_lookup(
+                {"locations": [parent], "childrenBefore": before or "", "includesDownloads": True}
+            )
             self.delete_job(lookup.id)
             schemas = (lookup.model_extra or {}).get("schemas", {})
             location = schemas.get("location", "").removesuffix(f"/{JOB_FILE}")
@@ -240,11 +244,13 @@ class Client:
         """Replace `init` if the workers have a later export of the output that it is from."""
         if (own := request.init_source) is None:
             return request
-        lookup = self._run_lookup({"locations": [own.location], "readsCentroids": True})
+        body = {"locations": [own.location], "readsCentroids": True}
+        lacks_own_copy = own == CentroidSource(own.location)
+        lookup = self._run_lookup(body | {"includesDownloads": lacks_own_copy})
         schemas = (lookup.model_extra or {}).get("schemas", {})
         generation = int(schemas.get("generation", 0))
         # A download has no generation, so the leader's clock orders it.
-        needs_download = "init" not in request.attachments or (
+        needs_download = own.shape is None or (
             generation > own.generation
             if generation and own.generation
             else int(schemas.get("exportMillis", 0)) > own.export_millis
@@ -272,6 +278,7 @@ class Client:
                 "start the workers that are down, or pass an array of centroids",
             )
         if not needs_download:
+            check_centroid_shape(own.shape or (), request.parameters["k"])
             return request
         content = encode_centroids(np.concatenate(parts), request.parameters["k"])
         return replace(request, attachments={**request.attachments, "init": content})

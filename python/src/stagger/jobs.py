@@ -38,11 +38,15 @@ class Input:
 
 @dataclass(frozen=True)
 class CentroidSource:
-    """This machine's copy of an output. A download has the `generation` 0."""
+    """This machine's copy of an output. A download has the `generation` 0.
+
+    `shape` is that of its centroids, or None if it has none.
+    """
 
     location: str
     generation: int = 0
     export_millis: int = 0
+    shape: tuple[int, ...] | None = None
 
 
 @dataclass(frozen=True)
@@ -121,11 +125,17 @@ def define_kmeans(
         if not output.location.startswith(S3_SCHEME):
             init_source = CentroidSource(output.location, generation, output.read_export_millis())
         try:
-            attachments["init"] = encode_centroids(output.read_array("centroids"), k)
+            centroids = output.read_array("centroids")
         except StaggerError as error:
             # An earlier release wrote the centroids on only one of the workers' machines.
             if error.code != "NOT_FOUND" or not init_source or output.job.algorithm != "kmeans":
                 raise
+        else:
+            if init_source:
+                # The submission checks the shape, unless a later export replaces this copy.
+                init_source = replace(init_source, shape=centroids.shape)
+            if not init_source or centroids.shape[:-1] == (k,):
+                attachments["init"] = encode_centroids(centroids, k)
     return JobRequest(
         "kmeans",
         "points",
@@ -138,12 +148,14 @@ def define_kmeans(
     )
 
 
+def check_centroid_shape(shape: tuple[int, ...], k: OptionValue) -> None:
+    if len(shape) != 2 or shape[0] != k:
+        raise StaggerError("INVALID_INPUT", f"warm_start has the shape {shape}, but k is {k}")
+
+
 def encode_centroids(centroids: npt.NDArray[Any], k: OptionValue) -> bytes:
     """Return the attachment `init`."""
-    if centroids.ndim != 2 or len(centroids) != k:
-        raise StaggerError(
-            "INVALID_INPUT", f"warm_start has the shape {centroids.shape}, but k is {k}"
-        )
+    check_centroid_shape(centroids.shape, k)
     return centroids.astype("<f4").tobytes()
 
 

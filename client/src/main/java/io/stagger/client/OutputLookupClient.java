@@ -19,7 +19,10 @@ record OutputLookupClient(LeaderConnection leader, JobWatcher watcher) {
   Optional<FoundOutput> findOutput(List<String> locations, boolean readsCentroids) {
     var body =
         new LookupSubmission(
-            locations.stream().map(JobSubmitter::resolveLocation).toList(), readsCentroids, null);
+            locations.stream().map(JobSubmitter::resolveLocation).toList(),
+            readsCentroids,
+            null,
+            false);
     JobStatus submitted =
         leader.sendRequest(
             ApiRequest.of("POST", "/v1/output-lookups").withJson(body), JobStatus.class);

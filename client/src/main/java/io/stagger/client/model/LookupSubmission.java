@@ -5,4 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The body of {@code POST /v1/output-lookups}. */
 public record LookupSubmission(
-    @Nullable List<String> locations, boolean readsCentroids, @Nullable String childrenBefore) {}
+    @Nullable List<String> locations,
+    boolean readsCentroids,
+    @Nullable String childrenBefore,
+    boolean includesDownloads) {}

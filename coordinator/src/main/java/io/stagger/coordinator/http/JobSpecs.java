@@ -194,7 +194,8 @@ final class JobSpecs {
         new OutputLookup(
             Objects.requireNonNullElse(submission.locations(), List.of()),
             submission.readsCentroids(),
-            submission.childrenBefore());
+            submission.childrenBefore(),
+            submission.includesDownloads());
     return createListing(
         InputSpec.newBuilder()
             .setLocation(lookup.locations().getFirst())

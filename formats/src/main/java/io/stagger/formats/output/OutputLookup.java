@@ -14,9 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param readsCentroids whether a location must have centroids, which become the job's result
  * @param childrenBefore if present, each location stands for the job.json files of its child
  *     directories whose names sort before this value, in descending order; "" admits every name
+ * @param includesDownloads whether a download counts at a path without an output on the workers
  */
 public record OutputLookup(
-    List<String> locations, boolean readsCentroids, @Nullable String childrenBefore) {
+    List<String> locations,
+    boolean readsCentroids,
+    @Nullable String childrenBefore,
+    boolean includesDownloads) {
   /** The metric with the index of the location. It is absent if there is no such location. */
   public static final String INDEX_METRIC = "locationIndex";
 
@@ -38,6 +42,7 @@ public record OutputLookup(
   public static final int MAX_LOCATION_COUNT = 100;
 
   private static final String CHILDREN_BEFORE = "lookup-children-before";
+  private static final String INCLUDES_DOWNLOADS = "lookup-includes-downloads";
   private static final String LOCATIONS = "lookup-locations";
   private static final String READS_CENTROIDS = "lookup-reads-centroids";
   private static final String SEPARATOR = "\0";
@@ -58,7 +63,7 @@ public record OutputLookup(
   }
 
   public OutputLookup(List<String> locations, boolean readsCentroids) {
-    this(locations, readsCentroids, null);
+    this(locations, readsCentroids, null, false);
   }
 
   public static Optional<OutputLookup> parseOptions(Map<String, String> options) {
@@ -67,7 +72,8 @@ public record OutputLookup(
             new OutputLookup(
                 List.of(text.split(SEPARATOR, -1)),
                 Boolean.parseBoolean(options.get(READS_CENTROIDS)),
-                options.get(CHILDREN_BEFORE)));
+                options.get(CHILDREN_BEFORE),
+                Boolean.parseBoolean(options.get(INCLUDES_DOWNLOADS))));
   }
 
   public Map<String, String> toOptions() {
@@ -76,6 +82,9 @@ public record OutputLookup(
     options.put(READS_CENTROIDS, Boolean.toString(readsCentroids));
     if (childrenBefore != null) {
       options.put(CHILDREN_BEFORE, childrenBefore);
+    }
+    if (includesDownloads) {
+      options.put(INCLUDES_DOWNLOADS, "true");
     }
     return options;
   }

@@ -114,7 +114,7 @@ public final class OutputLookupStage extends RuntimeStage {
         .filter(name -> bound.isEmpty() || name.compareTo(bound) < 0)
         .sorted(Comparator.reverseOrder())
         .map(name -> describeCopy(index, location + "/" + name + "/" + StagedOutput.JOB_FILE))
-        .filter(copy -> copy.getGeneration() != 0)
+        .filter(copy -> copy.getGeneration() != 0 || copy.hasLatestDownload())
         .limit(OutputLookup.MAX_LOCATION_COUNT);
   }
 
@@ -147,11 +147,19 @@ public final class OutputLookupStage extends RuntimeStage {
                     .setExportMillis(found.getSubmitMillis()));
       }
       boolean isVisible = files.isVisible(location);
+      long exportMillis =
+          lookup.readsCentroids() || (lookup.includesDownloads() && isVisible)
+              ? ExportTimes.readSubmitMillis(files, location)
+              : 0;
       if (!lookup.readsCentroids()) {
+        if (generation.isPresent()) {
+          copy.setExportMillis(exportMillis);
+        } else if (exportMillis != 0) {
+          copy.setLatestDownload(copy.clone().setExportMillis(exportMillis).setIsUsable(true));
+        }
         return copy.setIsUsable(generation.isPresent() && isVisible).build();
       }
       boolean hasCentroids = isVisible && !listCentroidFiles(location).isEmpty();
-      long exportMillis = ExportTimes.readSubmitMillis(files, location);
       if (generation.isPresent() || (exportMillis != 0 && lacksWholeArray(location))) {
         copy.setExportMillis(exportMillis)
             .setIsUsable(hasCentroids)
@@ -228,9 +236,9 @@ public final class OutputLookupStage extends RuntimeStage {
         .build();
   }
 
-  /** A download at a path without an output on the workers belongs to its machine alone. */
-  private static OutputCopy selectLatestExport(OutputCopy copy) {
-    return (copy.getGeneration() != 0 || copy.getExportMillis() != 0)
+  /** By default, a download at a path without an output on the workers is its machine's alone. */
+  private OutputCopy selectLatestExport(OutputCopy copy) {
+    return (lookup.includesDownloads() || copy.getGeneration() != 0 || copy.getExportMillis() != 0)
             && copy.getLatestDownload().getExportMillis() > getCurrentExport(copy).getExportMillis()
         ? copy.getLatestDownload().toBuilder()
             .addAllChecksumsWithoutGeneration(copy.getChecksumsWithoutGenerationList())
@@ -254,7 +262,7 @@ public final class OutputLookupStage extends RuntimeStage {
       return;
     }
     copiesByLocation.values().stream()
-        .map(OutputLookupStage::selectLatestExport)
+        .map(this::selectLatestExport)
         .filter(copy -> copy.getIsUsable() || copy.getNeedsAbsentHost())
         .findFirst()
         .ifPresentOrElse(
