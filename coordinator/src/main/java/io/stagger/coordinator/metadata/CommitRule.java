@@ -84,7 +84,7 @@ public final class CommitRule {
           .getJobs()
           .putJob(
               ReservedGenerations.skipGenerations(
-                  restarted, conflictingGeneration.getAsLong(), stage.getAttemptId()));
+                  restarted, conflictingGeneration.getAsLong(), state.getNextScope()));
       return;
     }
     Manifest manifest = addListingSummary(stage, request.getManifest());

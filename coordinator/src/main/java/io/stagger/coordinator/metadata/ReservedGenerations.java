@@ -47,12 +47,12 @@ final class ReservedGenerations {
 
   /**
    * Makes the later attempts of {@code job} continue directly above {@code generation}, and so
-   * below the exports that were submitted after its own. They use their ids from {@code attemptId}
+   * below the exports that were submitted after its own. They use their ids from {@code nextScope}
    * on.
    */
-  static JobRecord.Builder skipGenerations(JobRecord.Builder job, long generation, long attemptId) {
+  static JobRecord.Builder skipGenerations(JobRecord.Builder job, long generation, long nextScope) {
     // The minimum prevents an overflow, since a generation from a disk may have any value.
-    return job.setLastGeneration(Math.min(generation, attemptId)).setGenerationLimit(attemptId);
+    return job.setLastGeneration(Math.min(generation, nextScope)).setGenerationLimit(nextScope);
   }
 
   /**

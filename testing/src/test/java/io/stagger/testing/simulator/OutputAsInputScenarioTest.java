@@ -37,6 +37,7 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   private final Map<String, String> inputOptions = new HashMap<>();
   private MachineLocalDirectory disks;
   private JobView sourceJob;
+  private String outputName = "out";
 
   @BeforeEach
   void completeJob(@TempDir Path root) throws IOException {
@@ -234,6 +235,59 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
     }
 
     assertReadsGenerationOfHost(0);
+  }
+
+  @Test
+  @ExpectedToFail("a host without a generation ignores the publications that it has missed")
+  void aLookupReportsTheHighestGenerationAfterTheReplacedOneIsDeleted() throws IOException {
+    exportResult();
+    startOnlyHostPair(2);
+    sourceJob = awaitEnd(submitJob(workload.createSpec()));
+    exportResult();
+    cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(15));
+    assertThat(getOutput(0)).doesNotExist();
+    assertThat(getOutput(1)).doesNotExist();
+    startOnlyHostPair(0);
+
+    assertThat(runLookup().getSummary().getSchemasMap())
+        .containsEntry(OutputLookup.GENERATION, readGeneration(2));
+  }
+
+  @Test
+  @ExpectedToFail("a publication records the hash of only one host's real path")
+  void aLookupSkipsAReplacedGenerationAtAnotherRealPath() throws IOException {
+    for (int host = 0; host < HOST_COUNT; host++) {
+      Path target = getOutput(host).resolveSibling(host < 2 ? "sda" : "nvme0");
+      Files.createSymbolicLink(target.resolveSibling("data"), Files.createDirectory(target));
+    }
+    outputName = "data/out";
+    replaceOutputOnHostsThatStop();
+
+    assertThat(runLookup().getSummary().getSchemasMap())
+        .containsEntry(OutputLookup.GENERATION, readGeneration(2));
+  }
+
+  @Test
+  @ExpectedToFail("a host that registered after a publication counts as its possible holder")
+  void aLookupIgnoresAnAbsentHostThatJoinedAfterTheExport(@TempDir Path root) throws IOException {
+    cluster.listNodes().forEach(SimulatedCluster.NodeSlot::losePower);
+    createCluster(HOST_COUNT + 1, HOST_COUNT + 1, 1L << 32);
+    disks = new MachineLocalDirectory(root, cluster);
+    cluster.listCoordinators().forEach(SimulatedCluster.NodeSlot::startIfStopped);
+    replaceOutputOnHostsThatStop();
+    for (String nodeId : List.of("worker-2", "worker-3")) {
+      client.call(service -> service.removeWorker(nodeId).thenApply(_ -> nodeId));
+    }
+    cluster.listWorkers().getLast().startIfStopped();
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(runLookup().getSummary().getSchemasMap())
+        .as("lookup while host-4 is up")
+        .containsEntry(OutputLookup.GENERATION, readGeneration(0));
+    startOnlyHostPair(0);
+
+    assertThat(runLookup().getSummary().getSchemasMap())
+        .containsEntry(OutputLookup.GENERATION, readGeneration(0));
   }
 
   @Test
@@ -644,7 +698,7 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   private Path getOutput(int host) {
-    return disks.mountHost("host-" + host).resolve("out");
+    return disks.mountHost("host-" + host).resolve(outputName);
   }
 
   private void moveOutput(int host, String source, String destination) throws IOException {
@@ -652,7 +706,7 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   private void exportResult() {
-    exportResult("out");
+    exportResult(outputName);
   }
 
   private void exportResult(String location) {

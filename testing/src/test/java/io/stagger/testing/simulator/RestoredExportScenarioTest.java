@@ -2,6 +2,7 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.formats.output.ExportOptions;
@@ -145,6 +146,41 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void aLaterOutputKeepsAHigherGenerationThanAnExportThatWasOvertakenWhileItRan()
+      throws IOException {
+    createLocalDisks();
+    for (WorkerSlot worker : resultWorkers) {
+      Files.createSymbolicLink(mountOutput(worker.getHost()).resolveSibling("alias"), Path.of("."));
+    }
+    startNodes(cluster.listCoordinators());
+    startNodes(resultWorkers);
+    String sourceJobId = awaitEnd(submitJob(workload.createSpec())).getId();
+    // Delays only the first task of this export, by 1 to 20 s.
+    resultWorkers.getLast().getProcess().setSlowdown(10_000);
+    String oldExportId = submitExport(sourceJobId, "old");
+    simulator.runFor(Duration.ofMillis(50));
+    resultWorkers.getLast().getProcess().setSlowdown(1);
+    assertThat(getExportStage(oldExportId).isRunning()).isTrue();
+    long firstGeneration = getExportStage(oldExportId).job().getLastGeneration();
+    submitExport(sourceJobId, "overtaking", output.resolveSibling("alias/out"));
+    simulator.runUntil(
+        () -> getExportStage(oldExportId).job().getLastGeneration() != firstGeneration,
+        Duration.ofSeconds(30));
+    assertThat(mountOutput("host-0").resolve("job.json")).content().contains("overtaking");
+    resultWorkers.forEach(WorkerSlot::losePower);
+    // The restored export would fail on a host that has a newer output.
+    for (WorkerSlot worker : resultWorkers) {
+      Files.move(mountOutput(worker.getHost()), output.resolveSibling("archive"));
+    }
+    loseHistoryWithLaterOutput(oldExportId);
+
+    startNodes(resultWorkers);
+    assertThat(awaitEnd(oldExportId).getFailure().getMessage()).isEmpty();
+
+    assertThat(readGeneration("host-0")).isLessThan(readGeneration("host-3"));
+  }
+
+  @Test
   @ExpectedToFail("An export without a range uses its attempt id, which exceeds the lost ids.")
   void aLaterOutputKeepsAHigherGenerationThanAnExportOfAnEarlierRelease() throws IOException {
     createLocalDisks();
@@ -235,6 +271,10 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
     startNodes(resultWorkers);
     assertThat(awaitEnd(exportId).getFailure().getMessage()).isEmpty();
     return backup;
+  }
+
+  private JobStage getExportStage(String exportId) {
+    return JobStage.getLastStage(cluster.findLeader().getState().getJobs().getJob(exportId));
   }
 
   private void awaitActiveJobs() {
