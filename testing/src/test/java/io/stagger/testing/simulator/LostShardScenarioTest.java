@@ -456,6 +456,51 @@ class LostShardScenarioTest extends CoordinatorScenario {
     assertCompletesCorrectly(jobId);
   }
 
+  @Test
+  @ExpectedToFail("The step is only in memory, so the shards look newer than the removal.")
+  void aRollingRestartAfterABackwardStepHidesNoRemoval() {
+    Duration offset = Duration.ofHours(-1);
+    cluster.listNodes().forEach(node -> node.getProcess().setClockOffset(offset));
+    simulator.runFor(Duration.ofSeconds(5));
+    // The workers restart first, so that none reports the step to the next leader.
+    for (var node : cluster.listNodes().reversed()) {
+      node.losePower();
+      node.startIfStopped();
+      node.getProcess().setClockOffset(offset);
+      simulator.runFor(Duration.ofSeconds(5));
+    }
+    killMachine();
+    removeMachine();
+
+    assertNamesLostMachine(submitJob(createSpec()));
+  }
+
+  @Test
+  @ExpectedToFail("The removal's time on the new host's clock is never corrected.")
+  void aMachineThatJoinsWithAFastClockRefusesNoLaterInput() throws IOException {
+    var joiningWorkers = List.of(cluster.listWorkers().get(2), cluster.listWorkers().get(6));
+    joiningWorkers.forEach(SimulatedCluster.WorkerSlot::losePower);
+    killMachine();
+    removeWorkers("worker-2", "worker-6");
+    removeMachine();
+    simulator.runFor(Duration.ofSeconds(5));
+    for (var worker : joiningWorkers) {
+      worker.replaceDisk(new SimulatedDisk());
+      worker.startIfStopped();
+      worker.getProcess().setClockOffset(Duration.ofHours(8));
+    }
+    simulator.runFor(Duration.ofSeconds(2));
+    joiningWorkers.forEach(worker -> worker.getProcess().setClockOffset(Duration.ZERO));
+    cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::losePower);
+    restartCoordinators();
+    startRemainingWorkers();
+    for (int shard = 0; shard < 4; shard++) {
+      writeShard(shard, "host-" + shard % 3);
+    }
+
+    assertCompletesCorrectly(submitJob(createSpec()));
+  }
+
   private void setAllClocksSlow() {
     cluster.listNodes().forEach(node -> node.getProcess().setClockOffset(Duration.ofMinutes(-1)));
     simulator.runFor(Duration.ofSeconds(5));
