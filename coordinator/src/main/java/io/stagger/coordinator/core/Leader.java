@@ -249,7 +249,7 @@ final class Leader {
       monitor.onTick();
       long requiredFreeBytes = scheduler.computeRequiredFreeBytes();
       repair.onTick(/* hasDiskShortage= */ requiredFreeBytes > 0);
-      surplusCopies.onTick(requiredFreeBytes);
+      surplusCopies.onTick(Math.max(requiredFreeBytes, repair.getRequiredFreeBytes()));
       leases.onTick();
       directives.onTick();
       workerLists.onTick();

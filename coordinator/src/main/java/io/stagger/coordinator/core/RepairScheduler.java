@@ -48,12 +48,18 @@ final class RepairScheduler {
   private final Set<ReplicaUpdate> unproposedUpdates = new LinkedHashSet<>();
   private long tickCount;
   private long healthyVersion = -1;
+  private long requiredFreeBytes;
 
   RepairScheduler(Term term, WorkerSessions sessions, RandomGenerator random) {
     this.term = term;
     this.sessions = sessions;
     this.random = random;
     blocks = term.getState().getBlocks();
+  }
+
+  /** Returns the size of the second copies that no disk had space for at the last scan. */
+  long getRequiredFreeBytes() {
+    return requiredFreeBytes;
   }
 
   /** Copies blocks whose holders are up but do not answer. */
@@ -147,6 +153,12 @@ final class RepairScheduler {
   private void scanBlocks(boolean hasDiskShortage) {
     queuedBlocks.clear();
     blocks.listBlocks().stream().filter(blocks::isUnderReplicated).forEach(queuedBlocks::add);
+    List<WorkerInfo> responsiveWorkers = sessions.listResponsive();
+    requiredFreeBytes =
+        queuedBlocks.stream()
+            .filter(block -> isBlockedByFullDisks(block, responsiveWorkers))
+            .mapToLong(block -> DiskSpace.estimateFileBytes(blocks.getLength(block)))
+            .sum();
     int resultCopyCount =
         Math.min(
             RESULT_COPY_COUNT,
@@ -154,6 +166,7 @@ final class RepairScheduler {
     boolean hasDeferredResult = false;
     for (JobRecord job : term.getState().getJobs().listJobs()) {
       if (hasDiskShortage
+          || requiredFreeBytes > 0
           || Math.abs(term.getLoop().currentTimeMillis() - job.getEndMillis())
               < THIRD_COPY_DELAY_MILLIS) {
         hasDeferredResult = true;
@@ -167,6 +180,20 @@ final class RepairScheduler {
       healthyVersion = term.getState().getVersion();
     }
     queuedBlocks.removeAll(runningCopies.keySet());
+  }
+
+  /** Returns whether {@code block} has a source and possible targets, all of which lack space. */
+  private boolean isBlockedByFullDisks(BlockId block, List<WorkerInfo> workers) {
+    Set<String> usedDomains = blocks.listSchedulableDomains(block);
+    long maxFreeBytes =
+        workers.stream()
+            .filter(worker -> !usedDomains.contains(worker.getFailureDomain()))
+            .mapToLong(
+                worker -> sessions.getLastHeartbeat(worker.getIncarnation()).getFreeDiskBytes())
+            .max()
+            .orElse(Long.MAX_VALUE);
+    return maxFreeBytes < DiskSpace.estimateFileBytes(blocks.getLength(block))
+        && !blocks.listLiveHolders(block).isEmpty();
   }
 
   private void startCopies() {

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Selects copies beyond the durable two for deletion, only while a job is blocked by full disks.
+ * Selects copies beyond the durable two for deletion, only while full disks block a job or repair.
  *
  * <p>A copy is first committed as unreadable, so that no drain, repair or completion counts it. Its
  * worker stays a holder until it reports the deletion, which it makes only after the remaining

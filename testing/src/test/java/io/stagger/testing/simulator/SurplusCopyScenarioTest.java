@@ -7,8 +7,10 @@ import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.simulation.SimulatedProcess;
 import io.stagger.storage.local.BlockFormat;
+import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
+import io.stagger.testing.simulator.SimulatedConsensus.Backup;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
@@ -117,6 +119,36 @@ class SurplusCopyScenarioTest extends ShortageScenario {
 
     assertThat(listFiles(deletingWorker, block)).isEqualTo(expectedFiles);
     assertThat(listFiles(deletingWorker, datasetBlocks.getLast())).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("An empty holder list is final before all workers report to the restored leader.")
+  void aRestoredJobWaitsForAHolderThatTheBackupDoesNotName() {
+    BlockId block = datasetBlocks.getFirst();
+    List<WorkerSlot> originalHolders =
+        cluster.listWorkers().stream().filter(slot -> !listFiles(slot, block).isEmpty()).toList();
+    setSlowdown(1000);
+    String jobId = submitJob(createStoredSpec(kMeans));
+    runUntil(() -> getLastStage(jobId).isRunning() && getLastStage(jobId).job().getAccepted());
+    Backup backup = cluster.getConsensus().takeBackup();
+    setSlowdown(1);
+    createSurplusCopies();
+    requestDeletions(List.of(originalHolders.getLast()));
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(listFiles(originalHolders.getLast(), block)).isEmpty();
+
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(2));
+    originalHolders.getFirst().replaceDisk(new SimulatedDisk());
+    cluster.getConsensus().restoreBackup(backup);
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+    originalHolders.forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(20));
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+
+    assertThat(datasetBlocks).allMatch(datasetBlock -> countFiles(datasetBlock) >= 1);
+    assertThat(awaitEnd(jobId).getFailure().getMessage()).isEmpty();
+    kMeans.checkFinalResult(client.readRound(jobId, false));
   }
 
   private void createSurplusCopies() {
