@@ -15,6 +15,7 @@
 
 **Failed attempt.** The first version kept a loader that a job had set until it was restored. A tester (model) of the fix omitted that step, and another jar's job then gave 4,000 instead of 8,000.
 Such a loader now applies only to calls from the jar that set it. `aContextLoaderThatAParallelStreamSetsDoesNotReachTheNextJob` failed before.
+That second version also stored a restored loader, and a further tester (model) ran out of memory, since it retained the ended job. A restored loader is now dropped.
 
 **Open.** The same tester showed the symptom in a job's own `new ForkJoinPool(2)`, also at 83cadd4. The JDK's default factory is a constant that sets the system loader, and replacing that loader has the first option's defect.
 `aJobsOwnForkJoinPoolFindsTheServicesOfItsJar` is expected to fail.

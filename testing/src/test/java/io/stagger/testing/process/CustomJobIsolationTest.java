@@ -130,6 +130,8 @@ class CustomJobIsolationTest {
       import java.util.*;
 
       public final class ServiceUser implements FixedPointAlgorithm {
+        static byte[] table;
+
         public ServiceUser() { requireService("constructor"); }
         public String getName() { requireService("getName"); return "service-user"; }
 
@@ -139,6 +141,11 @@ class CustomJobIsolationTest {
         }
         public FixedPointJob createJob(JobParameters parameters, GraphSummary graph) {
           requireService("createJob");
+          synchronized (ServiceUser.class) {
+            if (table == null && parameters.findString("table").isPresent()) {
+              table = new byte[(int) (0.55 * Runtime.getRuntime().maxMemory())];
+            }
+          }
           if (parameters.findString("parallel").isPresent()) {
             // The barrier forces one element onto a thread of the common pool.
             var barrier = new java.util.concurrent.Phaser(2);
@@ -215,8 +222,11 @@ class CustomJobIsolationTest {
     writeJar("job.jar", "ServiceUser", SERVICE_SOURCE);
     startCluster("");
 
-    runOnCluster(SUBMIT + " --parameter parallel=true --output out").requireSuccess();
-    runOnCluster(SUBMIT + " --parameter parallel=true --output second").requireSuccess();
+    runOnCluster(SUBMIT + " --parameter parallel=true --parameter table=true --output out")
+        .requireSuccess();
+    // The heap holds only one table, so the first job's classes must have been released.
+    runOnCluster(SUBMIT + " --parameter parallel=true --parameter table=true --output second")
+        .requireSuccess();
   }
 
   @Test

@@ -47,8 +47,10 @@ public final class CommonPoolThreadFactory implements ForkJoinPool.ForkJoinWorke
 
     @Override
     public void setContextClassLoader(@Nullable ClassLoader loader) {
-      ownerLoader = listCallerLoaders().getLast();
-      explicitLoader = loader;
+      List<ClassLoader> loaders = listCallerLoaders();
+      // A restored default is not stored, since that would retain the classes of an ended job.
+      explicitLoader = loaders.getFirst().equals(loader) ? null : loader;
+      ownerLoader = explicitLoader == null ? null : loaders.getLast();
     }
 
     /**
