@@ -15,6 +15,7 @@
 
 **Failed attempt.** The first version counted delimiters. A tester (model) of the fix lost `[]` among JSON lists, and the blanks that `to_csv(sep=" ")` writes.
 Both now count, the second only with exactly one blank between each two columns.
+A further tester (model) lost a shard of only such lines, which had no column count; it now has the schema's.
 
 **Cost.** Four numbers in each worker's report. An empty spreadsheet row between points now needs deleting or an id column.
 

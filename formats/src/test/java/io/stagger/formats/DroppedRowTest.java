@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.InputFile;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +99,25 @@ class DroppedRowTest {
     assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of("header", "true"), 100))
         .hasMessageContaining("looks like data");
     assertThat(readEdges(file, RowShape.EDGE, Map.of("column-names", "src,dst"), 100)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#NV", "#N/D", "#¡DIV/0!", "#ЗНАЧ!", "########"})
+  void rejectsALocalizedSpreadsheetError(String cell) {
+    InputFile file = createFile("x,y\n" + "0.5,1.5\n".repeat(40) + cell + ",2.5\n");
+
+    assertThatThrownBy(() -> readPoints(file, Map.of(), 100))
+        .hasMessageContaining("may start a comment or a row");
+  }
+
+  @Test
+  void rejectsASpaceDelimitedShardOfOnlyMissingPoints() {
+    byte[] points = "0.5 1.5 2.5\n3.5 4.5 5.5\n".getBytes(StandardCharsets.UTF_8);
+    byte[] missing = "  \n".getBytes(StandardCharsets.UTF_8);
+    var files = List.of(createFile("a", points), createFile("b", missing), createFile("c", points));
+
+    assertThatThrownBy(() -> readPoints(files, Map.of(), 100))
+        .hasMessageContaining("the row has no values");
   }
 
   @Test

@@ -273,9 +273,9 @@ final class Fields {
   }
 
   /** Returns whether the line is a row of {@code columnCount} missing values, or an empty list. */
-  boolean isEmptyRow(int columnCount) {
+  boolean isEmptyRow(int columnCount, boolean isSpaceDelimited) {
     return emptyCount >= Math.max(1, columnCount)
-        || (separator == ' ' && columnCount > 1 && emptyLineLength == columnCount - 1);
+        || (isSpaceDelimited && columnCount > 1 && emptyLineLength == columnCount - 1);
   }
 
   int getCount() {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** Iterates over the rows of a split of delimited text, and checks their column count. */
 final class RowCursor {
   static final Pattern SPREADSHEET_ERROR = Pattern.compile("#N/A|#[A-Z]+(/0)?[!?]");
+  private static final Pattern LOCALIZED_ERROR =
+      Pattern.compile("#{3,}|#[¡¿]?\\p{Lu}[\\p{Lu}/0]+[!?]?");
   private static final Pattern HASHTAG = Pattern.compile("#+[^\\s#=*-].*");
 
   private final LineBuffer lines;
@@ -133,7 +135,14 @@ final class RowCursor {
 
   /** Returns the position of the current line if it has a row's columns, all empty, or else -1. */
   long getEmptyRowPosition() {
-    return fields.isEmptyRow(columnCount) ? rowPosition : -1;
+    // A file without rows has neither columns nor a delimiter of its own.
+    boolean isEmpty =
+        (columnCount == 0 && options.schema() != null)
+            ? fields.isEmptyRow(
+                options.schema().head().columns().size(),
+                options.schema().head().delimiter() == Delimiter.SPACE)
+            : fields.isEmptyRow(columnCount, dialect.delimiter() == Delimiter.SPACE);
+    return isEmpty ? rowPosition : -1;
   }
 
   /** Returns whether the next line of {@code lines} is a comment. */
@@ -170,6 +179,7 @@ final class RowCursor {
                 && (fields.getDelimiter() != Delimiter.SPACE || endsInNumbers()))
             || hasValuesOfRow(comment);
     if (SPREADSHEET_ERROR.matcher(first).lookingAt()
+        || (LOCALIZED_ERROR.matcher(first).matches() && hasValuesOfRow(comment))
         || (hasTextColumn && mayBeId && hasColumnCount())) {
       throw createError(describeAmbiguousComment(fields, options));
     }
