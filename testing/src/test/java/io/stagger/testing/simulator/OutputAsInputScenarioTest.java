@@ -203,6 +203,16 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
         .containsKey(OutputLookup.LACKS_CENTROIDS_METRIC);
   }
 
+  /** Python's find_latest_output needs it, also for a PageRank that could start cold. */
+  @Test
+  @ExpectedToFail("A lookup returns no job.json of a replaced generation.")
+  void aLookupHasAJobFileWhileTheHostsOfTheHighestGenerationAreDown() throws IOException {
+    replaceOutputOnHostsThatStop();
+
+    assertThat(runLookup(getOutput(0) + "/job.json").getSummary().getSchemasMap())
+        .containsKey(OutputLookup.JOB_JSON);
+  }
+
   @Test
   void aJobRefusesAReplacedGenerationWhileTheHostsOfTheHighestAreDown() throws IOException {
     replaceOutputOnHostsThatStop();
@@ -405,7 +415,10 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   private JobView runLookup() {
-    String location = getOutput(0).toString();
+    return runLookup(getOutput(0).toString());
+  }
+
+  private JobView runLookup(String location) {
     InputSpec.Builder input =
         InputSpec.newBuilder()
             .setLocation(location)
