@@ -56,6 +56,20 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   @Test
+  @ExpectedToFail("No block has a surplus copy, and nothing moves blocks to the empty disk.")
+  void aBlockedJobCompletesOnceAWorkerReturnsWithAnEmptyDisk() {
+    WorkerSlot worker = cluster.listWorkers().getLast();
+    worker.losePower();
+    simulator.runFor(Duration.ofSeconds(20));
+    String jobId = blockAcceptedJob();
+
+    worker.replaceDisk(new SimulatedDisk());
+    worker.startIfStopped();
+
+    assertJobCompletes(jobId);
+  }
+
+  @Test
   void thirdCopiesOfResultsYieldTheirSpaceToAnAcceptedJob() {
     for (int index = 0; index < 8; index++) {
       awaitEnd(submitJob(createStoredSpec(kMeans)));
