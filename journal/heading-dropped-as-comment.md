@@ -12,6 +12,7 @@ The same tester read that a first row with `% ` passes as KONECT's preamble. `La
 
 **Failed attempt.** The first version always required the number if the table had a numeric column. A tester (model) of the fix lost `# of links,a,`, whose number is missing.
 Another lost the word vector `% 0.12 0.34`, since the preamble check skipped blank-delimited files; `rejectsAPreambleLineThatEqualsAWordVector` failed before.
+A third lost the vector of the token `##`; `rejectsACommentThatEqualsAWordVector` failed before.
 
 **Cost.** A comment between string edges that has exactly one comma now needs `--comments true`.
 

@@ -54,6 +54,9 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Text that starts with `PAR1` or `BZh1` is refused | Fixed: [warm-start-own-output](warm-start-own-output.md) |
 | `zstd --long=31` is refused | Fixed: [zstd-long-window](zstd-long-window.md) |
 | Zero padding after gzip is refused | Deliberate, since zeroed later members have the same bytes: [zero-filled-text](zero-filled-text.md) |
+| `--header true` drops the first edge if another comment follows `# src dst` | Untried since it was seen |
+| `# of links,,`, a line `""` among four columns, and a shard with only `()` are dropped | Untried since it was seen |
+| The preamble `% 200` above blank-delimited string edges is refused, as is a split matrix with ids above its order | Untried since it was seen |
 | Polars' default quoting cannot read the id `a"b` in a TSV output | Untried. The manual says that such an id is not quoted. |
 | A failed `stat` under a glob is skipped | Fixed: [glob-failed-stat](glob-failed-stat.md) |
 | A manifest below the root is ignored | Fixed: [nested-manifests](nested-manifests.md) |
@@ -114,6 +117,8 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A complete keyed k-means cannot be repeated while the current generation of its `--init` is down | Untried since it was seen |
 | A copy of a replaced table still waits for absent machines, and their removal gives `DATA_LOST` | Untried since it was seen |
 | A wrong client clock misorders a `--local` output and an export on the workers at one path | Untried: [client-clock-orders-download](client-clock-orders-download.md) |
+| A table that is moved and linked back, or deleted beside a stray part, has no check of its parts | Untried since it was seen |
+| A warm start is refused if `ranks` links to a hidden name, or with `--rounds` if only some machines link it | Untried since it was seen |
 | `_GENERATION` decreases after a restore | Fixed: [ids-reused-after-rollback](ids-reused-after-rollback.md) |
 
 ## Storage and coordinators

@@ -121,6 +121,14 @@ class DroppedRowTest {
   }
 
   @Test
+  void rejectsACommentThatEqualsAWordVector() {
+    InputFile file = createFile("the 0.5 3.5\n## 1.5 2.5\nof 4.5 1.5\n");
+
+    assertThatThrownBy(() -> readPoints(file, Map.of("id-column", "1"), 100))
+        .hasMessageContaining("may start a comment or a row");
+  }
+
+  @Test
   void skipsTheLeadingCommentsOfConcatenatedFiles() {
     InputFile file = createFile("# crawled on Monday, by host\n# src,dst\na,b\n# note\n".repeat(2));
 

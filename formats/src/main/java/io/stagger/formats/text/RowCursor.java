@@ -194,8 +194,11 @@ final class RowCursor {
 
   /** Without a number, only its position tells a row from prose or a commented header. */
   private boolean hasValuesOfRow(String comment) {
-    if (fields.getDelimiter() == Delimiter.SPACE || columnCount < 2 || !hasColumnCount()) {
+    if (columnCount < 2 || !hasColumnCount()) {
       return false;
+    }
+    if (fields.getDelimiter() == Delimiter.SPACE) {
+      return endsInNumbers();
     }
     return Arrays.stream(numericColumns)
             .anyMatch(column -> Numbers.classifyField(fields, column).isNumeric())
