@@ -48,6 +48,11 @@ public enum Compression {
     return !next.startsWith("\u0017") && !"1AY&SY".startsWith(next.replaceFirst("\0+\\z", ""));
   }
 
+  /** Returns whether {@code fileName} ends with one of {@link #SUFFIXES}, ignoring case. */
+  public static boolean hasSuffix(String fileName) {
+    return !removeSuffix(fileName).equals(fileName);
+  }
+
   static String removeSuffix(String fileName) {
     // Every worker asks this of every file, and a search from the start takes a microsecond.
     int start = Math.max(0, fileName.lastIndexOf('.'));

@@ -130,10 +130,9 @@ public final class OutputParts {
     }
     long size = line.group("size") == null ? 0 : Long.parseLong(line.group("size"));
     Path stem = removeExtensions(part);
-    // The reader detects the truncation of a compressed part.
     boolean isListed =
         sizesByStem.getOrDefault(stem, Map.of()).entrySet().stream()
-            .anyMatch(file -> !file.getKey().equals(part) || file.getValue() >= size);
+            .anyMatch(file -> canContainPart(file.getKey(), file.getValue(), size));
     // A glob such as *.gz excludes a part that exists with another extension.
     boolean isExcluded =
         !isListed
@@ -145,6 +144,11 @@ public final class OutputParts {
     } else {
       comparison.hostsByMissingPart().put(partId, line.group("host"));
     }
+  }
+
+  private static boolean canContainPart(Path file, long fileSize, long partSize) {
+    // The reader detects the truncation of a compressed part, but reads an empty file as no rows.
+    return fileSize >= partSize || (fileSize > 0 && Compression.hasSuffix(file.toString()));
   }
 
   private boolean isSelected(Path file) {

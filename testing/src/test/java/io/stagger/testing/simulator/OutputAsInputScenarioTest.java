@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -35,6 +37,7 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   private static final int HOST_COUNT = 4;
 
   private final Map<String, String> inputOptions = new HashMap<>();
+  private final Map<String, String> exportOptions = new HashMap<>();
   private MachineLocalDirectory disks;
   private JobView sourceJob;
   private String outputName = "out";
@@ -386,6 +389,39 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
         .contains("lacks 1 of the parts");
   }
 
+  @ParameterizedTest
+  @CsvSource({".lock, 0", ".gz, 0", ".download, 1"})
+  void aJobRefusesATruncatedOrDeletedPartWithASiblingFile(
+      String suffix, int siblingRowCount, @TempDir Path copy) throws IOException {
+    exportResult();
+    Path output = gatherOutput(copy, "copy");
+    Path part = listParts(output).getFirst();
+    List<String> rows = Files.readAllLines(part);
+    Files.write(Path.of(part + suffix), rows.subList(0, siblingRowCount));
+
+    Files.write(part, rows.subList(0, 1));
+    assertRefusesLocation("c*/ranks");
+    disks.mountHost("host-0");
+    Files.delete(part);
+    assertThatThrownBy(() -> PartialOutputs.checkNoPartialOutput(output + "/ranks"))
+        .hasMessageContaining("lacks 1 of the parts");
+    assertRefusesLocation("c*/ranks");
+  }
+
+  @Test
+  @ExpectedToFail("a truncated part stays in the listing of a warm start")
+  void aWarmStartSkipsATruncatedParquetPart() throws IOException {
+    exportOptions.put(ExportOptions.FORMAT, "parquet");
+    exportResult();
+    Path part = listParts(getOutput(3)).getFirst();
+    byte[] content = Files.readAllBytes(part);
+    Files.write(part, Arrays.copyOf(content, content.length / 2));
+
+    JobView job = awaitEnd(submitJob(createWarmStartSpec("out", Map.of())));
+
+    assertThat(job.getFailure().getMessage()).isEmpty();
+  }
+
   @Test
   void aJobReadsTheRemainingPartsOnRequest() throws IOException {
     exportResult();
@@ -727,6 +763,7 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
         ExportSpec.newBuilder()
             .setSourceJobId(sourceJob.getId())
             .setLocation(disks.getPath().resolve(location).toString())
+            .putAllOptions(exportOptions)
             .putOptions(ExportOptions.OVERWRITE, "true")
             .putOptions(ExportOptions.JOB_JSON, "{\"globalRounds\": 1}")
             .putOptions(ExportOptions.ON_WORKERS, "true");
