@@ -119,6 +119,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A wrong client clock misorders a `--local` output and an export on the workers at one path | Untried: [client-clock-orders-download](client-clock-orders-download.md) |
 | A table that is moved and linked back, or deleted beside a stray part, has no check of its parts | Untried since it was seen |
 | A warm start is refused if `ranks` links to a hidden name, or with `--rounds` if only some machines link it | Untried since it was seen |
+| An unrelated large or compressed file with the stem of a missing part counts as that part | Untried |
 | `_GENERATION` decreases after a restore | Fixed: [ids-reused-after-rollback](ids-reused-after-rollback.md) |
 
 ## Storage and coordinators
