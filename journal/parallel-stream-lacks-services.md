@@ -6,7 +6,7 @@
 
 **Cause.** The pool's threads serve all jobs, and have the system class loader as their context.
 
-**Fix.** `bin/lib/jvm.options` names `CommonPoolThreadFactory`. Its threads answer `getContextClassLoader` with the loader of the nearest stack frame from a jar.
+**Fix.** `bin/lib/jvm.options` names `ForkJoinThreadFactory`. Its threads answer `getContextClassLoader` with the loader of the nearest stack frame from a jar.
 
 | Rejected option | Why |
 |---|---|
@@ -17,8 +17,10 @@
 Such a loader now applies only to calls from the jar that set it. `aContextLoaderThatAParallelStreamSetsDoesNotReachTheNextJob` failed before.
 That second version also stored a restored loader, and a further tester (model) ran out of memory, since it retained the ended job. A restored loader is now dropped.
 
-**Open.** The same tester showed the symptom in a job's own `new ForkJoinPool(2)`, also at 83cadd4. The JDK's default factory is a constant that sets the system loader, and replacing that loader has the first option's defect.
-`aJobsOwnForkJoinPoolFindsTheServicesOfItsJar` is expected to fail.
+**A job's own pool.** The same tester showed the symptom in `new ForkJoinPool(2)`, also at 83cadd4. The JDK's default factory is a final field that sets the system loader, and replacing that loader has the first option's defect.
+The first `JarClassLoader` now overwrites that field through `sun.misc.Unsafe`, which the JVM options already allow. Netty no longer wraps the calls for static fields, so they are reflective.
+Rewriting the jar's bytecode was rejected: it would miss `Executors.newWorkStealingPool` and the pools of shared libraries. A JDK without those calls would fail every custom job, and so this test; the launcher accepts only JDK 25.
+`aJobsOwnForkJoinPoolFindsTheServicesOfItsJar` failed before.
 
 **Cost and limit.** A stack walk for each call on those threads, not measured. A task without any frame of the jar, which only composes JDK functions, keeps the system loader.
 

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One job, or one worker's temporary directory, must not stop the cluster's other work. */
 class CustomJobIsolationTest {
@@ -162,8 +161,10 @@ class CustomJobIsolationTest {
             });
           }
           if (parameters.findString("own-pool").isPresent()) {
-            try (var pool = new java.util.concurrent.ForkJoinPool(1)) {
-              java.util.concurrent.CompletableFuture.runAsync(() -> requireService("the job's pool"), pool).join();
+            for (var pool : List.of(new java.util.concurrent.ForkJoinPool(1), java.util.concurrent.Executors.newWorkStealingPool())) {
+              try (pool) {
+                java.util.concurrent.CompletableFuture.runAsync(() -> requireService("the job's pool"), pool).join();
+              }
             }
           }
           FixedPointJob job = new io.stagger.algorithms.graph.PageRank().createJob(parameters, graph);
@@ -239,7 +240,6 @@ class CustomJobIsolationTest {
   }
 
   @Test
-  @ExpectedToFail("the JDK's default thread factory sets the system class loader")
   void aJobsOwnForkJoinPoolFindsTheServicesOfItsJar() throws IOException {
     writeJar("job.jar", "ServiceUser", SERVICE_SOURCE);
     startCluster("");

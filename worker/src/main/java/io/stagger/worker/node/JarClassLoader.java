@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  * superclass has no URLs, and only defines packages from the manifest.
  */
 final class JarClassLoader extends URLClassLoader {
+  static {
+    ForkJoinThreadFactory.installAsDefault();
+  }
+
   private final Manifest manifest = new Manifest();
   private final boolean isMultiRelease;
   private volatile @Nullable ZipFile openJar;

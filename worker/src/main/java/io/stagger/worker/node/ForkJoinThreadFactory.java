@@ -1,5 +1,7 @@
 package io.stagger.worker.node;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Field;
 import java.net.URLClassLoader;
 import java.util.List;
 import java.util.Set;
@@ -8,10 +10,37 @@ import java.util.concurrent.ForkJoinWorkerThread;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates the threads of the JDK's common pool, as {@code bin/lib/jvm.options} specifies. They run
- * the parallel streams of all jobs, so their context class loader follows the calling code's jar.
+ * Creates fork-join threads whose context class loader follows the calling code's jar. {@code
+ * bin/lib/jvm.options} specifies it for the common pool, which runs the parallel streams of all
+ * jobs.
  */
-public final class CommonPoolThreadFactory implements ForkJoinPool.ForkJoinWorkerThreadFactory {
+public final class ForkJoinThreadFactory implements ForkJoinPool.ForkJoinWorkerThreadFactory {
+  /**
+   * Makes this the factory of the pools that jobs create. The JDK's default sets the system class
+   * loader, and is a final field without a system property. Call this before any job's code runs,
+   * since compiled code keeps the old value.
+   */
+  static void installAsDefault() {
+    try {
+      Field field = ForkJoinPool.class.getField("defaultForkJoinWorkerThreadFactory");
+      MethodHandles.lookup().ensureInitialized(ForkJoinPool.class);
+      // A direct reference gives a compiler warning that cannot be suppressed.
+      Class<?> unsafeClass = Class.forName("sun.misc.Unsafe");
+      Field instanceField = unsafeClass.getDeclaredField("theUnsafe");
+      instanceField.setAccessible(true);
+      Object unsafe = instanceField.get(null);
+      unsafeClass
+          .getMethod("putObjectVolatile", Object.class, long.class, Object.class)
+          .invoke(
+              unsafe,
+              unsafeClass.getMethod("staticFieldBase", Field.class).invoke(unsafe, field),
+              unsafeClass.getMethod("staticFieldOffset", Field.class).invoke(unsafe, field),
+              new ForkJoinThreadFactory());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot replace the default thread factory of ForkJoinPool", e);
+    }
+  }
+
   @Override
   public ForkJoinWorkerThread newThread(ForkJoinPool pool) {
     return new PoolThread(pool);
@@ -32,7 +61,7 @@ public final class CommonPoolThreadFactory implements ForkJoinPool.ForkJoinWorke
     private @Nullable ClassLoader ownerLoader;
 
     PoolThread(ForkJoinPool pool) {
-      super(null, pool, /* preserveThreadLocals= */ false);
+      super(null, pool, /* preserveThreadLocals= */ !pool.equals(ForkJoinPool.commonPool()));
       // An inherited loader would retain the classes of the job that started this thread.
       super.setContextClassLoader(ClassLoader.getSystemClassLoader());
     }
