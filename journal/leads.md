@@ -131,7 +131,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A missing block directory is noticed at the scrub rate | Fixed: [dead-disk-counts-as-replica](dead-disk-counts-as-replica.md), [unreadable-block-directory](unreadable-block-directory.md) |
 | Surplus replicas are never deleted | Fixed for running jobs: [surplus-copies-fill-disks](surplus-copies-fill-disks.md). Admission still counts them as used space. |
 | After a restore, leases and dataset submissions may also take an empty list of holders as final | Untried |
-| Names are resolved synchronously, so slow DNS may block an event loop | Untried |
+| Names are resolved synchronously, so slow DNS may block an event loop | Refuted by reading: `SessionFactory` resolves each name on a virtual thread. No slow DNS server was run. |
 | After a forward clock step, restored histories may share id ranges, which would hide a rollback | Untried |
 | Failed snapshots on a coordinator's full disk log a stack trace about every 100 ms | Untried since it was seen |
 | A full disk counts as a damaged log | Fixed: [full-disk-counted-as-damaged-log](full-disk-counted-as-damaged-log.md) |
