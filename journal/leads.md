@@ -133,7 +133,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | After a restore, leases and dataset submissions may also take an empty list of holders as final | Untried |
 | Names are resolved synchronously, so slow DNS may block an event loop | Refuted by reading: `SessionFactory` resolves each name on a virtual thread. No slow DNS server was run. |
 | After a forward clock step, restored histories may share id ranges, which would hide a rollback | Untried |
-| Failed snapshots on a coordinator's full disk log a stack trace about every 100 ms | Untried since it was seen |
+| Failed snapshots on a coordinator's full disk log a stack trace about every 100 ms | Fixed: [failed-snapshot-retried-for-ever](failed-snapshot-retried-for-ever.md) |
 | A full disk counts as a damaged log | Fixed: [full-disk-counted-as-damaged-log](full-disk-counted-as-damaged-log.md) |
 | A torn append keeps one or two coordinators from starting | Fixed: [torn-log-append](torn-log-append.md). No real power loss was run. |
 | A zeroed segment header or an empty directory passes as a shorter log, and blocks are deleted | Fixed: [damaged-log-passed-as-shorter](damaged-log-passed-as-shorter.md), [rolled-back-metadata-deleted-blocks](rolled-back-metadata-deleted-blocks.md) |

@@ -152,10 +152,16 @@ final class StateMachineAdapter extends BaseStateMachine {
     byte[] content = invoker.invoke(ReplicatedLog.StateMachine::takeSnapshot);
     Path file = snapshots.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
     MD5Hash digest = computeDigest(content);
-    // The checksum is durable first, so that a snapshot never exists without it.
-    MD5FileUtil.saveMD5File(file.toFile(), digest);
-    FileOperations.syncPath(file.resolveSibling("."));
-    FileOperations.writeAtomically(file, content);
+    try {
+      // The checksum is durable first, so that a snapshot never exists without it.
+      MD5FileUtil.saveMD5File(file.toFile(), digest);
+      FileOperations.syncPath(file.resolveSibling("."));
+      FileOperations.writeAtomically(file, content);
+    } catch (IOException e) {
+      // Ratis would only log the failure, and retry without a delay.
+      listener.onFailure(e);
+      throw e;
+    }
     latestCopy = new SnapshotCopy(applied, ByteString.copyFrom(content));
     snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, digest), applied));
     return applied.getIndex();

@@ -443,6 +443,24 @@ class RatisLogTest {
   }
 
   @Test
+  void memberStopsWhenItCannotWriteASnapshot() throws IOException {
+    cluster = new RaftCluster(root, 1);
+    cluster.commitEntry("first");
+    Path segment = cluster.listFiles(0, "log_inprogress_.*").getFirst();
+    Files.delete(segment.getParent().resolveSibling("sm"));
+    RaftCluster.Member member = cluster.getMember(0);
+
+    for (int index = 0; index < RaftCluster.SNAPSHOT_INTERVAL + 2; index++) {
+      var _ = member.appendEntry("second");
+    }
+
+    assertThat(member.log.getTermination())
+        .failsWithin(Duration.ofSeconds(20))
+        .withThrowableThat()
+        .withMessageContaining("snapshot");
+  }
+
+  @Test
   void memberWithAnotherClustersCredentialsGetsNothing() throws IOException {
     startWithFirstEntry();
     cluster.stopMember(0);
