@@ -113,7 +113,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A cut response to a copy or a HEAD counts as an answer | Fixed: [s3-truncated-response](s3-truncated-response.md) |
 | A repeated multipart completion fails on MinIO | Fixed: [s3-multipart-heap](s3-multipart-heap.md) |
 | An S3 upload has no timeout | Fixed: [s3-attempt-timeout](s3-attempt-timeout.md) |
-| `--init` with a glob reads a replaced generation while the current one is down | Untried since it was seen |
+| `--init` with a glob reads a replaced generation while the current one is down | Fixed: [init-glob-reads-replaced](init-glob-reads-replaced.md) |
 | A complete keyed k-means cannot be repeated while the current generation of its `--init` is down | Untried since it was seen |
 | A copy of a replaced table still waits for absent machines, and their removal gives `DATA_LOST` | Untried since it was seen |
 | A wrong client clock misorders a `--local` output and an export on the workers at one path | Untried: [client-clock-orders-download](client-clock-orders-download.md) |

@@ -1,4 +1,4 @@
-# A truncated Parquet part fails an optional warm start (open)
+# A truncated Parquet part fails an optional warm start
 
 **Found by** an independent tester (model), in the fix of [missing-parts-pass-check.md](missing-parts-pass-check.md).
 
@@ -6,6 +6,10 @@
 
 **Cause, from reading the code.** A warm start that is a hint skips the check of parts, but the truncated part stays in the listing and is read.
 
-**Fix.** None was attempted, for lack of time. The listing of a hint could omit each part that is shorter than its size in `_GENERATION_PARTS`.
+**Fix.** Each host omits the parts of a hint that are shorter than their sizes in `_GENERATION_PARTS` (`WarmStartHints`). If none is left, the job starts cold.
 
-**Test.** `OutputAsInputScenarioTest.aWarmStartSkipsATruncatedParquetPart` is expected to fail. The job fails with that message.
+**Option not taken.** Skipping every unreadable file of a hint would hide a `--warm-start` that names the wrong files.
+
+**Limit.** A truncated part still fails the job if a user has compressed it, or if its output has no `_GENERATION_PARTS`, like a download.
+
+**Tests.** `OutputAsInputScenarioTest.aWarmStartSkipsATruncatedParquetPart` failed with that message before. `aWarmStartWhosePartsAreAllTruncatedStartsCold` covers the empty rest.

@@ -18,6 +18,7 @@ import io.stagger.formats.point.PointReader;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -146,15 +147,31 @@ public final class InitialCentroids {
     if (FileAccess.isS3Location(location)) {
       return listFiles(location);
     }
-    Optional<Path> output = OutputGenerations.findEnclosingOutput(location);
-    String[] names = new File(location).list();
-    long exportMillis = ExportTimes.readSubmitMillis(FileAccess.createUnrestricted(), location);
-    if (output.isEmpty()
-        && exportMillis == 0
-        && FileAccess.createUnrestricted().isVisible(location)
-        && (names == null || names.length > 0)) {
-      return listFiles(location);
+    FileAccess files = FileAccess.createUnrestricted();
+    boolean isGlob = !new File(location).exists();
+    if (!files.isVisible(location)
+        || WarmStarts.isEmptyDirectory(location)
+        || (isInOutput(location) && (!isGlob || files.listFiles(location).isEmpty()))) {
+      return listLatestExport(location, finder);
     }
+    // A glob, a parent directory or a directory of links may reach the files of any output.
+    List<InputFile> current = new ArrayList<>();
+    for (InputFile file : listFiles(location)) {
+      current.addAll(
+          isInOutput(file.name()) ? listLatestExport(file.name(), finder) : List.of(file));
+    }
+    return current;
+  }
+
+  private static boolean isInOutput(String location) throws IOException {
+    return OutputGenerations.findEnclosingOutput(location).isPresent()
+        || ExportTimes.readSubmitMillis(FileAccess.createUnrestricted(), location) != 0;
+  }
+
+  private static List<InputFile> listLatestExport(String location, OutputFinder finder)
+      throws IOException {
+    Optional<Path> output = OutputGenerations.findEnclosingOutput(location);
+    long exportMillis = ExportTimes.readSubmitMillis(FileAccess.createUnrestricted(), location);
     FoundOutput found = finder.findOutput(List.of(location), true).orElse(null);
     if (found == null) {
       return listFiles(location);

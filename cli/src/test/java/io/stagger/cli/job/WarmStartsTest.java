@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.api.StaggerException;
+import io.stagger.client.FoundOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WarmStartsTest {
   @Test
@@ -26,6 +30,28 @@ class WarmStartsTest {
 
     assertThatThrownBy(() -> InitialCentroids.listCurrentFiles(directory.toString(), finder))
         .hasMessageContaining("other centroids");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"o*/centroids.npy", "out/c*.npy", "links"})
+  void doesNotReadAReplacedGenerationThroughAGlobOrLink(String name, @TempDir Path directory)
+      throws IOException {
+    Path output = Files.createDirectory(directory.resolve("out"));
+    Files.writeString(output.resolve("_GENERATION"), "5\n");
+    Path links = Files.createDirectory(directory.resolve("links"));
+    Files.createSymbolicLink(
+        links.resolve("centroids.npy"), Files.write(output.resolve("centroids.npy"), new byte[1]));
+    String location = directory + "/" + name;
+
+    assertThatThrownBy(() -> InitialCentroids.listCurrentFiles(location, createFinder(7)))
+        .hasMessageContaining("no worker that is up has its centroids");
+    assertThat(InitialCentroids.listCurrentFiles(location, createFinder(5))).hasSize(1);
+  }
+
+  /** Finds {@code generation} at every location, without its centroids. */
+  private static OutputFinder createFinder(long generation) {
+    return (locations, _) ->
+        Optional.of(new FoundOutput(locations.getFirst(), generation, 0, List.of(), null));
   }
 
   @Test

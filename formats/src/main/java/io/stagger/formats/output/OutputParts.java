@@ -155,7 +155,8 @@ public final class OutputParts {
     return filter.acceptsFile(root.relativize(file));
   }
 
-  private static Path removeExtensions(Path file) {
+  /** Returns the stem of {@code file}, which compression preserves. */
+  public static Path removeExtensions(Path file) {
     return file.resolveSibling(String.valueOf(file.getFileName()).split("\\.", 2)[0]);
   }
 }

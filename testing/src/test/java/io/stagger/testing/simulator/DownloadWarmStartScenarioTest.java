@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A warm start names ranks that a client downloaded to the disk of a worker's machine. */
 class DownloadWarmStartScenarioTest extends CoordinatorScenario {
@@ -31,9 +30,17 @@ class DownloadWarmStartScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("the import treats the downloads of two hosts as shards of one table")
   void acceptsDifferentDownloadsOnTwoHosts() throws IOException {
     writeDownload("host-1", "2027-01-02", "1\t0.25\n2\t0.75\n");
+
+    assertWarmStartCompletes();
+  }
+
+  @Test
+  void acceptsADownloadWithOtherPartsThanAnEarlierOne() throws IOException {
+    writeDownload("host-3", "2027-01-02", "1\t0.25\n2\t0.75\n");
+    Path table = disks.mountHost("host-0").resolve("out/ranks");
+    Files.move(table.resolve("part-00000.tsv"), table.resolve("part-00001.tsv"));
 
     assertWarmStartCompletes();
   }

@@ -409,13 +409,27 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("a truncated part stays in the listing of a warm start")
   void aWarmStartSkipsATruncatedParquetPart() throws IOException {
     exportOptions.put(ExportOptions.FORMAT, "parquet");
     exportResult();
     Path part = listParts(getOutput(3)).getFirst();
     byte[] content = Files.readAllBytes(part);
     Files.write(part, Arrays.copyOf(content, content.length / 2));
+
+    JobView job = awaitEnd(submitJob(createWarmStartSpec("out", Map.of())));
+
+    assertThat(job.getFailure().getMessage()).isEmpty();
+  }
+
+  @Test
+  void aWarmStartWhosePartsAreAllTruncatedStartsCold() throws IOException {
+    exportOptions.put(ExportOptions.FORMAT, "parquet");
+    exportResult();
+    for (int host = 0; host < HOST_COUNT; host++) {
+      for (Path part : listParts(getOutput(host))) {
+        Files.writeString(part, "PAR1");
+      }
+    }
 
     JobView job = awaitEnd(submitJob(createWarmStartSpec("out", Map.of())));
 
@@ -629,6 +643,25 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
     }
 
     JobView job = awaitEnd(submitJob(createWarmStartSpec("out", Map.of())));
+
+    assertThat(job.getFailure().getMessage()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("the whole output is listed before its table is selected")
+  void aWarmStartFollowsALinkToAHiddenName() throws IOException {
+    aWarmStartFollowsALinkToItsRanks("out/.hidden");
+  }
+
+  @Test
+  @ExpectedToFail("the whole output is listed before its table is selected")
+  void aWarmStartWithRoundsFollowsALinkThatOnlyOneHostHas() throws IOException {
+    exportResult();
+    moveOutput(1, "out/ranks", "out/moved");
+    Files.createSymbolicLink(getOutput(1).resolve("ranks"), Path.of("moved"));
+
+    JobView job =
+        awaitEnd(submitJob(createWarmStartSpec("out", Map.of()).putParameters("rounds", "1")));
 
     assertThat(job.getFailure().getMessage()).isEmpty();
   }

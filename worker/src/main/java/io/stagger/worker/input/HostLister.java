@@ -10,6 +10,7 @@ import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.ChecksumDirectories;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.location.LocationListing;
+import io.stagger.formats.output.ExportTimes;
 import io.stagger.formats.output.RankTables;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointColumns;
@@ -125,7 +126,10 @@ final class HostLister {
           ListedInput input =
               outputs.divideInput(describeInput(spec, outputs::visitDirectory), nowMillis);
           if (outputs.areUnchanged()) {
-            return input;
+            return InputCompleteness.isHint(rules.assignment().getSpec(), spec)
+                ? WarmStartHints.describeHint(
+                    input, ExportTimes.readSubmitMillis(files, spec.getLocation()))
+                : input;
           }
         } catch (IOException | StaggerException e) {
           if (outputs.areUnchanged()) {

@@ -44,7 +44,7 @@ record InputCompleteness(
   static final String ACCEPT_LOST_SHARDS = "accept-lost-shards";
 
   void checkComplete() {
-    if (!input.getVisible()) {
+    if (!input.getVisible() && !(isHint() && input.getIsInAbsentOutput())) {
       throw new StaggerException(
           ErrorCode.PATH_NOT_VISIBLE,
           input.getHasForbiddenShards()
@@ -70,7 +70,9 @@ record InputCompleteness(
         .ifPresent(message -> {
           throw StaggerException.invalidInput(message);
         });
-    if (input.getFilesCount() == 0 && !isPartialHint()) {
+    boolean lacksParts =
+        input.getOutputsList().stream().anyMatch(output -> output.getHostsByMissingPartCount() > 0);
+    if (input.getFilesCount() == 0 && !isPartialHint() && !(isHint() && lacksParts)) {
       throw StaggerException.invalidInput(
           "the input %s is empty: it has no files, apart from names that start with '.' or '_'"
               .formatted(spec.getLocation()));
@@ -348,7 +350,10 @@ record InputCompleteness(
 
   /** Returns whether this input is a warm start whose missing rows cost only time. */
   boolean isHint() {
-    JobSpec job = assignment.getSpec();
+    return isHint(assignment.getSpec(), spec);
+  }
+
+  static boolean isHint(JobSpec job, InputSpec spec) {
     // With a dataset or a teleport vector, a join stage reads the warm start instead of the import.
     boolean runsToTolerance =
         job.getWarmStartIsHint()

@@ -36,7 +36,8 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
       merged.addInputs(
           mergeSections(
               specs.get(index),
-              listings.stream().map(listing -> listing.getInputs(inputIndex)).toList()));
+              WarmStartHints.removeEarlierDownloads(
+                  listings.stream().map(listing -> listing.getInputs(inputIndex)).toList())));
     }
     return merged.build();
   }
