@@ -7,4 +7,4 @@
   Two exports can now draw one generation, so the first checkpoint also treats an equal recorded generation as a conflict.
 - **Rejected, not built:** a new range for every waiting export at each submission, since a long queue would put the id counter minutes ahead of the clock.
 - **Cost, not measured:** an export that draws an equal generation writes its parts once more. No released log has reserved generations, so those replay as before.
-- **Tests:** `RestoredExportScenarioTest.aLaterOutputKeepsAHigherGenerationThanAnOvertakenExport` and the repeated case of `aRestoredExportThatReplacesItsOwnGenerationStaysBelowALaterOutput` failed before. No test forces an equal generation.
+- **Tests:** `RestoredExportScenarioTest.aLaterOutputKeepsAHigherGenerationThanAnOvertakenExport` and the repeated case of `aRestoredExportThatReplacesItsOwnGenerationStaysBelowALaterOutput` failed before. `GenerationRangeScenarioTest.anAttemptRestartsIfAnotherExportHasPublishedAnEqualGeneration` forces an equal generation.

@@ -9,9 +9,5 @@
   - A staging directory's name also has the attempt id, so no attempt takes a lost history's directory for its own.
 - **Rejected, not built:** the job id as the generation, since two attempts on different machines would form one output with duplicate rows.
 - **Cost:** one field in a log entry, two in a job and one in an assignment. Stored entries replay as before. An overtaken export writes its parts once more. Each export advances the id counter by 0.1 s, so a sustained rate above ten a second puts it ahead of the clock, which orders the ids of two histories.
-- **Limits**, each with a test that is expected to fail:
-  - An export still uses attempt ids, and can show the symptom, if an earlier release accepted it, or if it has exhausted its range, which takes about 20 attempts or more after an election. `RestoredExportScenarioTest.aLaterOutputKeepsAHigherGenerationThanAnExportOfAnEarlierRelease` shows the first case.
-  - If the lost history ended during a publication, its incomplete generation can be the highest until the next export. See `OverlappingExportScenarioTest.aPublicationThatTheLostHistoryInterruptedLeavesAWholeOutput`.
-    No machine can revert it alone: its disk is the same whether the others have not published, or have been confirmed and have deleted their earlier output.
-    An unpublished staging directory of that generation on another machine proves the former. Workers would have to report those to the leader, which was not built.
+- **Later fixes:** [an export without a range](export-without-reserved-range.md), and [a publication that the lost history interrupted](lost-history-interrupted-publication.md).
 - **Tests:** `RestoredExportScenarioTest.aLaterOutputOnHostsThatStartLastKeepsTheHighestGeneration` failed before. `aNewExportAfterTheRestoreExceedsTheGenerationsOfTheLostHistory` and `OverlappingExportScenarioTest.anOvertakenExportPublishesTheHighestGeneration` guard the other orders.

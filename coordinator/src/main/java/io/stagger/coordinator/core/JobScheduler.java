@@ -56,6 +56,7 @@ final class JobScheduler {
   private final ResultConfirmer confirmer;
   private final LateWorkerPolicy lateWorkers;
   private final BrokenLinkPolicy brokenLinks;
+  private final FailingHostPolicy failingHosts;
   private final DeferredFailures deferredFailures;
   private final LossTimeRecorder lossTimes;
   private final int maxRunningJobs;
@@ -84,6 +85,7 @@ final class JobScheduler {
     diskShortages = new DiskShortagePolicy(term, sessions, monitor, aborter, admission);
     lateWorkers = new LateWorkerPolicy(sessions, admission);
     brokenLinks = new BrokenLinkPolicy(term, sessions, admission);
+    failingHosts = new FailingHostPolicy(term.getState(), sessions);
     jobs = term.getState().getJobs();
   }
 
@@ -99,6 +101,7 @@ final class JobScheduler {
     confirmer.retainJobs(activeIds);
     admission.retainJobs(activeIds);
     brokenLinks.retainJobs(activeIds);
+    failingHosts.retainJobs(activeIds);
     diskShortages.resolveShortages(activeJobs);
     if (activeJobs.isEmpty()) {
       return;
@@ -226,6 +229,8 @@ final class JobScheduler {
     }
     Set<WorkerInfo> members = new HashSet<>(outOfMemory.selectWorkers(stage, responsive));
     members.removeAll(lateWorkers.selectExcluded(stage, responsive));
+    List<WorkerInfo> failingWorkers = failingHosts.selectExcluded(stage, members);
+    failingWorkers.forEach(members::remove);
     StartAttempt.Builder start =
         StartAttempt.newBuilder()
             .setJobId(job.getId())
@@ -234,13 +239,14 @@ final class JobScheduler {
             .setMaxPartitionsPerWorker(
                 outOfMemory.computePartitionLimit(stage, List.copyOf(members)))
             .putAllAgesByLossMillis(lossTimes.estimateAges())
+            .setAllowsSingleDomain(!failingWorkers.isEmpty())
             .setRefreshesHolders(true);
     term.getState().getWorkers().listSchedulable().stream()
         .filter(worker -> !members.contains(worker))
         .forEach(worker -> start.addExcludedIncarnations(worker.getIncarnation()));
     term.proposeDecision(
         "starting " + stage.getKind() + " of " + job.getId(),
-        LogEntry.newBuilder().setStartAttempt(start));
+        LogEntry.newBuilder().setStartAttempt(start).setReservesGenerations(true));
   }
 
   /** Acts on the model sizes, failures and restart requests that a live member reports. */
@@ -272,6 +278,8 @@ final class JobScheduler {
         restartAttempt(stage, report.getFailure().getMessage());
       } else if (report.getOutOfMemory() && outOfMemory.tryDeferError(stage)) {
         restartAttempt(stage, report.getFailure().getMessage());
+      } else if (report.hasFailure() && failingHosts.tryExcludeHost(stage, worker.getHost())) {
+        restartAttempt(stage, worker.getHost() + ": " + report.getFailure().getMessage());
       } else if (report.hasFailure()) {
         aborter.failAttempt(stage, report.getFailure(), report.getNeedsAbsentHosts());
       } else {

@@ -30,12 +30,13 @@ final class AttemptTransitions {
     jobs = state.getJobs();
   }
 
-  void startAttempt(StartAttempt command) {
+  void startAttempt(StartAttempt command, boolean reservesGenerations) {
     Set<Long> excluded = Set.copyOf(command.getExcludedIncarnationsList());
     for (JobStage stage : JobStage.listStages(jobs.getJob(command.getJobId()))) {
       if (stage.getKind() == command.getKind() && stage.isStartable()) {
         List<WorkerInfo> members = chooseMembers(stage, excluded);
-        if (WorkerTable.countFailureDomains(members) >= BlockClient.DURABLE_COPY_COUNT) {
+        int minDomainCount = command.getAllowsSingleDomain() ? 1 : BlockClient.DURABLE_COPY_COUNT;
+        if (WorkerTable.countFailureDomains(members) >= minDomainCount) {
           StageAssignment.Builder assignment =
               createAssignment(stage, members, excluded, command.getMaxPartitionsPerWorker());
           if (command.getRefreshesHolders() && stage.hasDurableInput()) {
@@ -47,7 +48,7 @@ final class AttemptTransitions {
           if (command.getDisablesReassignment()) {
             assignment.setSpec(assignment.getSpec().toBuilder().putTuning("reassignment", "false"));
           }
-          recordAttempt(stage, assignment);
+          recordAttempt(stage, assignment, reservesGenerations);
         }
       }
     }
@@ -142,9 +143,13 @@ final class AttemptTransitions {
     return refreshed.build();
   }
 
-  private void recordAttempt(JobStage stage, StageAssignment.Builder assignment) {
+  private void recordAttempt(
+      JobStage stage, StageAssignment.Builder assignment, boolean reservesGenerations) {
     JobRecord.Builder job = stage.job().toBuilder().setState(JobState.JOB_STATE_RUNNING);
-    ReservedGenerations.assignGeneration(job, assignment);
+    if (reservesGenerations) {
+      ReservedGenerations.reserveMissingRange(job, state);
+    }
+    ReservedGenerations.assignGeneration(job, assignment, state);
     StageView.Builder view = stage.getRecord().getView().toBuilder();
     if (view.getAttemptCount() == 0) {
       view.setStartMillis(state.getEntryMillis());

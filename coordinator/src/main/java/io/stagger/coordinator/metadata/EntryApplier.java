@@ -37,6 +37,12 @@ public final class EntryApplier {
                 .recordNewDisk(entry.getRegisterWorker().getWorker(), state.getWorkers(), entry);
           }
           workers.registerWorker(entry);
+          state
+              .getOutputs()
+              .recordUnpublishedAttempts(
+                  entry.getRegisterWorker().getUnpublishedAttemptsList(),
+                  state.getJobs(),
+                  state.getVersion());
           state.getShards().recordForgottenHosts(state.getWorkers(), entry);
         }
         case RECORD_CLONED_DISK -> state.getShards().recordClonedDisk(entry.getRecordClonedDisk());
@@ -52,7 +58,8 @@ public final class EntryApplier {
         case REMOVE_WORKER -> workers.removeWorker(entry);
         case UPDATE_REPLICAS -> workers.updateReplicas(entry.getUpdateReplicas());
         case SUBMIT_JOB -> reply.setJobId(submission.submitJob(entry));
-        case START_ATTEMPT -> attempts.startAttempt(entry.getStartAttempt());
+        case START_ATTEMPT ->
+            attempts.startAttempt(entry.getStartAttempt(), entry.getReservesGenerations());
         case ABORT_ATTEMPT -> attempts.abortAttempt(entry.getAbortAttempt());
         case COMMIT -> commits.applyCommit(entry.getCommit());
         case ADMIT_MODEL -> commits.admitModel(entry.getAdmitModel());

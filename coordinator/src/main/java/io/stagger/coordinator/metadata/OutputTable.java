@@ -11,7 +11,9 @@ import io.stagger.transport.proto.PublicationAttempt;
 import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.ReplacedGeneration;
 import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.UnpublishedAttempt;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,9 +81,7 @@ public final class OutputTable {
     if (generation == 0 || !checkpoint.getChecksOutputOrder()) {
       return OptionalLong.empty();
     }
-    PublishedOutput output =
-        outputsByPathHash.getOrDefault(
-            checkpoint.getOutputPathHash(), PublishedOutput.getDefaultInstance());
+    PublishedOutput output = getOutput(checkpoint.getOutputPathHash());
     LongStream recorded =
         LongStream.concat(
             LongStream.of(output.getGeneration()),
@@ -102,6 +102,53 @@ public final class OutputTable {
     return outputsByPathHash.values().stream()
         .flatMap(output -> output.getAttemptsList().stream())
         .anyMatch(attempt -> isRunning(attempt, jobId));
+  }
+
+  /**
+   * Returns whether one of {@code hosts} may have published an earlier attempt of {@code stage},
+   * whose generation no confirmed one exceeds.
+   */
+  public boolean hasUnconfirmedAttempt(JobStage stage, Set<String> hosts) {
+    PublishedOutput output = getOutput(stage.getRecord().getCheckpoint().getOutputPathHash());
+    return output.getAttemptsList().stream()
+        .anyMatch(attempt ->
+            isRunning(attempt, stage.job().getId())
+                && attempt.getGeneration() > output.getGeneration()
+                && attempt.getGeneration() != ReservedGenerations.getGeneration(stage)
+                && !attempt.getAbsentHostsList().containsAll(hosts));
+  }
+
+  private PublishedOutput getOutput(long pathHash) {
+    return outputsByPathHash.getOrDefault(
+        pathHash, PublishedOutput.newBuilder().setPathHash(pathHash).build());
+  }
+
+  /**
+   * Tells the workers to revert those of {@code attempts} that only a lost history has recorded.
+   */
+  void recordUnpublishedAttempts(List<UnpublishedAttempt> attempts, JobTable jobs, long version) {
+    for (UnpublishedAttempt unpublished : attempts) {
+      PublishedOutput output = getOutput(unpublished.getPathHash());
+      long generation = unpublished.getAttempt().getGeneration();
+      boolean isKnown =
+          output.getAttemptsList().stream().anyMatch(other -> other.getGeneration() == generation)
+              || jobs.listRunningStages().stream()
+                  .anyMatch(stage -> ReservedGenerations.getGeneration(stage) == generation);
+      if (!isKnown && generation > output.getGeneration()) {
+        List<PublicationAttempt> extended = new ArrayList<>(output.getAttemptsList());
+        extended.add(markEnded(unpublished.getAttempt()));
+        extended.sort(Comparator.comparingLong(PublicationAttempt::getGeneration));
+        outputsByPathHash.putLast(
+            output.getPathHash(), replaceAttempts(output, extended).setVersion(version).build());
+        evictOldestOutput();
+      }
+    }
+  }
+
+  private void evictOldestOutput() {
+    if (outputsByPathHash.size() > MAX_OUTPUTS) {
+      outputsByPathHash.pollFirstEntry();
+    }
   }
 
   void recordCommit(JobStage stage, CommitRequest request, long version) {
@@ -131,12 +178,11 @@ public final class OutputTable {
               .setJobId(stage.job().getId())
               .setLocation(stage.job().getSpec().getExport().getLocation())
               .setGeneration(generation)
+              .addAllAbsentHosts(stage.getAssignment().getAbsentHostsList())
               .build());
       outputsByPathHash.put(pathHash, replaceAttempts(output, attempts).build());
     }
-    if (outputsByPathHash.size() > MAX_OUTPUTS) {
-      outputsByPathHash.pollFirstEntry();
-    }
+    evictOldestOutput();
   }
 
   /** Tells the workers to revert or clean up the attempts of the job {@code jobId}. */

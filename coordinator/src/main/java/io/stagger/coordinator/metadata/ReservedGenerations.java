@@ -1,6 +1,7 @@
 package io.stagger.coordinator.metadata;
 
 import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.ScopeRange;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.transport.proto.StageAssignment;
 import java.util.HashSet;
@@ -18,30 +19,63 @@ final class ReservedGenerations {
 
   private static final int MAX_STEP = 5_000;
 
+  /** A step is at most this fraction of the remaining range, which thus outlasts many terms. */
+  private static final int MIN_STEP_COUNT = 10;
+
   private ReservedGenerations() {}
 
   static void reserveRange(JobRecord.Builder job, ClusterState state) {
-    if (ExportOptions.parse(job.getSpec().getExport().getOptionsMap()).onWorkers()) {
+    if (lacksRange(job)) {
       long rangeStart = state.allocateScopes(RANGE_LENGTH);
-      job.setLastGeneration(rangeStart).setGenerationLimit(rangeStart + RANGE_LENGTH);
-      state.getWorkers().listWorkers().stream()
-          .map(worker -> worker.getInfo().getHost())
-          .distinct()
-          .sorted()
-          .forEach(job::addGenerationHosts);
+      setRange(job, rangeStart, rangeStart + RANGE_LENGTH, state);
     }
   }
 
+  /**
+   * Gives an export of an earlier release the unused ids directly after those of that release. They
+   * are below all ids of this release in every history, since each term starts from the clock.
+   */
+  static void reserveMissingRange(JobRecord.Builder job, ClusterState state) {
+    if (lacksRange(job)) {
+      long jobScope = JobTable.parseScope(job.build());
+      long rangeStart =
+          state.listScopeRanges().stream()
+              .mapToLong(ScopeRange::getNextScope)
+              .filter(scope -> scope > jobScope)
+              .min()
+              .orElseThrow();
+      setRange(job, rangeStart, state.getNextScope(), state);
+    }
+  }
+
+  private static boolean lacksRange(JobRecord.Builder job) {
+    return job.getGenerationLimit() == 0
+        && ExportOptions.parse(job.getSpec().getExport().getOptionsMap()).onWorkers();
+  }
+
+  private static void setRange(JobRecord.Builder job, long start, long limit, ClusterState state) {
+    job.setLastGeneration(start)
+        .setGenerationLimit(limit)
+        .addAllGenerationHosts(state.getWorkers().listHosts().stream().sorted().toList());
+  }
+
   /** Leaves {@code assignment} unchanged if {@code job} has no range, or has exhausted it. */
-  static void assignGeneration(JobRecord.Builder job, StageAssignment.Builder assignment) {
-    // The arbitrary step separates the attempts of two histories that continue one backup.
-    long step = 1 + (assignment.getIsFromEarlierTerm() ? assignment.getAttemptId() % MAX_STEP : 0);
+  static void assignGeneration(
+      JobRecord.Builder job, StageAssignment.Builder assignment, ClusterState state) {
+    // Each restore starts a term, whose arbitrary first step separates its attempts from those of
+    // the other histories that continue the backup.
+    boolean isFirstOfTerm =
+        assignment.getIsFromEarlierTerm()
+            && job.getGenerationAttemptId() < state.listScopeRanges().getLast().getFirstScope();
+    long remainingCount = job.getGenerationLimit() - job.getLastGeneration();
+    long maxStep = Math.clamp(remainingCount / MIN_STEP_COUNT, 1, MAX_STEP);
+    long step = 1 + (isFirstOfTerm ? assignment.getAttemptId() % maxStep : 0);
     long generation = findMemberGeneration(job, assignment, job.getLastGeneration() + step);
     if (generation < job.getGenerationLimit()) {
-      job.setLastGeneration(generation);
+      job.setLastGeneration(generation).setGenerationAttemptId(assignment.getAttemptId());
       assignment.setReservedGeneration(generation);
     } else {
-      job.clearLastGeneration().clearGenerationLimit();
+      job.setLastGeneration(job.getGenerationLimit());
     }
   }
 
@@ -52,7 +86,9 @@ final class ReservedGenerations {
    */
   static JobRecord.Builder skipGenerations(JobRecord.Builder job, long generation, long nextScope) {
     // The minimum prevents an overflow, since a generation from a disk may have any value.
-    return job.setLastGeneration(Math.min(generation, nextScope)).setGenerationLimit(nextScope);
+    return job.setLastGeneration(Math.min(generation, nextScope))
+        .setGenerationLimit(nextScope)
+        .clearGenerationAttemptId();
   }
 
   /**

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -189,18 +190,93 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     assertOnlyOutput("first");
   }
 
-  @Test
-  @ExpectedToFail("Only a worker of the machine can revert its publication")
-  void aFailedExportLeavesAWholeOutputWhileAMachineThatHasPublishedIsDown() throws IOException {
+  /** With two failing hosts, a single worker remains. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "0, 0", "0, 1"})
+  void aFailedExportLeavesAWholeOutputWhileAMachineThatHasPublishedIsDown(
+      int firstFailingHost, int lastFailingHost) throws IOException {
     String exportId = overwriteUntilCheckpoint();
-    Files.delete(mountHost(1).resolve("out/job.json"));
+    long firstGeneration = readGeneration(0);
+    for (int host = firstFailingHost; host <= lastFailingHost; host++) {
+      Files.delete(mountHost(host).resolve("out/job.json"));
+    }
     simulator.runUntil(() -> hasNewOutput(3), Duration.ofSeconds(5));
     cluster.listWorkers().get(3).losePower();
 
-    awaitEnd(exportId);
+    JobView export = awaitEnd(exportId);
     simulator.runFor(Duration.ofSeconds(1));
 
+    assertHighestGenerationIsWhole();
+    assertThat(export.getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    assertThat(hasNewOutput(2)).isTrue();
+    restartStoppedWorkers();
+    assertHighestGenerationIsWhole();
+    assertThat(mountHost(3).toFile().list()).containsOnly("alias");
+    for (int host = firstFailingHost; host <= lastFailingHost; host++) {
+      assertThat(readGeneration(host)).isEqualTo(firstGeneration);
+      assertThat(mountHost(host).toFile().list()).containsOnly("alias", "out");
+    }
+  }
+
+  @Test
+  void anExportGoesOnWithoutAMachineThatFailsInThePublicationOfALaterAttempt() throws IOException {
+    String exportId = overwriteUntilCheckpoint();
+    simulator.runUntil(() -> hasNewOutput(3), Duration.ofSeconds(5));
+    cluster.listWorkers().get(3).losePower();
+    simulator.runUntil(
+        () ->
+            cluster.findLeader().getState().getJobs().listRunningStages().stream()
+                .anyMatch(stage ->
+                    stage.getAssignment().hasCheckpoint()
+                        && stage.getAttempt().getNextSequence() > 0),
+        Duration.ofSeconds(30));
+    Files.delete(mountHost(1).resolve("out/job.json"));
+
+    assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+
+    assertHighestGenerationIsWhole();
+    assertThat(readGeneration(0)).isGreaterThan(readGeneration(1));
+  }
+
+  @Test
+  void aFailureRestoresTheEarlierOutputIfTheMachineThatIsDownHasMissedTheExport()
+      throws IOException {
+    cluster.listWorkers().get(3).losePower();
+    simulator.runFor(Duration.ofSeconds(5));
+    String exportId = overwriteUntilCheckpoint();
+    simulator.runUntil(() -> hasNewOutput(2), Duration.ofSeconds(5));
+    cluster.listWorkers().get(2).losePower();
+    simulator.runFor(Duration.ofMillis(100));
+    Files.delete(mountHost(1).resolve("out/job.json"));
+    cluster.listWorkers().get(2).startIfStopped();
+
+    assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("has no job.json");
+  }
+
+  @Test
+  void anExportThatFailsOnEveryRunningMachineEnds() throws IOException {
+    String exportId = overwriteUntilCheckpoint();
+    for (int host = 0; host < 3; host++) {
+      Files.delete(mountHost(host).resolve("out/job.json"));
+    }
+    simulator.runUntil(() -> hasNewOutput(3), Duration.ofSeconds(5));
+    cluster.listWorkers().get(3).losePower();
+
+    assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("has no job.json");
+
+    restartStoppedWorkers();
     assertWholeOutput("out");
+  }
+
+  @Test
+  @ExpectedToFail("Disks change one at a time, and no worker runs that could complete or revert")
+  void aPublicationLeavesAWholeOutputWhileAllWorkersAreDown() throws IOException {
+    overwriteUntilCheckpoint();
+    simulator.runUntil(() -> countNewOutputs() > 0, Duration.ofSeconds(5));
+
+    cluster.listWorkers().forEach(WorkerSlot::losePower);
+
+    assertHighestGenerationIsWhole();
   }
 
   @Test
@@ -246,18 +322,54 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("rolled back");
   }
 
-  @Test
-  @ExpectedToFail(
-      "The restored metadata has no record of the publication, so no worker reverts it.")
-  void aPublicationThatTheLostHistoryInterruptedLeavesAWholeOutput() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aPublicationThatTheLostHistoryInterruptedLeavesAWholeOutput(int publishedCount)
+      throws IOException {
     awaitEnd(submitExport("out", true, "first"));
     Backup backup = cluster.getConsensus().takeBackup();
     submitExport("out", true, "second");
+    simulator.runUntil(() -> countNewOutputs() >= publishedCount, Duration.ofSeconds(5));
+
+    restoreCluster(backup);
+
+    assertOnlyOutput("first");
+  }
+
+  @Test
+  void aPublicationIsRevertedIfTheBackupHasItsAttemptButNotItsCheckpoint() throws IOException {
+    awaitEnd(submitExport("out", true, "first"));
+    String exportId = submitExport("out", true, "second");
+    simulator.runUntil(
+        () -> !cluster.findLeader().getState().getJobs().listRunningStages().isEmpty(),
+        Duration.ofSeconds(5));
+    Backup backup = cluster.getConsensus().takeBackup();
     simulator.runUntil(() -> countNewOutputs() > 0, Duration.ofSeconds(5));
+    cluster.listWorkers().forEach(WorkerSlot::losePower);
+    cluster.listCoordinators().forEach(NodeSlot::losePower);
+    cluster.getConsensus().restoreBackup(backup);
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(15));
+    client.call(service -> service.cancelJob(exportId));
+
+    restartStoppedWorkers();
+
+    assertOnlyOutput("first");
+  }
+
+  /** Only host-0 has deleted its earlier output, so a revert would mix the two. */
+  @Test
+  void aPublicationThatTheLostHistoryConfirmedStays() throws IOException {
+    Backup backup = cluster.getConsensus().takeBackup();
+    overwriteUntilCheckpoint();
+    simulator.runUntil(
+        () -> Objects.requireNonNull(mountHost(0).toFile().list()).length == 2,
+        Duration.ofSeconds(5));
 
     restoreCluster(backup);
 
     assertWholeOutput("out");
+    assertThat(countNewOutputs()).isEqualTo(HOST_COUNT);
   }
 
   @Test
@@ -360,10 +472,24 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     assertWholeOutput(name, HOST_COUNT);
   }
 
+  private void assertHighestGenerationIsWhole() throws IOException {
+    TreeMap<Long, List<Integer>> hostsByGeneration = new TreeMap<>();
+    for (int host = 0; host < HOST_COUNT; host++) {
+      if (Files.exists(mountHost(host).resolve("out"))) {
+        hostsByGeneration.computeIfAbsent(readGeneration(host), _ -> new ArrayList<>()).add(host);
+      }
+    }
+    assertWholeOutput("out", hostsByGeneration.lastEntry().getValue());
+  }
+
   private void assertWholeOutput(String name, int hostCount) throws IOException {
+    assertWholeOutput(name, IntStream.range(0, hostCount).boxed().toList());
+  }
+
+  private void assertWholeOutput(String name, List<Integer> hosts) throws IOException {
     List<String> rows = new ArrayList<>();
     List<String> generations = new ArrayList<>();
-    for (int host = 0; host < hostCount; host++) {
+    for (int host : hosts) {
       Path output = mountHost(host).resolve(name);
       generations.add(Files.readString(output.resolve("_GENERATION")));
       try (Stream<Path> paths = Files.walk(output)) {

@@ -181,8 +181,32 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("An export without a range uses its attempt id, which exceeds the lost ids.")
   void aLaterOutputKeepsAHigherGenerationThanAnExportOfAnEarlierRelease() throws IOException {
+    restoreExportOfEarlierRelease();
+
+    startNodes(resultWorkers);
+    startNodes(otherWorkers);
+
+    assertThat(readGeneration("host-0")).isPositive().isLessThan(readGeneration("host-3"));
+  }
+
+  @Test
+  @ExpectedToFail("An earlier release numbers its outputs with the ids that follow the backup.")
+  void aLaterOutputOfAnEarlierReleaseKeepsAHigherGeneration() throws IOException {
+    restoreExportOfEarlierRelease();
+    long backupNextScope = cluster.findLeader().getState().listScopeRanges().get(1).getNextScope();
+    for (WorkerSlot worker : otherWorkers) {
+      Files.writeString(
+          mountOutput(worker.getHost()).resolve("_GENERATION"), (backupNextScope + 1) + "\n");
+    }
+
+    startNodes(resultWorkers);
+    startNodes(otherWorkers);
+
+    assertThat(readGeneration("host-0")).isLessThan(readGeneration("host-3"));
+  }
+
+  private void restoreExportOfEarlierRelease() throws IOException {
     createLocalDisks();
     restoreBackupWithUnfinishedExport();
     Backup backup = cluster.getConsensus().takeBackup();
@@ -192,11 +216,6 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
           LogEntry.parseFrom(entry).toBuilder().clearReservesGenerations().build().toByteArray());
     }
     restoreCoordinators(new Backup(entries, backup.term()));
-
-    startNodes(resultWorkers);
-    startNodes(otherWorkers);
-
-    assertThat(readGeneration("host-0")).isLessThan(readGeneration("host-3"));
   }
 
   /** Simulated elections occur at multiples of 400 ms, so both histories compute the same step. */

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>No worker publishes its {@link WorkerOutput} until all have written their parts and the root
  * has committed a checkpoint. That checkpoint lets a later attempt replace what this one has
  * published. Every machine keeps its earlier output until a second checkpoint confirms that all
- * have published, and restores it if the export ends before that.
+ * have published, and restores it if the export ends before that. If a machine that cannot restore
+ * it is down, the leader instead restarts a failed attempt without the machine that has failed.
  *
  * <p>A host without a worker keeps its part of an earlier output, and deletes it when it returns
  * and learns of the newer generation. It cannot do so for an output without a generation, so
@@ -67,7 +68,7 @@ final class PublishingExportStage extends ResultStage {
   PublishingExportStage(StageContext context) {
     super(context);
 
-    output = new WorkerOutput(context.getFiles(), assignment);
+    output = new WorkerOutput(context.getFiles(), context.getUnpublishedAttempts(), assignment);
 
     tree = new WorkerTree(context.getGroups());
 
@@ -251,8 +252,13 @@ final class PublishingExportStage extends ResultStage {
   }
 
   private void commitPublication() {
-    ReplacementPolicy.checkNoAddedFiles(
-        assignment.getSpec().getExport().getLocation(), written.getEarlierFilesList(), resultNames);
+    // Each machine repeats this check when it publishes.
+    if (!output.reportsFailuresLocally()) {
+      ReplacementPolicy.checkNoAddedFiles(
+          assignment.getSpec().getExport().getLocation(),
+          written.getEarlierFilesList(),
+          resultNames);
+    }
     long hostCount =
         assignment.getMembersList().stream().map(WorkerInfo::getHost).distinct().count();
     boolean isShared = written.getDirectoryCount() == 1 && hostCount > 1;

@@ -21,12 +21,15 @@ record TaskStealing(Channel<ExportMessage> channel, int worker)
   }
 
   private List<ExportTask> selectTasks(List<ExportTask> tasks, int candidateIndex) {
-    return tasks.stream().filter(task -> task.candidates().get(candidateIndex) == worker).toList();
+    return tasks.stream()
+        .filter(task -> task.candidates().indexOf(worker) == candidateIndex)
+        .toList();
   }
 
   private static int[] listCandidates(List<ExportTask> tasks, int candidateIndex) {
     return tasks.stream()
-        .mapToInt(task -> task.candidates().get(candidateIndex))
+        .flatMap(task -> task.candidates().stream().skip(candidateIndex).limit(1))
+        .mapToInt(Integer::intValue)
         .distinct()
         .toArray();
   }

@@ -14,8 +14,11 @@ import io.stagger.formats.output.RetainedOutputs;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.store.TargetState;
 import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.PublicationAttempt;
 import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.UnpublishedAttempt;
 import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.worker.stage.UnpublishedAttempts;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -50,19 +53,23 @@ final class WorkerOutput implements AutoCloseable {
       List<String> earlierFiles) {}
 
   private final FileAccess files;
+  private final UnpublishedAttempts unpublishedAttempts;
   private final StageAssignment assignment;
   private final ExportOptions options;
   private final String location;
   private final long ownGeneration;
   private @Nullable StagedOutput ownedOutput;
+  private @Nullable UnpublishedAttempt unpublishedAttempt;
   private long earlierGeneration;
   private boolean isClosed;
 
   /** The staging directory may hold the earlier output, which {@link RetainedOutputs} needs. */
   private boolean retainsStaging;
 
-  WorkerOutput(FileAccess files, StageAssignment assignment) {
+  WorkerOutput(
+      FileAccess files, UnpublishedAttempts unpublishedAttempts, StageAssignment assignment) {
     this.files = files;
+    this.unpublishedAttempts = unpublishedAttempts;
     this.assignment = assignment;
     options = ExportOptions.parse(assignment.getSpec().getExport().getOptionsMap());
     location = assignment.getSpec().getExport().getLocation();
@@ -123,6 +130,7 @@ final class WorkerOutput implements AutoCloseable {
             files,
             staged.getStagingLocation(),
             assignment.getMembersList().stream().map(WorkerInfo::getHost).distinct().toList());
+        recordUnpublishedAttempt();
       }
       if (isShared() || !assignment.hasCheckpoint()) {
         deleteEarlierAttempts(staged);
@@ -135,6 +143,27 @@ final class WorkerOutput implements AutoCloseable {
         OutputGenerations.computePathHash(location),
         earlierGeneration,
         isShared() || !staged.isCreator() ? List.of() : staged.listEarlierFiles());
+  }
+
+  private void recordUnpublishedAttempt() throws IOException {
+    unpublishedAttempt =
+        UnpublishedAttempt.newBuilder()
+            .setPathHash(OutputGenerations.computePathHash(location))
+            .setAttempt(
+                PublicationAttempt.newBuilder()
+                    .setJobId(assignment.getJobId())
+                    .setLocation(location)
+                    .setGeneration(ownGeneration))
+            .build();
+    unpublishedAttempts.addAttempt(unpublishedAttempt);
+  }
+
+  /**
+   * Returns whether a host that has published an earlier attempt may be absent. The leader then
+   * needs each failure from the host that has it, to go on without that host. Does not block.
+   */
+  boolean reportsFailuresLocally() {
+    return assignment.hasCheckpoint() && assignment.getAbsentHostsCount() > 0;
   }
 
   /** The parts that the job itself has published are not its input, even if a glob reaches them. */
@@ -183,7 +212,8 @@ final class WorkerOutput implements AutoCloseable {
    * Returns the message of a failure that other machines must learn, or "". {@code resultNames} are
    * the tables and arrays that have parts on any machine.
    */
-  synchronized String publishStaging(Set<String> resultNames, List<String> partLines) {
+  synchronized String publishStaging(Set<String> resultNames, List<String> partLines)
+      throws IOException {
     if (ownedOutput != null && !isClosed) {
       retainsStaging = !isShared();
       try {
@@ -193,10 +223,13 @@ final class WorkerOutput implements AutoCloseable {
         }
         ownedOutput.publish(formatJobJson().getBytes(UTF_8), resultNames, this::checkNoNewerOutput);
       } catch (StaggerException e) {
-        if (isShared()) {
+        if (isShared() || reportsFailuresLocally()) {
           throw e;
         }
         return String.valueOf(e.getMessage());
+      }
+      if (unpublishedAttempt != null) {
+        unpublishedAttempts.removeAttempt(unpublishedAttempt);
       }
     }
     return "";

@@ -9,6 +9,7 @@ import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.Cancellable;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.UnpublishedAttempts;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -24,6 +25,8 @@ interface AttemptHost {
 
   /** Asks the leader for the holders of {@code block} that are up. */
   Cancellable locateBlock(BlockRef block, Consumer<List<WorkerInfo>> onHolders);
+
+  UnpublishedAttempts getUnpublishedAttempts();
 
   /** Tells the leader of an attempt's end or model size, ahead of the next heartbeat. */
   void sendReportNow();

@@ -33,6 +33,7 @@ public final class ObservedHistory {
   private final Disk disk;
   private final TaskPool diskPool;
   private final KnownHosts knownHosts;
+  private final UnpublishedAttemptStore unpublishedAttempts;
   private HistoryPosition position = HistoryPosition.getDefaultInstance();
   private HistoryPosition savedPosition = position;
   private long savedRetentionScope;
@@ -48,6 +49,11 @@ public final class ObservedHistory {
     this.disk = disk;
     this.diskPool = diskPool;
     knownHosts = new KnownHosts(disk, diskPool);
+    unpublishedAttempts = new UnpublishedAttemptStore(disk);
+  }
+
+  UnpublishedAttemptStore getUnpublishedAttempts() {
+    return unpublishedAttempts;
   }
 
   KnownHosts getKnownHosts() {
@@ -56,7 +62,11 @@ public final class ObservedHistory {
 
   void loadHistory(List<BlockId> blocks, Runnable onLoaded, Consumer<Throwable> onFailure) {
     diskPool.submit(
-        disk::listFiles,
+        () -> {
+          List<String> names = disk.listFiles();
+          unpublishedAttempts.loadAttempts(names);
+          return names;
+        },
         names -> {
           names.forEach(this::loadFileName);
           knownHosts.loadFileNames(names);

@@ -28,6 +28,7 @@ import io.stagger.transport.runtime.Cancellable;
 import io.stagger.worker.export.StaleOutputs;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.UnpublishedAttempts;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
@@ -257,6 +258,7 @@ public final class WorkerNode {
         Registration.newBuilder()
             .setWorker(worker)
             .setPreviousIncarnation(previousIncarnation)
+            .addAllUnpublishedAttempts(history.getUnpublishedAttempts().listAttempts())
             .addAllInventory(environment.store().listBlocks());
     if (hasUnreportedRollback) {
       registration.addAllKnownHosts(history.getKnownHosts().listDiskGroups());
@@ -325,6 +327,11 @@ public final class WorkerNode {
           requestId ->
               WorkerMessage.newBuilder().setLocate(request.setRequestId(requestId)).build(),
           reply -> onHolders.accept(reply.getHoldersList()));
+    }
+
+    @Override
+    public UnpublishedAttempts getUnpublishedAttempts() {
+      return history.getUnpublishedAttempts();
     }
 
     @Override

@@ -40,6 +40,8 @@ public interface StageContext extends StageLinks, StageThreads, StageControl {
   /** Returns access to input and output files under this worker's allowed roots. */
   FileAccess getFiles();
 
+  UnpublishedAttempts getUnpublishedAttempts();
+
   /**
    * Returns the decoded blocks that the stages of this job share on this worker. Import puts each
    * partition here, so iteration starts without reading it back.
