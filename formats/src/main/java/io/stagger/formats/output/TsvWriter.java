@@ -77,12 +77,18 @@ final class TsvWriter {
   /** Returns whether the id would read back differently without quotes. */
   private static boolean needsQuotes(byte[] utf8, int start, int end) {
     for (int index = start; index < end; index++) {
-      if (utf8[index] == '\t' || utf8[index] == '\n' || utf8[index] == '\r' || utf8[index] == 0) {
+      byte character = utf8[index];
+      // Polars counts rows by the parity of all quotes, including those of an unquoted field.
+      if (character == '"'
+          || character == '\t'
+          || character == '\n'
+          || character == '\r'
+          || character == 0) {
         return true;
       }
     }
     return start == end
-        || "\"# ".indexOf(utf8[start]) >= 0
+        || "# ".indexOf(utf8[start]) >= 0
         || utf8[end - 1] == ' '
         || Arrays.equals(utf8, start, Math.min(end, start + BOM.length), BOM, 0, BOM.length);
   }

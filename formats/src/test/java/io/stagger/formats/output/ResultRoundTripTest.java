@@ -41,6 +41,23 @@ class ResultRoundTripTest {
   }
 
   @Test
+  void quotesAnIdThatContainsAQuote() throws IOException {
+    writeTable(List.of("a\"b", "c"));
+
+    assertThat(directory.resolve("part-00000.tsv")).hasContent("\"a\"\"b\"\t0\nc\t1\n");
+  }
+
+  @Test
+  void readsTheUnquotedIdsWithQuotesOfEarlierReleases() {
+    InputFile file = createFile("a\"b\t0\nc\"\t1\n\"d\t1\n\"\t2\ne\"\"\t3\nf\t4\n");
+
+    for (int splitBytes = 1; splitBytes <= file.size(); splitBytes++) {
+      assertThat(readTable(file, splitBytes))
+          .isEqualTo(formatRows(List.of("a\"b", "c\"", "d\t1\n", "e\"\"", "f")));
+    }
+  }
+
+  @Test
   void readsRandomIdsOfSpecialCharacters() throws IOException {
     Random random = new Random(1);
     String alphabet = "x\"\t\n\r\0 #\\";
