@@ -190,6 +190,23 @@ class DamagedFileTest {
   }
 
   @Test
+  void readsASplitMatrixWhoseFirstPartHasAnIdAboveItsOrder() {
+    List<InputFile> files =
+        List.of(createText("a", MATRIX_HEAD + "5 8\n"), createText("b", "9 2\n2 3\n"));
+
+    assertThat(readAllEdges(files, 5)).containsExactly("5|8", "9|2", "2|3");
+  }
+
+  @Test
+  @ExpectedToFail("a truncated matrix beside another edge list has the same bytes")
+  void readsASplitMatrixWithAnIdAboveItsOrderOnlyInALaterPart() {
+    List<InputFile> files =
+        List.of(createText("a", MATRIX_HEAD + "5 6\n"), createText("b", "8 2\n2 3\n"));
+
+    assertThat(readAllEdges(files, 5)).hasSize(3);
+  }
+
+  @Test
   @ExpectedToFail("the parts that split makes of a complete file have the same bytes")
   void rejectsATruncatedMatrixMarketFileBesideExactlyAsManyEdgesAsItLacks() {
     List<InputFile> files =

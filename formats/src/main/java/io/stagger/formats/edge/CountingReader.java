@@ -10,12 +10,15 @@ public record CountingReader(EdgeReader reader, String fileName, DeclaredRowCoun
   public boolean read(EdgeBatch batch) {
     long earlierBadRowCount = batch.badRowCount;
     boolean hasRows = reader.read(batch);
+    long maxId = batch.findMaxVertexId();
+    // A file that exceeds its own declared order sets no limit for the files that continue it.
+    long idLimit = maxId <= getDeclaredMaxId() ? getDeclaredMaxId() : Long.MAX_VALUE;
     counts.addRows(
         fileName,
         new FileRows(
             getDeclaredRowCount(),
             batch.count + batch.badRowCount - earlierBadRowCount,
-            getDeclaredRowCount() > 0 ? getDeclaredMaxId() : batch.findMaxVertexId()));
+            getDeclaredRowCount() > 0 ? idLimit : maxId));
     return hasRows;
   }
 

@@ -50,7 +50,7 @@ public final class DeclaredRowCounts {
 
   /**
    * Throws if a file lacks rows, unless the files without a count have exactly the missing number
-   * and no id above its limit, * as after {@code split} has divided one file.
+   * and no id above its limit, as after {@code split} has divided one file.
    */
   public void checkComplete() {
     FileRows otherRows = rowsByFile.getOrDefault(OTHER_FILES, new FileRows(0, 0));
@@ -67,7 +67,9 @@ public final class DeclaredRowCounts {
                     name,
                     rows.declaredCount,
                     rows.rowCount,
-                    otherRowCount == 0 ? "" : "; if other files continue it, concatenate them"));
+                    otherRows.rowCount == 0
+                        ? ""
+                        : "; if other files continue it, concatenate them"));
       }
     });
   }
