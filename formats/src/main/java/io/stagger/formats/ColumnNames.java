@@ -1,5 +1,6 @@
 package io.stagger.formats;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -18,7 +19,7 @@ public enum ColumnNames {
       "(.* )?((@|customer|client|account|product|item|order|session|row|object|u)?id"
           + "|idx|index|sku|label|class|target|cluster)s?"),
   /** A name that is far more common in a header than as an id. */
-  USUAL("(?=.)(source|src|from|target|dst|dest|destination|to)? ?@? ?(id|name)?"),
+  USUAL("(?=.*\\S)(source|src|from|target|dst|dest|destination|to)? ?@? ?(id|name)?"),
   /** A name such as {@code V1} or {@code _c0}, which only states a position. */
   NUMBERED("\\D*\\d{1,9}");
 
@@ -46,6 +47,32 @@ public enum ColumnNames {
 
   private static String separateWords(String name) {
     return WORD_BOUNDARY.matcher(name).replaceAll(" ").toLowerCase(Locale.ROOT);
+  }
+
+  /**
+   * Returns whether {@code words} are more probably column names than prose, as {@code src dst},
+   * {@code score id} and {@code x y z} are.
+   */
+  public static boolean areRecognizedNames(List<String> words) {
+    if (words.isEmpty() || words.stream().anyMatch(word -> word.contains(" "))) {
+      return false;
+    }
+    List<String> ids = words.stream().filter(word -> !VALUE.matchesName(word)).toList();
+    return words.stream().limit(2).allMatch(USUAL::matchesName)
+        || words.stream().allMatch(word -> word.matches("(?i)id|\\p{L}\\d*"))
+        || (words.size() == 2 && ID.matchesAnyName(words) && VALUE.matchesAnyName(words))
+        || (ids.size() == 2 && hasSourceAndTarget(ids));
+  }
+
+  private static boolean hasSourceAndTarget(List<String> pair) {
+    return (SOURCE.matchesAnyName(pair) && TARGET.matchesAnyName(pair))
+        || (LIKELY_SOURCE.matchesAnyName(pair) && LIKELY_TARGET.matchesAnyName(pair))
+        || isSourceAndTarget(pair.getFirst(), pair.getLast())
+        || isSourceAndTarget(pair.getLast(), pair.getFirst());
+  }
+
+  private boolean matchesAnyName(List<String> names) {
+    return names.stream().anyMatch(this::matchesName);
   }
 
   /** Returns whether two names differ only in their direction, as {@code srcaddr,dstaddr} do. */

@@ -108,6 +108,23 @@ class AmbiguousInputTest {
     assertThat(readEdges(file, RowShape.EDGE, Map.of(), 100)).hasSize(2);
   }
 
+  @Test
+  @ExpectedToFail("a row with only an id equals a comment that a spreadsheet has padded")
+  void keepsTheRowOfAMissingPointThatLooksLikeAPaddedComment() {
+    InputFile file = createFile("title,x,y\na,0.5,1.5\n# of links,,\nb,2.5,3.5\n");
+
+    allowRefusal(() -> assertThat(readPoints(file, Map.of("columns", "x,y"), 100)).hasSize(3));
+  }
+
+  @Test
+  @ExpectedToFail("unfamiliar names above another comment equal prose above a header of numbers")
+  void keepsTheFirstRowBelowUnfamiliarCommentedNames() {
+    InputFile file = createFile("# parent child\n# crawled on Monday\n5\t6\n6\t7\n");
+
+    allowRefusal(
+        () -> assertThat(readEdges(file, RowShape.EDGE, Map.of("header", "true"), 100)).hasSize(2));
+  }
+
   /** An error that names the ambiguity is as right as the intended meaning. */
   private static void allowRefusal(Runnable assertion) {
     try {

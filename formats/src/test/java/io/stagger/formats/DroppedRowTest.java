@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that resemble a blank line or a comment. */
@@ -24,7 +25,9 @@ class DroppedRowTest {
         "x y z\n0.5 1.5 2.5\n  \n3.5 4.5 5.5\n",
         "[0.5, 1.5]\n[]\n[2.5, 3.5]\n",
         "x\ty\r\n\t\r\n0.5\t1.5\r\n",
-        "x\n0.5\n\"\"\n1.5\n"
+        "x\n0.5\n\"\"\n1.5\n",
+        "a,b,c,d\n0.5,1.5,2.5,3.5\n\"\"\n4.5,5.5,6.5,7.5\n",
+        "a,b,c,d\n0.5,1.5,2.5,3.5\n,,\n4.5,5.5,6.5,7.5\n"
       })
   void rejectsAnEmptyRowThatWouldShiftLabels(String text) {
     for (int splitBytes : new int[] {1, 5, 100}) {
@@ -121,6 +124,93 @@ class DroppedRowTest {
   }
 
   @Test
+  void skipsABlankLineWithFewerTabsThanARow() {
+    assertThat(readPoints(createFile("0.5\t1.5\t2.5\n\t\n3.5\t4.5\t5.5\n"), Map.of(), 100))
+        .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " & ",
+      value = {"(5, 6) & ()", "[5, 6] & []", "5,6 & ,", "5;6 & ;", "5|6 & |"})
+  void treatsAShardOfEmptyRowsLikeEmptyRowsOfOneFile(String row, String emptyRow) {
+    InputFile first = createShard("a", (row + "\n").repeat(2));
+    InputFile empty = createShard("b", emptyRow + "\n");
+    InputFile last = createShard("c", row.replace('5', '7') + "\n");
+
+    assertThat(readEdges(List.of(first, empty, last), RowShape.EDGE, ReadOptions.DEFAULT, 100))
+        .hasSize(3);
+    assertThat(readPoints(List.of(first, empty), Map.of(), 100)).hasSize(2);
+    assertThatThrownBy(() -> readPoints(List.of(first, empty, last), Map.of(), 100))
+        .hasMessageContaining("the row has no values");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-", ".", "()"})
+  void doesNotSkipPunctuationAsAHeader(String text) {
+    var points = List.of(createShard("a", "0.5\t1.5\n2.5\t3.5\n"), createShard("b", text + "\n"));
+
+    assertThatThrownBy(() -> readPoints(points, Map.of(), 100))
+        .hasMessageContaining("must be a finite float32 number");
+    assertThatThrownBy(
+            () -> readEdges(createFile(text + "\nann\nbob\n"), RowShape.VERTEX, Map.of(), 100))
+        .hasMessageContaining("may be a header or data");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"# crawled on Monday\n", "# generated today\n", "# to Ann, from Bob\n"})
+  void findsACommentedHeaderAboveOtherComments(String note) {
+    Map<String, String> header = Map.of("header", "true");
+
+    assertThat(readText("# src dst\n" + note + "5\t6\n6\t7\n", header))
+        .containsExactly("5|6", "6|7");
+    assertThatThrownBy(() -> readText("# src dst\n" + note + "ann\tbob\neve\tjoe\n", header))
+        .hasMessageContaining("looks like data");
+    assertThat(readText("# src dst\n" + note + "src\tdst\nann\tbob\n", header))
+        .containsExactly("ann|bob");
+    assertThat(readPoints(createFile("# x y z\n" + note + ".5 1.5 2.5\n".repeat(2)), header, 100))
+        .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"# dst src", "# ToNodeId\tFromNodeId", "# dstaddr,srcaddr"})
+  void ordersColumnsByACommentedHeaderAboveOtherComments(String header) {
+    assertThat(readText(header + "\n# generated today\n5\t6\n", Map.of())).containsExactly("6|5");
+  }
+
+  @Test
+  void selectsColumnsByTheNamesOfAnyLeadingComment() {
+    Map<String, String> columns = Map.of("columns", "child,parent");
+
+    assertThat(readText("# src dst\n# parent child\n5\t6\n", columns)).containsExactly("6|5");
+    assertThat(readText("# parent child\n# generated today\n5\t6\n", columns))
+        .containsExactly("6|5");
+  }
+
+  @Test
+  void takesNoNamesFromProseAboveOtherComments() {
+    assertThat(readText("# to Ann, from Bob\n# crawled on Monday\n5,6\n", Map.of()))
+        .containsExactly("5|6");
+    assertThat(readText("# my graph\n# crawled on Monday\n0,1\n5,6\n", Map.of("header", "true")))
+        .containsExactly("5|6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"# src dst\n", "# src dst\n# crawled on Monday\n"})
+  void skipsAStatedHeaderAboveNumbersBelowACommentedOne(String comments) {
+    assertThat(readText(comments + "payer\tpayee\n5\t6\n6\t7\n", Map.of("header", "true")))
+        .containsExactly("5|6", "6|7");
+  }
+
+  @Test
+  void skipsAPreambleWithANumberWhereTheRowsHaveWords() {
+    assertThat(readText("% 200\nann bob\nbob ann\n", Map.of("header", "false")))
+        .containsExactly("ann|bob", "bob|ann");
+    assertThatThrownBy(() -> readText("% 200\nann 17\nbob ann\n", Map.of("header", "false")))
+        .hasMessageContaining("may start a comment or a row");
+  }
+
+  @Test
   void rejectsACommentThatEqualsAWordVector() {
     InputFile file = createFile("the 0.5 3.5\n## 1.5 2.5\nof 4.5 1.5\n");
 
@@ -134,5 +224,13 @@ class DroppedRowTest {
 
     assertThat(readEdges(file, RowShape.EDGE, Map.of("header", "false"), 5))
         .containsExactly("a|b", "a|b");
+  }
+
+  private static List<String> readText(String text, Map<String, String> options) {
+    return readEdges(createFile(text), RowShape.EDGE, options, 100);
+  }
+
+  private static InputFile createShard(String name, String text) {
+    return createFile(name, text.getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -121,8 +121,10 @@ final class Fields {
       int next = skipBlanks(position);
       if (LineBuffer.isTerminator(line[next])) {
         if (!hasContent) {
-          int delimitedCount = count > 1 || quotedFlags[0] ? count : 0;
-          emptyCount = isEnclosed ? Integer.MAX_VALUE : delimitedCount;
+          // Only a line of blanks needs a row's number of fields to differ from a blank line.
+          boolean isBlankLine = !isEnclosed && !quotedFlags[0] && (count == 1 || separator == '\t');
+          int delimitedCount = count > 1 ? count : 0;
+          emptyCount = isBlankLine ? delimitedCount : Integer.MAX_VALUE;
           emptyLineLength = next - lineStart;
           count = 0;
         }

@@ -77,7 +77,7 @@ record HeaderDetector(
   boolean contradictsOption(boolean hasHeader, List<String> commentNames) {
     boolean hasData = hasAddress() || FirstRowEvidence.parseNumbers(first).length > 0;
     if (hasHeader && !commentNames.isEmpty() && areUsualNames(commentNames)) {
-      return !hasKnownNames() && !hasUsualNames();
+      return !hasUsualNames() && classifyRow(/* followsComment= */ true) != Verdict.HEADER;
     }
     if (hasHeader) {
       return isLaterFile()
@@ -220,7 +220,7 @@ record HeaderDetector(
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     names.addAll(first.listTexts());
     InputSchema schema = options.schema();
-    return first.listTexts().stream().anyMatch(this::isNamedByOption)
+    return first.listTexts().stream().anyMatch(text -> isNamedByOption(text, options))
         || (!options.columnNames().isEmpty() && names.containsAll(options.columnNames()))
         || (schema != null
             && schema.head().hasNames()
@@ -229,7 +229,7 @@ record HeaderDetector(
                 .allMatch(index -> names.contains(schema.head().columns().get(index).name())));
   }
 
-  private boolean isNamedByOption(String text) {
+  static boolean isNamedByOption(String text, ReadOptions options) {
     return (options.columns().contains(text) || text.equals(options.idColumn()))
         && !text.matches("[\\d-]*");
   }

@@ -9,6 +9,7 @@ import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.text.HeaderDetector.Verdict;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Rejects a file whose first rows can be read in more than one way. */
@@ -35,16 +36,25 @@ record LayoutChecks(
     }
     for (String comment : layout.listLeadingComments()) {
       Fields fields = Fields.splitText(layout.getDialect(), comment);
-      // Blanks split any prose, so there only a whole row of numbers is evidence.
-      int minNumberCount =
-          fields.getDelimiter() == Delimiter.SPACE ? Math.max(1, fields.getCount() - 1) : 1;
+      // Blanks split any prose, so there only a whole row of numbers, as the data has, is evidence.
+      boolean isSpaceDelimited = fields.getDelimiter() == Delimiter.SPACE;
+      int minNumberCount = isSpaceDelimited ? Math.max(1, fields.getCount() - 1) : 1;
       if (comment.startsWith("%")
           && fields.getCount() == rows.getFirst().getCount()
           && Numbers.classifyColumn(layout.listDataRows(), 0) == Column.Kind.TEXT
-          && FirstRowEvidence.parseNumbers(fields).length >= minNumberCount) {
+          && FirstRowEvidence.parseNumbers(fields).length >= minNumberCount
+          && (!isSpaceDelimited || hasNumbersAfterFirstColumn(fields.getCount()))) {
         throw file.createError(RowCursor.describeAmbiguousComment(fields, options));
       }
     }
+  }
+
+  /** Returns whether some data row has a number in each of its columns but the first. */
+  private boolean hasNumbersAfterFirstColumn(int columnCount) {
+    return layout.listDataRows().stream()
+        .anyMatch(row ->
+            IntStream.range(1, columnCount)
+                .allMatch(column -> Numbers.classifyField(row, column).isNumeric()));
   }
 
   private void checkNoTitle() {

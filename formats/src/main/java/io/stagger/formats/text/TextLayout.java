@@ -1,6 +1,7 @@
 package io.stagger.formats.text;
 
 import io.stagger.formats.Column;
+import io.stagger.formats.ColumnNames;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.ReadOptions;
@@ -249,7 +250,10 @@ final class TextLayout {
     return names;
   }
 
-  /** NumPy's savetxt and the SNAP collection write the header as the last comment. */
+  /**
+   * NumPy's savetxt and the SNAP collection write the header as the last comment. An earlier
+   * comment is the header only if its names cannot be prose.
+   */
   List<String> listCommentNames(int columnCount) {
     List<String> comments =
         sample.listLeadingComments().stream()
@@ -260,7 +264,15 @@ final class TextLayout {
         || Boolean.FALSE.equals(options.hasHeader())) {
       return List.of();
     }
-    return splitComment(dialect, comments.getLast(), columnCount);
+    return comments.reversed().stream()
+        .map(comment -> splitComment(dialect, comment, columnCount))
+        .filter(names -> ColumnNames.areRecognizedNames(names) || hasSelectedName(names))
+        .findFirst()
+        .orElseGet(() -> splitComment(dialect, comments.getLast(), columnCount));
+  }
+
+  private boolean hasSelectedName(List<String> names) {
+    return names.stream().anyMatch(name -> HeaderDetector.isNamedByOption(name, options));
   }
 
   /** Returns {@code columnCount} names, which may follow a label such as "Columns:", or none. */

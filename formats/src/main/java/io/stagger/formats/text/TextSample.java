@@ -192,6 +192,19 @@ final class TextSample {
    */
   Dialect detectDialect(int minColumnCount) {
     Quoting quoting = Objects.requireNonNullElse(options.quoting(), Quoting.DOUBLE);
+    Delimiter schemaDelimiter =
+        options.schema() == null ? null : options.schema().head().delimiter();
+    // A file of only empty rows, such as ",," or "()", has no evidence of its own.
+    if (schemaDelimiter != null && minColumnCount > 1) {
+      Dialect plain = new Dialect(schemaDelimiter, quoting, false);
+      Dialect tuples = new Dialect(Delimiter.COMMA, quoting, true);
+      if (hasOnlyEmptyRows(plain)) {
+        return plain;
+      }
+      if (schemaDelimiter == Delimiter.COMMA && hasOnlyEmptyRows(tuples)) {
+        return tuples;
+      }
+    }
     if (options.delimiter() == null || options.delimiter() == Delimiter.COMMA) {
       List<Fields> rows = splitRows(new Dialect(Delimiter.COMMA, Quoting.NONE, false));
       // A majority decides, so that a truncated tuple is reported as such.
@@ -213,8 +226,7 @@ final class TextSample {
     List<Delimiter> candidates = new ArrayList<>(List.of(Delimiter.values()));
     Delimiter inherited =
         options.sideInput() == null ? null : options.sideInput().mainOptions().delimiter();
-    Delimiter preferred =
-        options.schema() == null ? inherited : options.schema().head().delimiter();
+    Delimiter preferred = options.schema() == null ? inherited : schemaDelimiter;
     if (preferred != null) {
       // A space also matches a tab, and would split the ids of a file with tabs.
       candidates.add(
@@ -240,6 +252,10 @@ final class TextSample {
       checkNoRivalDelimiter(best);
     }
     return best;
+  }
+
+  private boolean hasOnlyEmptyRows(Dialect dialect) {
+    return splitRows(dialect).stream().allMatch(row -> row.isEmptyRow(1, false));
   }
 
   /** Throws if two punctuation characters each give all lines one number of fields. */
