@@ -54,10 +54,10 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Text that starts with `PAR1` or `BZh1` is refused | Fixed: [warm-start-own-output](warm-start-own-output.md) |
 | `zstd --long=31` is refused | Fixed: [zstd-long-window](zstd-long-window.md) |
 | Zero padding after gzip is refused | Deliberate, since zeroed later members have the same bytes: [zero-filled-text](zero-filled-text.md) |
-| `--header true` drops the first edge if another comment follows `# src dst` | Untried since it was seen |
-| `# of links,,`, a line `""` among four columns, and a shard with only `()` are dropped | Untried since it was seen |
-| The preamble `% 200` above blank-delimited string edges is refused, as is a split matrix with ids above its order | Untried since it was seen |
-| Polars' default quoting cannot read the id `a"b` in a TSV output | Untried. The manual says that such an id is not quoted. |
+| `--header true` drops the first edge if another comment follows `# src dst` | Fixed, but for unfamiliar names: [commented-header-above-other-comments](commented-header-above-other-comments.md) |
+| `# of links,,`, a line `""` among four columns, and a shard with only `()` are dropped | Fixed, but for the first, a known issue: [short-empty-rows-dropped](short-empty-rows-dropped.md) |
+| The preamble `% 200` above blank-delimited string edges is refused, as is a split matrix with ids above its order | Fixed: [preamble-with-a-count-refused](preamble-with-a-count-refused.md). The matrix is a known issue if only a later part has such ids: [truncated-matrix-beside-foreign-ids](truncated-matrix-beside-foreign-ids.md) |
+| Polars' default quoting cannot read the id `a"b` in a TSV output | Fixed: [unquoted-quote-in-output](unquoted-quote-in-output.md) |
 | A failed `stat` under a glob is skipped | Fixed: [glob-failed-stat](glob-failed-stat.md) |
 | A manifest below the root is ignored | Fixed: [nested-manifests](nested-manifests.md) |
 | A linked directory is read twice | Fixed: [linked-directory-read-twice](linked-directory-read-twice.md) |
