@@ -113,6 +113,10 @@ public final class ObservedHistory {
     saveIfChanged();
   }
 
+  long getFirstCollectableScope() {
+    return firstCollectableScope;
+  }
+
   boolean isCollectable(BlockId block) {
     return block.getScope() >= firstCollectableScope;
   }

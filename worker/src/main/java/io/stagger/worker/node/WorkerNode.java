@@ -148,6 +148,7 @@ public final class WorkerNode {
             .setPreStepMillis(clockSteps.getPreStepMillis())
             .setOutputVersion(outputVersion)
             .setFreeDiskBytes(environment.store().getFreeBytes())
+            .setFirstCollectableScope(history.getFirstCollectableScope())
             .addAllAttempts(attempts.takeReports())
             .addAllUnreadableBlocks(environment.store().listUnreadableBlocks())
             .addAllDisputedBlocks(environment.store().takeDisputedBlocks())
