@@ -1,6 +1,5 @@
 package io.stagger.coordinator.core;
 
-import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
@@ -28,7 +27,8 @@ final class AddressProbe {
   /** Runs {@code onVerified} if {@code worker} may register. Otherwise it repeats its request. */
   void verifyAddress(WorkerInfo worker, Runnable onVerified) {
     long incarnation = worker.getIncarnation();
-    if (!hasHostChangedDisks(worker)) {
+    // Equal disk ids prove nothing, since restored metadata may lack a replacement.
+    if (!term.getState().getWorkers().listHosts().contains(worker.getHost())) {
       onVerified.run();
     } else if (recentIncarnations.add(incarnation)) {
       term.getNetwork()
@@ -48,17 +48,5 @@ final class AddressProbe {
                 }
               });
     }
-  }
-
-  private boolean hasHostChangedDisks(WorkerInfo worker) {
-    WorkerRecord recorded = term.getState().getWorkers().findWorker(worker.getNodeId());
-    if (recorded == null) {
-      return term.getState().getWorkers().listWorkers().stream()
-          .anyMatch(other -> other.getInfo().getHost().equals(worker.getHost()));
-    }
-    // A replacement machine with fewer workers leaves the old disks in the other records.
-    return recorded.getInfo().getDiskId() != worker.getDiskId()
-        || term.getState().getShards().listLostDisks().stream()
-            .anyMatch(disk -> disk.getHost().equals(worker.getHost()));
   }
 }

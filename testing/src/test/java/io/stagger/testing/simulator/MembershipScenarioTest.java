@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipScenarioTest extends CoordinatorScenario {
   @Test
@@ -97,7 +96,6 @@ class MembershipScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("The restored metadata has the old disk, so its address is not probed.")
   void replacedMachineDoesNotRejoinAfterARestore() {
     startCluster(3, 1L << 32);
     var backup = cluster.getConsensus().takeBackup();
