@@ -10,6 +10,6 @@
 
 **Cost.** Not measured: a TLS handshake for each witness and for each further worker that first joins a host. A record is forgotten at least one tick later. A witness whose probe fails by accident is down until it has registered again. No format changes.
 
-**Remaining, from reading.** An import still erases the record if an undrained old worker is its member and it commits its listing before that worker is declared down.
+**An import erased the record too.** It did so if an undrained old worker was its member, and it committed its listing before that worker was declared down. A later job completed without the shard. Only `LostDiskProbe` and a registration, which both check the address, now erase a record. Stored commits lack `keeps_lost_disks` and replay as before. The import itself still counts the old worker as a witness, since that worker lists the old machine's files.
 
-**Tests:** `MembershipScenarioTest.runningWorkerOfAReplacedMachineIsNoWitnessOfItsDisks` and `newWorkerDoesNotJoinWhileItsHostResolvesToAnotherMachine` failed before.
+**Tests:** `MembershipScenarioTest.runningWorkerOfAReplacedMachineIsNoWitnessOfItsDisks` and `newWorkerDoesNotJoinWhileItsHostResolvesToAnotherMachine` failed before, as did `ReplacementMachineScenarioTest.anImportOnTheReplacedMachineDoesNotDisproveItsLoss`.

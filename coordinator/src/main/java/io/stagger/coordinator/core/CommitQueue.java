@@ -54,6 +54,7 @@ final class CommitQueue {
             StageCommit.newBuilder()
                 .setIncarnation(sender.incarnation())
                 .setRequest(message)
+                .setKeepsLostDisks(true)
                 .build());
     requests.put(request.getId(), request);
     processRequest(request);

@@ -125,7 +125,10 @@ public final class CommitRule {
       state
           .getShards()
           .recordListing(listing.toBuilder().setListMillis(state.getEntryMillis()).build());
-      state.getShards().recordPresentDisks(stage.getAssignment().getMembersList());
+      // A member may run on a replaced machine, so only an earlier release's entry trusts it.
+      if (!commit.getKeepsLostDisks()) {
+        state.getShards().recordPresentDisks(stage.getAssignment().getMembersList());
+      }
     }
     if (stage.getKind() == StageKind.STAGE_KIND_ITERATE) {
       job.setAwaitsModel(false);

@@ -50,6 +50,25 @@ class ReplacementMachineScenarioTest extends ShardScenario {
     assertThat(runJob("")).contains("[host-0]");
   }
 
+  /** The import commits its listing before the leader has probed the old worker's address. */
+  @Test
+  void anImportOnTheReplacedMachineDoesNotDisproveItsLoss() throws IOException {
+    for (int host = 0; host < 3; host++) {
+      writeShard(host, "other/shard-" + host);
+    }
+    cluster.getNetwork().reassignHost(oldWorker.getHost());
+    newWorker.startIfStopped();
+    simulator.runUntil(
+        () -> !cluster.findLeader().getState().getShards().listLostDisks().isEmpty(),
+        Duration.ofSeconds(5));
+    runJob("/other");
+    oldWorker.losePower();
+    Files.delete(getPath(0, "part-0"));
+    simulator.runFor(Duration.ofSeconds(11));
+
+    assertThat(runJob("")).contains("[host-0]");
+  }
+
   @Test
   void aWorkerThatRanBesideTheOldOneDoes() {
     newWorker.startIfStopped();
