@@ -8,3 +8,13 @@
 - **Limit:** if the clock goes back too, two ranges of n ids overlap with a probability of about 2n in a million, and generations may decrease.
 - **Cost:** job ids have ten characters after `job-`, not eight. A snapshot keeps one range for each term that appended an entry.
 - **Test:** `RollbackScenarioTest.idsIncreaseAcrossARollback`.
+
+## After a forward step of a clock
+
+- **Found by:** a developer (model), by reading, and then reproduced in the simulator.
+- **Symptom:** a leader's clock had been fast, so the counter was ahead of the wall time. After a restore, new ids were lower than the lost ones, and could grow into them.
+- **Fix:** a leader that hears of a position that it lacks starts a new range above it, with a new offset. That precedes the worker's registration, and so every attempt with that worker.
+- **Rejected, not built:** a larger offset. It would keep the counter ahead of the wall time for good, and gives no order.
+- **Limit:** ids that the lost history allocated after the last directive to any returning worker are avoided only by the offset.
+- **Cost:** one more range in the snapshot for each such restore.
+- **Test:** `RollbackScenarioTest.idsIncreaseAcrossARollbackAfterAForwardClockStep` failed before.

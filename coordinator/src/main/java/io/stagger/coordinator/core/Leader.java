@@ -152,6 +152,7 @@ final class Leader {
 
   private void onHeartbeat(Peer sender, Heartbeat heartbeat) {
     if (!rollbacks.verifyHeartbeat(sender, heartbeat)) {
+      term.skipScope(heartbeat.getSeenPosition().getNextScope());
       return;
     }
     if (!term.getState().getWorkers().isUp(sender.incarnation())) {

@@ -27,12 +27,12 @@ final class Term {
   private static final long MAX_SCOPE_OFFSET = 1_000_000;
 
   private final long number;
-  private final long firstScope;
   private final ClusterState state;
   private final EventLoop loop;
   private final Network network;
   private final ReplicatedLog log;
   private final Set<String> pendingDecisions = new HashSet<>();
+  private long firstScope;
 
   Term(long number, ClusterState state, EventLoop loop, Network network, ReplicatedLog log) {
     this.number = number;
@@ -40,14 +40,28 @@ final class Term {
     this.loop = loop;
     this.network = network;
     this.log = log;
-    // The state may be an old backup. The wall clock puts this range after those that it lacks,
-    // and the arbitrary offset keeps them apart even if the wall clock went back too.
+    // The state may be an old backup. The wall clock puts this range after those that it lacks.
+    startScopeRange(loop.currentTimeMillis() * SCOPES_PER_MILLISECOND);
+  }
+
+  /** Continues after {@code lostScope}, which a lost history with a faster clock has reached. */
+  void skipScope(long lostScope) {
+    if (lostScope >= firstScope) {
+      startScopeRange(lostScope + 1);
+    }
+  }
+
+  /** The arbitrary offset keeps two histories apart until a worker reports the other. */
+  private void startScopeRange(long minScope) {
     firstScope =
-        Math.max(state.getNextScope() + 1, loop.currentTimeMillis() * SCOPES_PER_MILLISECOND)
+        Math.max(state.getNextScope() + 1, minScope)
             + Math.floorMod(loop.nanoTime(), MAX_SCOPE_OFFSET);
   }
 
-  /** Identifies this term. Unlike its number, it does not repeat after a restore. */
+  /**
+   * Identifies this term's current range. Unlike the term's number, it does not repeat after a
+   * restore.
+   */
   long getFirstScope() {
     return firstScope;
   }

@@ -90,6 +90,29 @@ class RollbackScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void idsIncreaseAcrossARollbackAfterAForwardClockStep() {
+    restartCoordinators(Duration.ofHours(1));
+    completeJob();
+    Backup backup = cluster.getConsensus().takeBackup();
+    restartCoordinators(Duration.ofHours(2));
+    completeJob();
+    long lostNextScope = cluster.findLeader().getState().getNextScope();
+
+    restoreCluster(backup);
+
+    assertThat(cluster.findLeader().getState().getNextScope()).isGreaterThan(lostNextScope);
+  }
+
+  private void restartCoordinators(Duration clockOffset) {
+    for (var coordinator : cluster.listCoordinators()) {
+      coordinator.losePower();
+      coordinator.startIfStopped();
+      coordinator.getProcess().setClockOffset(clockOffset);
+    }
+    simulator.runFor(Duration.ofSeconds(8));
+  }
+
+  @Test
   void runningWorkersExitAndThenJoinTheRestoredCoordinators() {
     String jobId = completeJob();
     Backup backup = cluster.getConsensus().takeBackup();
