@@ -132,7 +132,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Surplus replicas are never deleted | Fixed for running jobs: [surplus-copies-fill-disks](surplus-copies-fill-disks.md). Admission still counts them as used space. |
 | After a restore, leases and dataset submissions may also take an empty list of holders as final | Untried |
 | Names are resolved synchronously, so slow DNS may block an event loop | Refuted by reading: `SessionFactory` resolves each name on a virtual thread. No slow DNS server was run. |
-| After a forward clock step, restored histories may share id ranges, which would hide a rollback | Untried |
+| After a forward clock step, restored histories may share id ranges, which would hide a rollback | Fixed: [ids-reused-after-rollback](ids-reused-after-rollback.md) |
 | Failed snapshots on a coordinator's full disk log a stack trace about every 100 ms | Fixed: [failed-snapshot-retried-for-ever](failed-snapshot-retried-for-ever.md) |
 | A full disk counts as a damaged log | Fixed: [full-disk-counted-as-damaged-log](full-disk-counted-as-damaged-log.md) |
 | A torn append keeps one or two coordinators from starting | Fixed: [torn-log-append](torn-log-append.md). No real power loss was run. |
@@ -164,7 +164,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A cloned machine starts under the original's identity | Untried since it was seen. Jobs stayed correct then, and no election was forced. |
 | `cluster wait` counts drained workers, and `/metrics` omits failed exports | By reading, both are so, and within the promises: the command counts running workers, and the manual lists no gauge for exports. |
 | Clients with an old `client.json` find no leader while a moved coordinator leads | Untried. The manual says to distribute the change. |
-| An import may erase the record of a replaced machine's lost shards, if that machine still runs undrained | Untried: [old-worker-hides-lost-shards](old-worker-hides-lost-shards.md) |
+| An import may erase the record of a replaced machine's lost shards, if that machine still runs undrained | Fixed: [old-worker-hides-lost-shards](old-worker-hides-lost-shards.md) |
 | Allowed roots that contain the cluster directory expose other nodes' files | Within the promise, which names a worker's own directories |
 
 ## Dashboard
