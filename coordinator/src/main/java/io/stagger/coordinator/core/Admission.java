@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
   /** {@code space} already lacks {@code storedBytesByJob}. */
   private record InitialSpace(DiskSpace space, Map<String, Long> storedBytesByJob) {}
+
+  /** The free space decides which holder has the surplus copy, and is measured once a second. */
+  private record SurplusInputs(
+      long stateVersion, long timeSeconds, List<WorkerInfo> responsiveWorkers) {}
 
   private final Term term;
   private final WorkerSessions sessions;
@@ -51,6 +56,8 @@ final class Admission {
   private final Map<String, Long> diskReservationsByJob = new HashMap<>();
 
   private final Set<String> diskSuspendedJobIds = new HashSet<>();
+  private @Nullable SurplusInputs surplusInputs;
+  private Map<Long, Long> surplusBytesByIncarnation = Map.of();
 
   Admission(Term term, WorkerSessions sessions) {
     this.term = term;
@@ -111,7 +118,7 @@ final class Admission {
   boolean mayResultExceedDisk(JobSpec spec, Manifest dataset) {
     long maxBytes = DiskSpace.estimateResultBytes(spec, dataset);
     return maxBytes > DiskSpace.estimateMinResultBytes(spec, dataset)
-        && maxBytes > new DiskSpace(sessions, sessions.listResponsive()).computeUsableBytes();
+        && maxBytes > measureAvailableSpace(sessions.listResponsive()).computeUsableBytes();
   }
 
   /**
@@ -122,7 +129,23 @@ final class Admission {
     if (memoryShortage != null || !haveReported(workers)) {
       return memoryShortage;
     }
-    return findDiskShortage(estimate.getDiskBytes(), new DiskSpace(sessions, workers));
+    return findDiskShortage(estimate.getDiskBytes(), measureAvailableSpace(workers));
+  }
+
+  /** Returns the free space of {@code workers}, with that of the copies that a job would evict. */
+  DiskSpace measureAvailableSpace(List<WorkerInfo> workers) {
+    // A plan visits every block, and waiting jobs ask in every reconciliation.
+    var inputs =
+        new SurplusInputs(
+            term.getState().getVersion(),
+            TimeUnit.NANOSECONDS.toSeconds(term.getLoop().nanoTime()),
+            sessions.listResponsive());
+    if (!inputs.equals(surplusInputs)) {
+      surplusInputs = inputs;
+      surplusBytesByIncarnation =
+          new CopyPlanner(term.getState().getBlocks(), sessions).sumSurplusBytes();
+    }
+    return new DiskSpace(sessions, workers, surplusBytesByIncarnation);
   }
 
   /** Returns whether the free space that {@link #findResultShortage} compares is known. */
@@ -142,7 +165,7 @@ final class Admission {
 
   private InitialSpace measureSpace(List<WorkerInfo> workers) {
     return new InitialSpace(
-        new DiskSpace(sessions, workers),
+        measureAvailableSpace(workers),
         term.getState().getJobs().listActiveJobs().stream()
             .collect(Collectors.toMap(JobRecord::getId, DiskSpace::sumStoredBytes)));
   }
@@ -166,7 +189,7 @@ final class Admission {
       initialSpace = measureSpace(workers);
       neededBytes = resultBytes;
     }
-    DiskSpace space = initialSpace.space().mergeMaximum(new DiskSpace(sessions, workers));
+    DiskSpace space = initialSpace.space().mergeMaximum(measureAvailableSpace(workers));
     // A later job on a stored dataset that has not started waits for this one.
     Stream<JobRecord> laterJobs =
         streamLaterJobs(job).filter(other -> other.getSpec().hasInput() || hasStarted(other));

@@ -1,11 +1,10 @@
 package io.stagger.coordinator.core;
 
-import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.transport.proto.AttemptReport;
-import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>It restarts if workers outside its attempt have the space.
  *   <li>Otherwise it is refused if it is not accepted. Such jobs go first, the latest first.
  *   <li>An accepted job is <em>suspended</em> if other jobs wait, and accepted jobs take turns.
- *       Alone, it keeps its state and retries the write, unless it may map deleted copies.
+ *       Alone, it keeps its state and retries the write, unless it maps deleted copies.
  * </ol>
  */
 final class DiskShortagePolicy {
@@ -125,9 +123,11 @@ final class DiskShortagePolicy {
     for (Shortage shortage : shortagesByJob.values()) {
       JobStage stage = jobs.findAttempt(shortage.attemptId());
       if (stage != null) {
-        long shareBytes =
-            DiskSpace.estimateResultBytes(stage.job().getSpec(), stage.getSource())
-                / stage.getAssignment().getMembersCount();
+        long stageBytes =
+            stage.getKind() == StageKind.STAGE_KIND_IMPORT
+                ? stage.job().getReservation().getDiskBytes()
+                : DiskSpace.estimateResultBytes(stage.job().getSpec(), stage.getSource());
+        long shareBytes = stageBytes / stage.getAssignment().getMembersCount();
         requiredBytes =
             Math.max(
                 requiredBytes, shareBytes + DiskSpace.estimateFileBytes(shortage.blockBytes()));
@@ -169,6 +169,10 @@ final class DiskShortagePolicy {
       if (!stage.listLiveWorkers().containsAll(workers)) {
         aborter.abortAttempt(firstStage, "other workers have free disk space");
       }
+    } else if (!job.getAccepted()
+        && admission.measureAvailableSpace(workers).canStoreBlock(blockBytes)) {
+      // The job was admitted into the space of surplus copies, whose deletion continues.
+      return;
     } else if (job.getResultMayExceedDisk()) {
       long resultBytes = DiskSpace.estimateResultBytes(job.getSpec(), job.getSource());
       aborter.refuseAttempt(
@@ -177,7 +181,7 @@ final class DiskShortagePolicy {
               .formatted(Admission.formatBytes(resultBytes), reason));
     } else if (!job.getAccepted()) {
       aborter.refuseAttempt(stage, reason);
-    } else if (!waitingJobIds.isEmpty() || mayMapDeletedCopies(stage)) {
+    } else if (!waitingJobIds.isEmpty() || mapsDeletedCopies(stage)) {
       long resumeBytes =
           space.computeUsableBytes()
               + 2 * blockBytes
@@ -192,12 +196,12 @@ final class DiskShortagePolicy {
   }
 
   /** A deleted file keeps its space while a job maps it, and a suspension ends the mappings. */
-  private boolean mayMapDeletedCopies(JobStage stage) {
-    Set<BlockId> sourceBlocks = Set.copyOf(BlockTable.listBlockIds(stage.getSource()));
+  private boolean mapsDeletedCopies(JobStage stage) {
     return stage.listLiveWorkers().stream()
         .map(worker -> sessions.getLastHeartbeat(worker.getIncarnation()))
-        .flatMap(heartbeat -> heartbeat.getLostBlocksList().stream())
-        .anyMatch(sourceBlocks::contains);
+        .flatMap(heartbeat -> heartbeat.getAttemptsList().stream())
+        .anyMatch(report ->
+            report.getAttemptId() == stage.getAttemptId() && report.getDeletedMappingBytes() > 0);
   }
 
   private boolean isProgressing(String jobId) {

@@ -15,6 +15,7 @@ import io.stagger.transport.proto.WorkerInfo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The free disk space that workers have reported. Workers on one host usually share its disk. */
@@ -27,15 +28,48 @@ final class DiskSpace {
 
   private record Location(String host, String failureDomain) {}
 
-  private final Map<Location, Long> freeBytesByLocation = new HashMap<>();
+  private final Map<Location, Long> freeBytesByLocation;
+  private final Map<String, Long> freeBytesByHost;
 
   DiskSpace(WorkerSessions sessions, List<WorkerInfo> workers) {
+    this(sessions, workers, Map.of());
+  }
+
+  /** Counts {@code surplusBytesByIncarnation} as free too. */
+  DiskSpace(
+      WorkerSessions sessions,
+      List<WorkerInfo> workers,
+      Map<Long, Long> surplusBytesByIncarnation) {
+    freeBytesByLocation =
+        groupFreeBytes(
+            sessions,
+            workers,
+            surplusBytesByIncarnation,
+            worker -> new Location(worker.getHost(), worker.getFailureDomain()));
+    freeBytesByHost =
+        groupFreeBytes(sessions, workers, surplusBytesByIncarnation, WorkerInfo::getHost);
+  }
+
+  /** The workers of a group share their free space, but each has its own surplus copies. */
+  private static <K> Map<K, Long> groupFreeBytes(
+      WorkerSessions sessions,
+      List<WorkerInfo> workers,
+      Map<Long, Long> surplusBytesByIncarnation,
+      Function<WorkerInfo, K> classifier) {
+    Map<K, Long> freeBytesByGroup = new HashMap<>();
     for (WorkerInfo worker : workers) {
-      freeBytesByLocation.merge(
-          new Location(worker.getHost(), worker.getFailureDomain()),
+      freeBytesByGroup.merge(
+          classifier.apply(worker),
           sessions.getLastHeartbeat(worker.getIncarnation()).getFreeDiskBytes(),
           Math::max);
     }
+    for (WorkerInfo worker : workers) {
+      freeBytesByGroup.merge(
+          classifier.apply(worker),
+          surplusBytesByIncarnation.getOrDefault(worker.getIncarnation(), 0L),
+          Long::sum);
+    }
+    return freeBytesByGroup;
   }
 
   /** Estimates the checkpoints and the result of {@code spec} on {@code dataset}, with replicas. */
@@ -151,17 +185,16 @@ final class DiskSpace {
   DiskSpace mergeMaximum(DiskSpace other) {
     other.freeBytesByLocation.forEach(
         (location, byteCount) -> freeBytesByLocation.merge(location, byteCount, Math::max));
+    other.freeBytesByHost.forEach(
+        (host, byteCount) -> freeBytesByHost.merge(host, byteCount, Math::max));
     return this;
   }
 
   /** Returns the bytes, replicas included, that fit with each block in two failure domains. */
   long computeUsableBytes() {
-    Map<String, Long> freeBytesByHost = new HashMap<>();
     Map<String, Long> freeBytesByDomain = new HashMap<>();
-    freeBytesByLocation.forEach((location, byteCount) -> {
-      freeBytesByHost.merge(location.host(), byteCount, Math::max);
-      freeBytesByDomain.merge(location.failureDomain(), byteCount, Long::sum);
-    });
+    freeBytesByLocation.forEach((location, byteCount) ->
+        freeBytesByDomain.merge(location.failureDomain(), byteCount, Long::sum));
     // Every block has a copy outside the largest domain.
     long smallerDomainBytes =
         freeBytesByDomain.values().stream()

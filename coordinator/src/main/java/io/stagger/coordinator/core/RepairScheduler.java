@@ -44,6 +44,7 @@ final class RepairScheduler {
   private final WorkerSessions sessions;
   private final RandomGenerator random;
   private final Set<BlockId> queuedBlocks = new LinkedHashSet<>();
+  private final List<CopyPlanner.Copy> queuedMoves = new ArrayList<>();
   private final Map<BlockId, Copy> runningCopies = new HashMap<>();
   private final Set<ReplicaUpdate> unproposedUpdates = new LinkedHashSet<>();
   private long tickCount;
@@ -65,6 +66,12 @@ final class RepairScheduler {
   /** Copies blocks whose holders are up but do not answer. */
   void requestExtraCopies(Collection<BlockId> blockIds) {
     blockIds.stream().filter(block -> !runningCopies.containsKey(block)).forEach(queuedBlocks::add);
+  }
+
+  /** Makes the copies of {@code moves} after those of repair, for as long as a job is blocked. */
+  void replaceMoves(List<CopyPlanner.Copy> moves) {
+    queuedMoves.clear();
+    queuedMoves.addAll(moves);
   }
 
   void recordLostBlocks(long incarnation, Heartbeat heartbeat) {
@@ -133,7 +140,10 @@ final class RepairScheduler {
         && !sessions.isSettling()) {
       scanBlocks(hasDiskShortage);
     }
-    if (!queuedBlocks.isEmpty()) {
+    if (!hasDiskShortage) {
+      queuedMoves.clear();
+    }
+    if (!queuedBlocks.isEmpty() || !queuedMoves.isEmpty()) {
       startCopies();
     }
   }
@@ -213,6 +223,18 @@ final class RepairScheduler {
       startCopy(queue.next(), freeSlots);
       queue.remove();
     }
+    queuedMoves.removeIf(move -> tryStartMove(move, freeSlots));
+  }
+
+  private boolean tryStartMove(CopyPlanner.Copy move, List<WorkerInfo> freeSlots) {
+    if (runningCopies.containsKey(move.block()) || !blocks.isReferenced(move.block())) {
+      return true;
+    } else if (!freeSlots.remove(move.holder())) {
+      return false;
+    }
+    runningCopies.put(move.block(), new Copy(move.holder(), term.getLoop().nanoTime()));
+    requestCopy(Peer.of(move.holder()), move.block());
+    return true;
   }
 
   private void startCopy(BlockId block, List<WorkerInfo> freeSlots) {

@@ -16,6 +16,7 @@ import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.SurplusCopy;
 import io.stagger.transport.proto.WorkerInfo;
@@ -45,7 +46,6 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   @Test
-  @ExpectedToFail("Admission counts surplus copies as used space.")
   void aJobThatFitsWithoutSurplusCopiesIsAccepted() {
     createSurplusCopies();
     cluster.listWorkers().forEach(worker -> setFreeBytes(worker, 0));
@@ -56,7 +56,6 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   @Test
-  @ExpectedToFail("No block has a surplus copy, and nothing moves blocks to the empty disk.")
   void aBlockedJobCompletesOnceAWorkerReturnsWithAnEmptyDisk() {
     WorkerSlot worker = cluster.listWorkers().getLast();
     worker.losePower();
@@ -64,6 +63,72 @@ class SurplusCopyScenarioTest extends ShortageScenario {
     String jobId = blockAcceptedJob();
 
     worker.replaceDisk(new SimulatedDisk());
+    worker.startIfStopped();
+
+    assertJobCompletes(jobId);
+  }
+
+  @Test
+  void anImportThatFitsWithoutSurplusCopiesCompletes() {
+    createSurplusCopies();
+    long datasetBytes = datasetBlocks.stream().mapToLong(getBlocks()::getLength).sum();
+    // The import needs two copies, of which the surplus provides one.
+    cluster.listWorkers().forEach(worker -> setFreeBytes(worker, datasetBytes * 6 / 10));
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertJobCompletes(submitJob(attachCentroids(kMeans.createSpec())));
+  }
+
+  @Test
+  void copiesThatAreRetainedAfterARollbackAreNotFreeSpace() {
+    createSurplusCopies();
+    Backup backup = cluster.getConsensus().takeBackup();
+    awaitEnd(submitJob(createStoredSpec(kMeans)));
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    cluster.getConsensus().restoreBackup(backup);
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(20));
+    cluster.listWorkers().forEach(worker -> setFreeBytes(worker, 0));
+    simulator.runFor(Duration.ofSeconds(5));
+
+    var submission = cluster.findLeader().getService().submitJob(createStoredSpec(kMeans).build());
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(submission.exceptionNow()).hasMessageContaining("of disk with replicas");
+  }
+
+  @Test
+  void aJobThatMapsNoDeletedCopyKeepsItsAttempt() {
+    client.call(service -> service.deleteDataset("stored", 0).thenApply(_ -> "stored"));
+    importDataset(workload.createSpec());
+    datasetBlocks =
+        BlockTable.listBlockIds(cluster.findLeader().getState().getDataset("stored").getManifest());
+    createSurplusCopies();
+    setSlowdown(1000);
+    String jobId = submitJob(createStoredSpec(workload).putParameters("rounds", "20"));
+    runUntil(() -> getLastStage(jobId).isRunning());
+    cluster.listWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(0));
+    setSlowdown(1);
+
+    simulator.runFor(Duration.ofSeconds(100));
+    assertThat(datasetBlocks).allMatch(block -> countFiles(block) == 2);
+    cluster.listWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(LARGE_DISK_BYTES));
+
+    assertThat(awaitEnd(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    assertThat(getJob(jobId).getStages(0).getAttemptCount()).isOne();
+  }
+
+  @Test
+  void blocksMoveUntilTheDisksAreEvenIfTheEmptyOneIsSmall() {
+    WorkerSlot worker = cluster.listWorkers().getLast();
+    worker.losePower();
+    simulator.runFor(Duration.ofSeconds(20));
+    String jobId = blockAcceptedJob();
+    simulator.addInvariant(
+        () -> assertThat(datasetBlocks).allMatch(block -> countFiles(block) >= 2));
+
+    worker.replaceDisk(new SimulatedDisk());
+    setFreeBytes(worker, datasetBlocks.stream().mapToLong(getBlocks()::getLength).sum());
     worker.startIfStopped();
 
     assertJobCompletes(jobId);
@@ -175,14 +240,17 @@ class SurplusCopyScenarioTest extends ShortageScenario {
     assertThat(datasetBlocks).allMatch(block -> countFiles(block) == 3);
   }
 
-  private String blockAcceptedJob() {
+  private JobSpec.Builder attachCentroids(JobSpec.Builder spec) {
     long leaseId = client.call(ClusterService::openUpload);
     BlockRef centroids =
         client.call(service -> service.uploadBlock(leaseId, kMeans.encodeInitialCentroids()));
+    return spec.putAttachments("init", centroids);
+  }
+
+  private String blockAcceptedJob() {
+    JobSpec.Builder spec = attachCentroids(createStoredSpec(kMeans)).setDeadlineMillis(200_000);
     setSlowdown(1000);
-    String jobId =
-        submitJob(
-            createStoredSpec(kMeans).putAttachments("init", centroids).setDeadlineMillis(200_000));
+    String jobId = submitJob(spec);
     runUntil(() -> getLastStage(jobId).isRunning());
     cluster.listWorkers().forEach(worker -> setFreeBytes(worker, 0));
     setSlowdown(1);

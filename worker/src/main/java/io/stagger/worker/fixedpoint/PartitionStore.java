@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionStore {
   private final StageAssignment assignment;
   private final StageBlocks blocks;
+  private final Map<BlockId, Object> jobCache;
   private final TaskExecutor executor;
   private final WarmStartCache warmStart;
   private final Kernel kernel;
@@ -52,6 +53,7 @@ final class PartitionStore {
       ValueTransfers transfers) {
     this.assignment = assignment;
     this.blocks = blocks;
+    this.jobCache = jobCache;
     this.executor = executor;
     this.kernel = kernel;
     this.budget = budget;
@@ -115,6 +117,7 @@ final class PartitionStore {
     for (int partition : List.copyOf(loadedPartitions.keySet())) {
       if (!isNeeded.test(partition)) {
         loadedPartitions.remove(partition);
+        edgeLoader.releasePartition(partition);
         budget.releasePartition(partition);
       }
     }
@@ -134,9 +137,12 @@ final class PartitionStore {
           } else {
             blocks.mapBlock(
                 getEdgeBlock(partition),
-                block ->
-                    loadVertexValues(
-                        partition, () -> new MappedEdges(block, this::transformWeights), onLoaded));
+                block -> {
+                  // The leader learns from the cache that the file would outlive its deletion.
+                  jobCache.put(getEdgeBlock(partition).getId(), block);
+                  loadVertexValues(
+                      partition, () -> new MappedEdges(block, this::transformWeights), onLoaded);
+                });
           }
         });
   }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,7 +133,14 @@ final class AttemptTable {
   List<AttemptReport> takeReports() {
     List<AttemptReport> reports = new ArrayList<>(finalReports);
     finalReports.clear();
-    attempts.values().forEach(attempt -> reports.add(attempt.takeReport()));
+    for (StageAttempt attempt : attempts.values()) {
+      SharedJobState jobState =
+          Objects.requireNonNull(jobStates.get(attempt.getAssignment().getJobId()));
+      reports.add(
+          attempt.takeReport().toBuilder()
+              .setDeletedMappingBytes(jobState.sumDeletedMappingBytes(environment.store()))
+              .build());
+    }
     return reports;
   }
 

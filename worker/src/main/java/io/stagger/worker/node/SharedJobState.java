@@ -1,6 +1,7 @@
 package io.stagger.worker.node;
 
 import io.stagger.storage.BlockContent;
+import io.stagger.storage.BlockStore;
 import io.stagger.transport.proto.BlockId;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * What the stages of one job share on one worker.
  *
+ * @param cache includes each mapping that a stage keeps, under the id of its block
  * @param damageCount the failed verifications of the job's mapped blocks, which any thread counts
  * @param faultCount the attempts that a read fault in a mapping without damage has ended
  */
@@ -24,6 +26,18 @@ record SharedJobState(
   /** Counts a read fault, and returns whether the stage may restart. */
   boolean tryRecordFault() {
     return faultCount.incrementAndGet() <= MAX_FAULT_COUNT;
+  }
+
+  /** Returns the length of the mapped blocks that {@code store} has deleted. */
+  long sumDeletedMappingBytes(BlockStore store) {
+    return cache.entrySet().stream()
+        .mapToLong(entry ->
+            entry.getValue() instanceof BlockContent content
+                    && content.isMapped()
+                    && !store.hasBlock(entry.getKey())
+                ? content.getSegment().byteSize()
+                : 0)
+        .sum();
   }
 
   /** Returns the damage count from before the eviction. */
