@@ -116,7 +116,7 @@ final class Admission {
    * job can be neither refused nor accepted until it writes the result or more space is free.
    */
   boolean mayResultExceedDisk(JobSpec spec, Manifest dataset) {
-    long maxBytes = DiskSpace.estimateResultBytes(spec, dataset);
+    long maxBytes = DiskSpace.estimateMaxResultBytes(spec, dataset);
     return maxBytes > DiskSpace.estimateMinResultBytes(spec, dataset)
         && maxBytes > measureAvailableSpace(sessions.listResponsive()).computeUsableBytes();
   }

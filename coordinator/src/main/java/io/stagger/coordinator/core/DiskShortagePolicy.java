@@ -174,10 +174,10 @@ final class DiskShortagePolicy {
       // The job was admitted into the space of surplus copies, whose deletion continues.
       return;
     } else if (job.getResultMayExceedDisk()) {
-      long resultBytes = DiskSpace.estimateResultBytes(job.getSpec(), job.getSource());
+      long resultBytes = DiskSpace.estimateMaxResultBytes(job.getSpec(), job.getSource());
       aborter.refuseAttempt(
           stage,
-          "a result with the dataset's ids needs about %s of disk with replicas, and %s"
+          "a result with the dataset's ids needs up to %s of disk with replicas, and %s"
               .formatted(Admission.formatBytes(resultBytes), reason));
     } else if (!job.getAccepted()) {
       aborter.refuseAttempt(stage, reason);

@@ -1,5 +1,6 @@
 package io.stagger.coordinator.core;
 
+import io.stagger.api.points.ValueType;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.JobTable;
@@ -74,7 +75,7 @@ final class DiskSpace {
 
   /** Estimates the checkpoints and the result of {@code spec} on {@code dataset}, with replicas. */
   static long estimateResultBytes(JobSpec spec, Manifest dataset) {
-    return estimateResultBytes(spec, dataset, estimatePointIdBytes(dataset));
+    return estimateResultBytes(spec, dataset, estimatePointIdBytes(dataset, Float.BYTES));
   }
 
   private static long estimateResultBytes(JobSpec spec, Manifest dataset, long pointIdBytes) {
@@ -92,7 +93,12 @@ final class DiskSpace {
    */
   static long estimateMinResultBytes(JobSpec spec, Manifest dataset) {
     boolean mayIgnoreIds = spec.containsAttachments("jar") && !spec.hasInput();
-    return estimateResultBytes(spec, dataset, mayIgnoreIds ? 0 : estimatePointIdBytes(dataset));
+    return estimateResultBytes(spec, dataset, mayIgnoreIds ? 0 : estimatePointIdBytes(dataset, Float.BYTES));
+  }
+
+  /** Returns {@link #estimateResultBytes} with the most ids that the dataset's blocks can hold. */
+  static long estimateMaxResultBytes(JobSpec spec, Manifest dataset) {
+    return estimateResultBytes(spec, dataset, estimatePointIdBytes(dataset, Byte.BYTES));
   }
 
   /**
@@ -153,10 +159,10 @@ final class DiskSpace {
   }
 
   /**
-   * Datasets of earlier releases lack {@code encodedIdBytes}. Their ids take at least the rest of
-   * the blocks after headers and float32 values, and exactly that unless the values are narrower.
+   * Datasets of earlier releases lack {@code encodedIdBytes}. Their ids take the rest of
+   * the blocks after headers and values, of which only the blocks record {@code bytesPerValue}.
    */
-  private static long estimatePointIdBytes(Manifest dataset) {
+  private static long estimatePointIdBytes(Manifest dataset, int bytesPerValue) {
     long idBytes = getCount(dataset, "encodedIdBytes");
     long valueCount = getCount(dataset, "pointCount") * getCount(dataset, "dimensionCount");
     if (idBytes > 0 || valueCount == 0) {
@@ -166,7 +172,8 @@ final class DiskSpace {
         dataset.getEntriesList().stream()
             .mapToLong(entry -> entry.getBlock().getLength() - POINT_BLOCK_HEADER_BYTES)
             .sum();
-    return Math.max(0, payloadBytes - valueCount * Float.BYTES);
+    boolean hasOnlyValues = Stream.of(ValueType.values()).anyMatch(type -> payloadBytes == valueCount * type.getByteSize());
+    return hasOnlyValues ? 0 : Math.max(0, payloadBytes - valueCount * bytesPerValue);
   }
 
   /** Each vertex has a value, and either a numeric id or a string and its offset. */

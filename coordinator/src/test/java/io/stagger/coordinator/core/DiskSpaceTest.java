@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Result estimates for point datasets of earlier releases, which lack {@code encodedIdBytes}. */
 class DiskSpaceTest {
@@ -13,6 +13,7 @@ class DiskSpaceTest {
   private static final int DIMENSION_COUNT = 16;
   private static final int ID_BYTES = 200_000;
   private static final long TABLE_BYTES = 2 * (ID_BYTES + POINT_COUNT * 8L);
+  private static final JobSpec SPEC = JobSpec.newBuilder().setAlgorithm("kmeans").build();
 
   @Test
   void countsIdsBesideFloat32Values() {
@@ -26,12 +27,27 @@ class DiskSpaceTest {
   }
 
   @Test
-  @ExpectedToFail("Only the blocks record the width of their values.")
   void countsIdsBesideNarrowValues() {
-    assertThat(estimateResultBytes(Byte.BYTES, ID_BYTES)).isGreaterThanOrEqualTo(TABLE_BYTES);
+    for (int bytesPerValue : List.of(Byte.BYTES, Short.BYTES)) {
+      Manifest dataset = createDataset(bytesPerValue, ID_BYTES);
+      assertThat(DiskSpace.estimateMaxResultBytes(SPEC, dataset)).isGreaterThanOrEqualTo(TABLE_BYTES);
+      assertThat(DiskSpace.estimateMinResultBytes(SPEC, dataset)).isLessThanOrEqualTo(TABLE_BYTES);
+    }
+  }
+
+  @Test
+  void theEstimateIsCertainWithoutIds() {
+    for (int bytesPerValue : List.of(Byte.BYTES, Short.BYTES, Float.BYTES)) {
+      Manifest dataset = createDataset(bytesPerValue, 0);
+      assertThat(DiskSpace.estimateMaxResultBytes(SPEC, dataset)).isEqualTo(DiskSpace.estimateMinResultBytes(SPEC, dataset));
+    }
   }
 
   private static long estimateResultBytes(int bytesPerValue, int idBytes) {
+    return DiskSpace.estimateResultBytes(SPEC, createDataset(bytesPerValue, idBytes));
+  }
+
+  private static Manifest createDataset(int bytesPerValue, int idBytes) {
     Manifest.Builder dataset = Manifest.newBuilder();
     dataset
         .getSummaryBuilder()
@@ -39,7 +55,6 @@ class DiskSpaceTest {
         .putMetrics("dimensionCount", DIMENSION_COUNT);
     int blockBytes = 64 + POINT_COUNT * DIMENSION_COUNT * bytesPerValue + idBytes;
     dataset.addEntriesBuilder().getBlockBuilder().setLength(blockBytes);
-    JobSpec spec = JobSpec.newBuilder().setAlgorithm("kmeans").build();
-    return DiskSpace.estimateResultBytes(spec, dataset.build());
+    return dataset.build();
   }
 }
