@@ -58,7 +58,7 @@ final class Leader {
     domainProbe = new FailureDomainProbe(term, sessions, directives, waiters);
     admission = new Admission(term, sessions);
     repair = new RepairScheduler(term, sessions, random);
-    surplusCopies = new SurplusCopyPolicy(term, sessions);
+    surplusCopies = new SurplusCopyPolicy(term, sessions, repair);
     var deferredFailures = new DeferredFailures(term.getState().getWorkers(), sessions);
     var aborter = new JobAborter(term, sessions, monitor, deferredFailures);
     rollbacks = new RollbackDetector(term, sessions, aborter, () -> stopped);
@@ -250,7 +250,7 @@ final class Leader {
       monitor.onTick();
       long requiredFreeBytes = scheduler.computeRequiredFreeBytes();
       repair.onTick(/* hasDiskShortage= */ requiredFreeBytes > 0);
-      surplusCopies.onTick(Math.max(requiredFreeBytes, repair.getRequiredFreeBytes()));
+      surplusCopies.onTick(requiredFreeBytes);
       leases.onTick();
       directives.onTick();
       workerLists.onTick();
