@@ -93,7 +93,8 @@ final class DiskSpace {
    */
   static long estimateMinResultBytes(JobSpec spec, Manifest dataset) {
     boolean mayIgnoreIds = spec.containsAttachments("jar") && !spec.hasInput();
-    return estimateResultBytes(spec, dataset, mayIgnoreIds ? 0 : estimatePointIdBytes(dataset, Float.BYTES));
+    return estimateResultBytes(
+        spec, dataset, mayIgnoreIds ? 0 : estimatePointIdBytes(dataset, Float.BYTES));
   }
 
   /** Returns {@link #estimateResultBytes} with the most ids that the dataset's blocks can hold. */
@@ -159,8 +160,8 @@ final class DiskSpace {
   }
 
   /**
-   * Datasets of earlier releases lack {@code encodedIdBytes}. Their ids take the rest of
-   * the blocks after headers and values, of which only the blocks record {@code bytesPerValue}.
+   * Datasets of earlier releases lack {@code encodedIdBytes}. Their ids take the rest of the blocks
+   * after headers and values, of which only the blocks record {@code bytesPerValue}.
    */
   private static long estimatePointIdBytes(Manifest dataset, int bytesPerValue) {
     long idBytes = getCount(dataset, "encodedIdBytes");
@@ -172,7 +173,9 @@ final class DiskSpace {
         dataset.getEntriesList().stream()
             .mapToLong(entry -> entry.getBlock().getLength() - POINT_BLOCK_HEADER_BYTES)
             .sum();
-    boolean hasOnlyValues = Stream.of(ValueType.values()).anyMatch(type -> payloadBytes == valueCount * type.getByteSize());
+    boolean hasOnlyValues =
+        Stream.of(ValueType.values())
+            .anyMatch(type -> payloadBytes == valueCount * type.getByteSize());
     return hasOnlyValues ? 0 : Math.max(0, payloadBytes - valueCount * bytesPerValue);
   }
 

@@ -30,7 +30,8 @@ class DiskSpaceTest {
   void countsIdsBesideNarrowValues() {
     for (int bytesPerValue : List.of(Byte.BYTES, Short.BYTES)) {
       Manifest dataset = createDataset(bytesPerValue, ID_BYTES);
-      assertThat(DiskSpace.estimateMaxResultBytes(SPEC, dataset)).isGreaterThanOrEqualTo(TABLE_BYTES);
+      assertThat(DiskSpace.estimateMaxResultBytes(SPEC, dataset))
+          .isGreaterThanOrEqualTo(TABLE_BYTES);
       assertThat(DiskSpace.estimateMinResultBytes(SPEC, dataset)).isLessThanOrEqualTo(TABLE_BYTES);
     }
   }
@@ -39,7 +40,8 @@ class DiskSpaceTest {
   void theEstimateIsCertainWithoutIds() {
     for (int bytesPerValue : List.of(Byte.BYTES, Short.BYTES, Float.BYTES)) {
       Manifest dataset = createDataset(bytesPerValue, 0);
-      assertThat(DiskSpace.estimateMaxResultBytes(SPEC, dataset)).isEqualTo(DiskSpace.estimateMinResultBytes(SPEC, dataset));
+      assertThat(DiskSpace.estimateMaxResultBytes(SPEC, dataset))
+          .isEqualTo(DiskSpace.estimateMinResultBytes(SPEC, dataset));
     }
   }
 
