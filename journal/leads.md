@@ -129,7 +129,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `--force-vote` reuses block ids | Fixed: [ids-reused-after-rollback](ids-reused-after-rollback.md) |
 | Downloads and repair match a copy by its id alone | Fixed: [copies-matched-by-id-alone](copies-matched-by-id-alone.md) |
 | A missing block directory is noticed at the scrub rate | Fixed: [dead-disk-counts-as-replica](dead-disk-counts-as-replica.md), [unreadable-block-directory](unreadable-block-directory.md) |
-| Surplus replicas are never deleted | Fixed for running jobs: [surplus-copies-fill-disks](surplus-copies-fill-disks.md). Admission still counts them as used space. |
+| Surplus replicas are never deleted | Fixed: [surplus-copies-fill-disks](surplus-copies-fill-disks.md), [admission-counts-surplus-copies](admission-counts-surplus-copies.md) |
 | After a restore, leases and dataset submissions may also take an empty list of holders as final | Untried |
 | Names are resolved synchronously, so slow DNS may block an event loop | Refuted by reading: `SessionFactory` resolves each name on a virtual thread. No slow DNS server was run. |
 | After a forward clock step, restored histories may share id ranges, which would hide a rollback | Fixed: [ids-reused-after-rollback](ids-reused-after-rollback.md) |

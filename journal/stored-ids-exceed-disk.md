@@ -13,6 +13,6 @@
 | Call `listResultParts` early, or look for an override | The first breaks the mapper's contract. An override may return an array without ids. |
 
 - **Cost:** on such disks `--detach` waits until the job ends, an outage refuses the job, and a refusal for space comes 35 s after the last round. Once accepted, a jar's job reserves the ids even if it ignores them, so an import beside it can be refused. The log has one new command and one new flag.
-- **Open:** an earlier release's dataset whose values are stored in 1 or 2 bytes is underestimated by 3 or 2 bytes a value, since only its blocks record the width. A job on it can still wait. Assuming 1 byte would count ids for every dataset without them. Importing the dataset again records the size.
-- **Test:** `DiskShortageScenarioTest.aJarJobOnADatasetWithIdsDoesNotWaitForDiskSpaceOnceAccepted`, `aJarJobIsAcceptedOnceItsIdsFitEvenAfterAnElection` and `DiskSpaceTest.countsIdsBesideFloat32Values` failed before. `aJarJobThatIgnoresIdsCompletesWithoutSpaceForThem` guards against a wrong refusal. `countsIdsBesideNarrowValues` is expected to fail.
+- **Fix for narrow values:** values stored in 1 or 2 bytes made that estimate too low, and only the blocks record their width. No exact estimate exists: 64 bytes of float32 and a 200-byte id are as long as 16 bytes and a 248-byte id. So 4 bytes a value give a lower bound and 1 byte an upper one, and between them the job runs unaccepted, like a jar's. A dataset whose length is exactly that of its values has no ids. The cost: on disks with less than about 1.5 times the dataset free, acceptance comes late for an earlier dataset with ids, and for one whose blocks have different widths.
+- **Test:** `DiskShortageScenarioTest.aJarJobOnADatasetWithIdsDoesNotWaitForDiskSpaceOnceAccepted`, `aJarJobIsAcceptedOnceItsIdsFitEvenAfterAnElection` and `DiskSpaceTest.countsIdsBesideFloat32Values` failed before. `aJarJobThatIgnoresIdsCompletesWithoutSpaceForThem` guards against a wrong refusal. `countsIdsBesideNarrowValues` now checks both bounds, and not the single estimate that cannot exist. No scenario runs a job on such a dataset.
 - **On processes:** with 38 MB of ids on two 64 MiB disks, a jar's k-means was refused after 38 s, and the example's regression completed before and after it.

@@ -7,9 +7,8 @@
   - The leader first commits the copy as unreadable, so no drain or completion counts it. Its worker stays a holder, and repair recovers the copy if it is needed after all.
   - `SurplusCopyDeleter` deletes it after holders in two failure domains have read theirs from disk for this deletion. A worker confirms no copy that it is about to delete, so requests of deposed leaders and delayed messages also leave two.
   - A copy request, a registration, a restart or 30 s cancel a pending deletion. Blocks that are retained after a rollback are exempt.
-  - A job that stays blocked is suspended if a member has lost a copy of its input.
+  - A job that stays blocked is suspended if it maps a deleted copy.
 - **Failed attempts:** deletion alone passed in the simulator, but freed no space on real workers: the job maps its local replicas. Garbage collection after the deletion left 15 deleted files mapped on each of two workers. Hence the suspension.
-- **Cost, not measured:** three control messages, and no new stored format. Each deletion reads two copies, and causes at most one full garbage collection a second. A deleted copy's id stays in its worker's heartbeats until the block is garbage or the worker restarts. A job that maps deleted copies waits 35 s and returns to its checkpoint; that repeats if the disks stay full. A tester (model) of the fix saw a sole `pagerank --rounds` compute every round again for that reason.
-- **Limits:** admission does not count surplus copies as free space, so it can refuse a job that would fit without them. A retained copy that was selected keeps its space, and counts again only when its block lacks a copy.
+- **Cost, not measured:** three control messages, and no new stored format. Each deletion reads two copies, and causes at most one full garbage collection a second. A deleted copy's id stays in its worker's heartbeats until the block is garbage or the worker restarts. A job that maps deleted copies waits 35 s and returns to its checkpoint.
 - **Test:** `SurplusCopyScenarioTest`. With the policy off, its first three tests failed. `conflictingRequestsLeaveTwoCopies` and `aCopyStaysIfARemainingOneIsSilentlyDamaged` failed with their guards removed.
-- **Open:** admission counts surplus copies as used space. `aJobThatFitsWithoutSurplusCopiesIsAccepted` is expected to fail. [A restore after a deletion](restore-after-deletion-fails-job.md) can fail a job.
+- **Later fixes:** [admission](admission-counts-surplus-copies.md), [an empty disk](replaced-disk-leaves-job-blocked.md), [needless suspensions](suspension-repeats-rounds.md) and [a restore after a deletion](restore-after-deletion-fails-job.md).
