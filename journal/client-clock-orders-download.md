@@ -12,7 +12,11 @@
 
 **Cost.** One field in the reply to `POST /v1/jobs/ID/results`, which earlier clients ignore. No further request. Not timed.
 
-**Limits.** From reading, the client's clock still dates an output of `--local`, which has no other leader, and a download without an export job from a leader of an earlier release. The order also relies on the clocks of successive leaders.
+**Outputs of `--local`** have no other leader than the client. An output that replaces one on the workers now gets a later time than that one, whatever the clock says.
+`DownloadTimeTest.followsTheOutputOnTheWorkersThatItReplaces` covers it. Doing so for every replaced output was rejected, since a time in the far future would then pass from download to download.
+A local output that replaces none of an export's directories shares no event with it, so only the clocks can order the two.
+
+**Limits.** From reading, the client's clock still dates such a local output, and a download without an export job from a leader of an earlier release. The order also relies on the clocks of successive leaders.
 
 **Test.** The three cases of `DownloadTimeTest` failed before: a slow clock, a fast clock, and a leader without `openTime`.
 `StaggerClientTest.downloadRecordsTheOpenTimeOfItsResult` checks that the leader sends the field.

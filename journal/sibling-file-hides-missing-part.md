@@ -10,6 +10,9 @@
 
 **Cost.** A part that was converted to a smaller file of another format needs a `_MANIFEST`.
 
-**Not covered.** Content is not compared, so an unrelated file with the part's stem that meets either condition still counts as the part.
+**Second fix.** A large `part-00001.log`, or any `part-00001.log.gz`, still counted as the part. Now only the part's own name counts, with or without a compression suffix.
+A part that was converted to another format therefore always needs a `_MANIFEST`, like a renamed one. `PartialOutputsTest.anotherFileWithTheStemOfAPartDoesNotReplaceIt` failed before.
+
+**Not covered.** Content is not compared, so another file under the part's own name counts if it meets either condition.
 
 **Test.** `OutputAsInputScenarioTest.aJobRefusesATruncatedOrDeletedPartWithASiblingFile` failed before with `.lock`, `.gz` and `.download`.

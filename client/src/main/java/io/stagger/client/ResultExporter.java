@@ -198,7 +198,10 @@ final class ResultExporter {
   private JobStatus publishOutput(
       StagedOutput staged, JobStatus exportedRound, Instant submitTime) {
     JobStatus status = addExportTime(exportedRound);
-    String jobJson = ExportTimes.setSubmitTime(Json.formatIndented(status) + "\n", submitTime);
+    String jobJson =
+        ExportTimes.setSubmitTime(
+            Json.formatIndented(status) + "\n",
+            ExportTimes.orderAfterReplaced(output.location(), submitTime));
     staged.publish(jobJson.getBytes(UTF_8));
     if (status.state() == JobState.COMPLETE) {
       // If this request is lost, the cluster keeps the result until its job is deleted.

@@ -53,7 +53,8 @@ public enum Compression {
     return !removeSuffix(fileName).equals(fileName);
   }
 
-  static String removeSuffix(String fileName) {
+  /** Returns {@code fileName} without the suffix that {@link #hasSuffix} finds. */
+  public static String removeSuffix(String fileName) {
     // Every worker asks this of every file, and a search from the start takes a microsecond.
     int start = Math.max(0, fileName.lastIndexOf('.'));
     return SUFFIXES.contains(fileName.substring(start).toLowerCase(Locale.ROOT))

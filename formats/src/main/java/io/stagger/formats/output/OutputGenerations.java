@@ -25,7 +25,7 @@ public final class OutputGenerations {
   /** A part is in a table, which is in the output. */
   public static final int PART_DEPTH = 2;
 
-  private static final String FILE_NAME = "_GENERATION";
+  static final String FILE_NAME = "_GENERATION";
 
   /** Has the inode number of the published directory, which distinguishes it from a copy. */
   private static final String INODE_FILE_NAME = "_INODE";

@@ -6,6 +6,7 @@ import io.stagger.formats.store.NameFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,17 +41,34 @@ public final class OutputParts {
   private final Path root;
   private final NameFilter filter;
 
-  /** The sizes of the listed files, grouped by their paths without extensions. */
-  private final Map<Path, Map<Path, Long>> sizesByStem = new HashMap<>();
+  /** The sizes of the listed files, grouped by their paths without a compression suffix. */
+  private final Map<Path, Map<Path, Long>> sizesByPart = new HashMap<>();
 
   /** {@code sizesByName} has the files and aliases that {@code glob} selects below {@code root}. */
   public OutputParts(Path root, String glob, Map<String, Long> sizesByName) {
     this.root = root;
     filter = new NameFilter(glob, _ -> {});
-    sizesByName.forEach((name, size) -> {
-      Path file = Path.of(name);
-      sizesByStem.computeIfAbsent(removeExtensions(file), _ -> new HashMap<>()).put(file, size);
-    });
+    sizesByName.forEach((name, size) ->
+        sizesByPart
+            .computeIfAbsent(Path.of(Compression.removeSuffix(name)), _ -> new HashMap<>())
+            .put(Path.of(name), size));
+  }
+
+  /**
+   * Returns the real path of {@code directory}, except for a table that was moved out of its output
+   * and linked back: the path of that link leads to the list.
+   */
+  public static Path resolveDirectory(Path directory) throws IOException {
+    Path realPath = directory.toRealPath();
+    Path path = directory.toAbsolutePath();
+    while (Files.isSymbolicLink(path) && !Files.exists(realPath.resolveSibling(FILE_NAME))) {
+      Path link = path.resolveSibling("").toRealPath().resolve(path.getFileName());
+      if (readLinesByTable(link.resolveSibling("")).keySet().stream().anyMatch(link::endsWith)) {
+        return link;
+      }
+      path = link.resolveSibling(Files.readSymbolicLink(link));
+    }
+    return realPath;
   }
 
   static String formatLine(String partName, String host, long size) {
@@ -70,18 +88,19 @@ public final class OutputParts {
    * Compares the parts of a table, or those of an output's deleted tables. The result is empty for
    * another directory, and for an output of an earlier release.
    *
-   * @param directory a directory that the listing has entered, whose real path is {@code realPath}
+   * @param directory a directory that the listing has entered, which {@link #resolveDirectory}
+   *     resolves to {@code realPath}
    */
   public Comparison compareDirectory(Path directory, Path realPath) throws IOException {
     var comparison = new Comparison(new TreeSet<>(), new TreeMap<>());
-    for (Matcher line : readLines(realPath.resolveSibling(FILE_NAME))) {
-      if (realPath.endsWith(line.group("table"))) {
-        comparePart(directory, line, comparison);
+    for (var entry : readLinesByTable(realPath.resolveSibling("")).entrySet()) {
+      // The table may be a link to a sibling.
+      Path table = realPath.resolveSibling(entry.getKey());
+      if (Files.isDirectory(table) && Files.isSameFile(table, realPath)) {
+        entry.getValue().forEach(line -> comparePart(directory, line, comparison));
       }
     }
-    Map<String, List<Matcher>> linesByTable =
-        readLines(realPath.resolve(FILE_NAME)).stream()
-            .collect(Collectors.groupingBy(line -> line.group("table")));
+    Map<String, List<Matcher>> linesByTable = readLinesByTable(realPath);
     for (var entry : linesByTable.entrySet()) {
       Path table = directory.resolve(entry.getKey());
       if (!Files.isDirectory(table)
@@ -93,17 +112,35 @@ public final class OutputParts {
   }
 
   /**
-   * Returns whether a directory outside {@code tableNames} has one of the parts in {@code lines}.
+   * Returns whether a directory outside {@code tableNames} has one of the parts in {@code lines},
+   * or is empty like the table of a host that has written none.
    */
   private static boolean isTableRenamed(Path output, Set<String> tableNames, List<Matcher> lines)
       throws IOException {
+    Set<String> writers =
+        lines.stream().map(line -> line.group("host")).collect(Collectors.toSet());
+    boolean mayBeEmpty =
+        OutputGenerations.findGeneration(output)
+            .filter(generation -> !writers.containsAll(generation.hosts()))
+            .isPresent();
     try (Stream<Path> entries = Files.list(output)) {
       return entries
           .filter(
               entry -> Files.isDirectory(entry) && tableNames.stream().noneMatch(entry::endsWith))
-          .flatMap(entry -> lines.stream().flatMap(line -> listPartPaths(entry, line).stream()))
-          .anyMatch(Files::exists);
+          .anyMatch(entry ->
+              (mayBeEmpty && Arrays.equals(entry.toFile().list(), new String[0]))
+                  || lines.stream().anyMatch(line -> hasUnchangedPart(entry, line)));
     }
+  }
+
+  /** The size distinguishes a part from another job's file of that name. */
+  private static boolean hasUnchangedPart(Path table, Matcher line) {
+    return listPartPaths(table, line).stream()
+        .filter(Files::exists)
+        .anyMatch(file ->
+            line.group("size") == null
+                || Compression.hasSuffix(file.toString())
+                || file.toFile().length() == Long.parseLong(line.group("size")));
   }
 
   /** Returns the path of a part as it was written, and then with each compression suffix. */
@@ -113,13 +150,13 @@ public final class OutputParts {
         .toList();
   }
 
-  private static List<Matcher> readLines(Path file) throws IOException {
-    return OutputGenerations.readIfPresent(file)
+  private static Map<String, List<Matcher>> readLinesByTable(Path output) throws IOException {
+    return OutputGenerations.readIfPresent(output.resolve(FILE_NAME))
         .orElse("")
         .lines()
         .map(LINE::matcher)
         .filter(Matcher::matches)
-        .toList();
+        .collect(Collectors.groupingBy(line -> line.group("table")));
   }
 
   private void comparePart(Path table, Matcher line, Comparison comparison) {
@@ -129,16 +166,15 @@ public final class OutputParts {
       return;
     }
     long size = line.group("size") == null ? 0 : Long.parseLong(line.group("size"));
-    Path stem = removeExtensions(part);
     boolean isListed =
-        sizesByStem.getOrDefault(stem, Map.of()).entrySet().stream()
+        sizesByPart.getOrDefault(part, Map.of()).entrySet().stream()
             .anyMatch(file -> canContainPart(file.getKey(), file.getValue(), size));
     // A glob such as *.gz excludes a part that exists with another extension.
     boolean isExcluded =
         !isListed
             && !isSelected(part)
             && candidates.stream().anyMatch(file -> !isSelected(file) && Files.exists(file));
-    String partId = line.group("table") + "/" + stem.getFileName();
+    String partId = line.group("table") + "/" + removeExtensions(part).getFileName();
     if (isListed || isExcluded) {
       comparison.foundParts().add(partId);
     } else {

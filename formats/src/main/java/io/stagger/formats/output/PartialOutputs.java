@@ -52,7 +52,9 @@ public final class PartialOutputs {
     }
     try {
       var hostsByPart =
-          parts.compareDirectory(directory, directory.toRealPath()).hostsByMissingPart();
+          parts
+              .compareDirectory(directory, OutputParts.resolveDirectory(directory))
+              .hostsByMissingPart();
       if (!hostsByPart.isEmpty()) {
         throw StaggerException.invalidInput(
             "%s lacks %d of the parts in the %s of its output, such as %s, or has them truncated; copy them there, or pass --upload always to run without them"
@@ -66,7 +68,11 @@ public final class PartialOutputs {
 
   private static List<String> listExportHosts(String fileName) {
     try {
-      Path part = Path.of(fileName).toRealPath();
+      Path file = Path.of(fileName).toAbsolutePath();
+      Path part =
+          Files.isSymbolicLink(file)
+              ? file.toRealPath()
+              : OutputParts.resolveDirectory(file.resolveSibling("")).resolve(file.getFileName());
       Path output = part.resolve("../..").normalize();
       if (!StagingArea.PART_NAME.matcher(output.relativize(part).toString()).matches()) {
         return List.of();
