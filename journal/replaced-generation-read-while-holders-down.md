@@ -8,5 +8,5 @@
 - **A user can still choose the older output.** A copy is not marked, nor is a directory on a host that took part in the publication. Removing the absent machines, or `--accept-lost-shards`, also ends the wait.
 - **Rejected, not built:** refusing every generation below the recorded one, since the record outlives a deleted output and a lost machine.
 - **Cost, not measured:** those readers now wait or fail. While a host is absent, an assignment has up to 1,000 more entries.
-- **Limits:** the coordinators record 1,000 paths, and only the hosts that were registered during the export count as having missed it. A PageRank warm start to a tolerance goes on, since it changes only the time.
+- **Limits:** the coordinators record 1,000 paths. [A later fix](deleted-generation-hides-night.md) covers hosts without a generation. A PageRank warm start to a tolerance goes on, since it changes only the time.
 - **Tests:** `OutputAsInputScenarioTest.aLookupSkipsAReplacedGenerationWhileTheHostsOfTheHighestAreDown` and `aJobRefusesAReplacedGenerationWhileTheHostsOfTheHighestAreDown` failed before. The three tests after them cover the user's choice.

@@ -39,16 +39,18 @@ record OutputLookupClient(LeaderConnection leader, JobWatcher watcher) {
           && schemas.get(OutputLookup.GENERATION) instanceof String generation)) {
         return Optional.empty();
       }
+      boolean hasHolder = job.findMetric(OutputLookup.LACKS_CENTROIDS_METRIC).isEmpty();
       return Optional.of(
           new FoundOutput(
               locations.get((int) job.findMetric(OutputLookup.INDEX_METRIC).orElseThrow()),
               Long.parseLong(generation),
               Long.parseLong(
                   job.getStringMap("schemas").getOrDefault(OutputLookup.EXPORT_MILLIS, "0")),
-              readsCentroids && job.findMetric(OutputLookup.LACKS_CENTROIDS_METRIC).isEmpty()
+              readsCentroids && hasHolder
                   ? watcher.retryThroughOutage(job, () -> downloadFiles(job))
                   : List.of(),
-              job.getStringMap("schemas").get(OutputLookup.JOB_JSON)));
+              // A repeated run exports again if no copy of its output can be confirmed.
+              hasHolder ? job.getStringMap("schemas").get(OutputLookup.JOB_JSON) : null));
     } finally {
       leader.trySendRequest(ApiRequest.of("DELETE", "/v1/jobs/%s", job.id()));
     }

@@ -82,7 +82,7 @@ final class AttemptTransitions {
             .addAllAbsentHosts(absentHosts);
     if (stage.getKind() == StageKind.STAGE_KIND_IMPORT
         || stage.getKind() == StageKind.STAGE_KIND_JOIN) {
-      state.getOutputs().addMissedPublications(assignment);
+      state.getOutputs().addMissedPublications(assignment, state.getWorkers());
       state.getShards().addToAssignment(assignment);
     }
     if (stage.getKind() != StageKind.STAGE_KIND_IMPORT) {

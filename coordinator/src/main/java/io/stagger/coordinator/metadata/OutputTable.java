@@ -6,7 +6,6 @@ import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
 import io.stagger.transport.proto.ExportSpec;
 import io.stagger.transport.proto.Manifest;
-import io.stagger.transport.proto.MissedPublication;
 import io.stagger.transport.proto.PublicationAttempt;
 import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.ReplacedGeneration;
@@ -14,7 +13,6 @@ import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.UnpublishedAttempt;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +31,9 @@ public final class OutputTable {
   /** Of the replaced generations of one path, and of its attempts. */
   private static final int MAX_HISTORY_LENGTH = 100;
 
+  /** Bounds the replicated state. That of a built-in job has about 2,000 characters. */
+  private static final int MAX_JOB_JSON_LENGTH = 8 << 10;
+
   private final Set<Long> pathHashes = new TreeSet<>();
 
   /** Those that have a version are in the order of their versions. */
@@ -44,6 +45,7 @@ public final class OutputTable {
         .map(output ->
             output.toBuilder()
                 .clearAbsentHosts()
+                .clearJobJson()
                 .setIsReceiverAbsent(output.getAbsentHostsList().contains(host))
                 .build())
         .toList();
@@ -222,9 +224,15 @@ public final class OutputTable {
       output.clearLastOverwrite();
     } else if (replacesAnyOutput(earlier.getOptionsMap())) {
       output.setLastOverwrite(
-          earlier.toBuilder().clearReplacedGenerations().clearAbsentHosts().clearAttempts());
+          earlier.toBuilder()
+              .clearReplacedGenerations()
+              .clearAbsentHosts()
+              .clearAttempts()
+              .clearJobJson());
     }
+    String jobJson = export.getOptionsOrDefault(ExportOptions.JOB_JSON, "");
     return output
+        .setJobJson(jobJson.length() <= MAX_JOB_JSON_LENGTH ? jobJson : "")
         .setLocation(export.getLocation())
         .setSourceJobId(export.getSourceJobId())
         .setSubmitMillis(stage.getAssignment().getSubmitMillis())
@@ -277,26 +285,10 @@ public final class OutputTable {
   }
 
   /** Lets the members recognize a replaced generation while no holder of the current one is up. */
-  void addMissedPublications(StageAssignment.Builder assignment) {
-    if (assignment.getAbsentHostsCount() == 0) {
-      return;
-    }
-    Set<String> memberHosts = new HashSet<>();
-    assignment.getMembersList().forEach(member -> memberHosts.add(member.getHost()));
-    for (PublishedOutput output : outputsByPathHash.values()) {
-      List<String> staleHosts =
-          output.getAbsentHostsList().stream().filter(memberHosts::contains).toList();
-      Set<String> possibleHolders = new TreeSet<>(assignment.getAbsentHostsList());
-      output.getAbsentHostsList().forEach(possibleHolders::remove);
-      if (!staleHosts.isEmpty() && !possibleHolders.isEmpty()) {
-        assignment.addMissedPublications(
-            MissedPublication.newBuilder()
-                .setPathHash(output.getPathHash())
-                .setGeneration(output.getGeneration())
-                .setSubmitMillis(output.getSubmitMillis())
-                .addAllStaleHosts(staleHosts)
-                .addAllPossibleHolders(possibleHolders));
-      }
+  void addMissedPublications(StageAssignment.Builder assignment, WorkerTable workers) {
+    if (assignment.getAbsentHostsCount() > 0) {
+      PublicationHosts hosts = new PublicationHosts(workers);
+      outputsByPathHash.values().forEach(output -> hosts.addIfMissed(output, assignment));
     }
   }
 

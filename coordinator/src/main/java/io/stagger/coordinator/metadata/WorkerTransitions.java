@@ -11,6 +11,7 @@ import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Membership. A registration makes a worker up, a failure makes it down, and removal leaves a
@@ -56,9 +57,30 @@ final class WorkerTransitions {
         worker.clearDraining();
       }
     }
+    if (found == null
+        || previous.getInfo().getDiskId() != info.getDiskId()
+        || !previous.getInfo().getHost().equals(info.getHost())) {
+      worker.setIdentityVersion(state.getVersion()).setJoinVersion(findJoinVersion(info));
+    }
     state.getShards().recordPresentDisks(List.of(info));
     workers.putWorker(worker.build());
     blocks.replaceInventory(info.getNodeId(), Set.copyOf(registration.getInventoryList()));
+  }
+
+  /** A machine keeps its outputs under a new name, with a new data directory, and if removed. */
+  private long findJoinVersion(WorkerInfo info) {
+    Predicate<WorkerInfo> mayShareMachine =
+        other ->
+            other.getNodeId().equals(info.getNodeId())
+                || other.getHost().equals(info.getHost())
+                || other.getDiskId() == info.getDiskId();
+    return workers.listTombstones().stream().anyMatch(mayShareMachine)
+        ? 0
+        : workers.listWorkers().stream()
+            .filter(other -> mayShareMachine.test(other.getInfo()))
+            .mapToLong(WorkerRecord::getJoinVersion)
+            .min()
+            .orElse(state.getVersion());
   }
 
   void markDown(List<Long> incarnations) {

@@ -208,7 +208,6 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
 
   /** Python's find_latest_output needs it, also for a PageRank that could start cold. */
   @Test
-  @ExpectedToFail("A lookup returns no job.json of a replaced generation.")
   void aLookupHasAJobFileWhileTheHostsOfTheHighestGenerationAreDown() throws IOException {
     replaceOutputOnHostsThatStop();
 
@@ -251,7 +250,6 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("a host without a generation ignores the publications that it has missed")
   void aLookupReportsTheHighestGenerationAfterTheReplacedOneIsDeleted() throws IOException {
     exportResult();
     startOnlyHostPair(2);
@@ -268,7 +266,6 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("a publication records the hash of only one host's real path")
   void aLookupSkipsAReplacedGenerationAtAnotherRealPath() throws IOException {
     for (int host = 0; host < HOST_COUNT; host++) {
       Path target = getOutput(host).resolveSibling(host < 2 ? "sda" : "nvme0");
@@ -282,7 +279,6 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("a host that registered after a publication counts as its possible holder")
   void aLookupIgnoresAnAbsentHostThatJoinedAfterTheExport(@TempDir Path root) throws IOException {
     cluster.listNodes().forEach(SimulatedCluster.NodeSlot::losePower);
     createCluster(HOST_COUNT + 1, HOST_COUNT + 1, 1L << 32);
@@ -301,6 +297,39 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
 
     assertThat(runLookup().getSummary().getSchemasMap())
         .containsEntry(OutputLookup.GENERATION, readGeneration(0));
+  }
+
+  @Test
+  void aNightThatOnlyAbsentHostsHaveIsTheLatestAndStartsPageRankCold() throws IOException {
+    exportResult("runs/1");
+    startOnlyHostPair(2);
+    sourceJob = awaitEnd(submitJob(workload.createSpec()));
+    exportResult("runs/2");
+    exportResult("other/3");
+    startOnlyHostPair(0);
+    String parent = disks.getPath() + "/runs";
+
+    JobView lookup = runLookup(new OutputLookup(List.of(parent), false, "", true));
+    JobView toTolerance = awaitEnd(submitJob(createWarmStartSpec("runs/2", Map.of())));
+    JobView withRounds =
+        awaitEnd(submitJob(createWarmStartSpec("runs/2", Map.of()).putParameters("rounds", "1")));
+
+    assertThat(lookup.getSummary().getSchemasMap())
+        .containsEntry(OutputLookup.LOCATION, parent + "/2/job.json")
+        .containsEntry(OutputLookup.JOB_JSON, "{\"globalRounds\": 1}");
+    assertThat(toTolerance.getFailure().getMessage()).isEmpty();
+    assertThat(withRounds.hasFailure()).isTrue();
+  }
+
+  @Test
+  void aLookupSkipsAnOutputThatWasDeletedOnAHostOfItsExport() throws IOException {
+    startOnlyHostPair(2);
+    sourceJob = awaitEnd(submitJob(workload.createSpec()));
+    exportResult();
+    moveOutput(2, "out", "deleted");
+    startOnlyHostPair(1);
+
+    assertThat(runLookup().getSummary().getSchemasMap()).doesNotContainKey(OutputLookup.GENERATION);
   }
 
   @Test
@@ -469,10 +498,14 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   private JobView runLookup(String location) {
+    return runLookup(new OutputLookup(List.of(location), false));
+  }
+
+  private JobView runLookup(OutputLookup lookup) {
     InputSpec.Builder input =
         InputSpec.newBuilder()
-            .setLocation(location)
-            .putAllOptions(new OutputLookup(List.of(location), false).toOptions());
+            .setLocation(lookup.locations().getFirst())
+            .putAllOptions(lookup.toOptions());
     return awaitEnd(submitJob(JobSpec.newBuilder().setListingOnly(true).setInput(input)));
   }
 

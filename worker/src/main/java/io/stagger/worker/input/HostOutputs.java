@@ -121,7 +121,9 @@ final class HostOutputs {
                   || output.getHostsByTableCount() > 0
                   || output.getContent().getFilesCount() > 0));
     }
-    return divided.build();
+    return divided
+        .setIsInAbsentOutput(missedPublications.findAbsentOutput(location).isPresent())
+        .build();
   }
 
   /**

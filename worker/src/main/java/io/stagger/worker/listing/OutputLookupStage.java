@@ -14,6 +14,7 @@ import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.transport.proto.MissedPublication;
 import io.stagger.worker.input.WorkerTree;
 import io.stagger.worker.listing.proto.LookupMessage;
 import io.stagger.worker.listing.proto.OutputCopy;
@@ -109,12 +110,14 @@ public final class OutputLookupStage extends RuntimeStage {
     if (bound == null) {
       return Stream.of(describeCopy(index, location));
     }
-    return listChildNames(location).stream()
+    return Stream.concat(listChildNames(location).stream(), missedPublications.listAbsentNames())
+        .distinct()
         .filter(name -> !name.startsWith(".") && !name.startsWith("_stagger"))
         .filter(name -> bound.isEmpty() || name.compareTo(bound) < 0)
         .sorted(Comparator.reverseOrder())
         .map(name -> describeCopy(index, location + "/" + name + "/" + StagedOutput.JOB_FILE))
-        .filter(copy -> copy.getGeneration() != 0 || copy.hasLatestDownload())
+        .filter(
+            copy -> copy.getGeneration() != 0 || copy.hasLatestDownload() || copy.hasReplacement())
         .limit(OutputLookup.MAX_LOCATION_COUNT);
   }
 
@@ -137,15 +140,15 @@ public final class OutputLookupStage extends RuntimeStage {
               .filter(path -> files.isVisible(path.toString()));
       Optional<Generation> generation =
           output.isPresent() ? OutputGenerations.findGeneration(output.get()) : Optional.empty();
-      if (generation.isPresent()) {
-        copy.setGeneration(generation.get().number());
-        missedPublications
-            .findReplacement(output.orElseThrow(), generation.get())
-            .ifPresent(found ->
-                copy.getReplacementBuilder()
-                    .setGeneration(found.getGeneration())
-                    .setExportMillis(found.getSubmitMillis()));
-      }
+      generation.ifPresent(found -> copy.setGeneration(found.number()));
+      Optional<MissedPublication> replacement =
+          generation.isPresent()
+              ? missedPublications.findReplacement(output.orElseThrow(), generation.get())
+              : missedPublications.findAbsentOutput(location);
+      replacement.ifPresent(found ->
+          copy.getReplacementBuilder()
+              .setGeneration(found.getGeneration())
+              .setExportMillis(found.getSubmitMillis()));
       boolean isVisible = files.isVisible(location);
       long exportMillis =
           lookup.readsCentroids() || (lookup.includesDownloads() && isVisible)
@@ -225,7 +228,12 @@ public final class OutputLookupStage extends RuntimeStage {
     OutputCopy.Builder selected = BinaryOperator.maxBy(PREFERENCE).apply(first, second).toBuilder();
     if (first.getGeneration() == second.getGeneration()
         && first.hasReplacement() != second.hasReplacement()) {
-      selected.clearReplacement();
+      if (first.getGeneration() != 0) {
+        selected.clearReplacement();
+      } else {
+        // A host may lack the link by which another one finds the publication.
+        selected.setReplacement((first.hasReplacement() ? first : second).getReplacement());
+      }
     }
     return selected
         .clearChecksumsWithoutGeneration()
@@ -238,9 +246,13 @@ public final class OutputLookupStage extends RuntimeStage {
 
   /** By default, a download at a path without an output on the workers is its machine's alone. */
   private OutputCopy selectLatestExport(OutputCopy copy) {
-    return (lookup.includesDownloads() || copy.getGeneration() != 0 || copy.getExportMillis() != 0)
-            && copy.getLatestDownload().getExportMillis() > getCurrentExport(copy).getExportMillis()
+    OutputCopy current = getCurrentExport(copy);
+    return (lookup.includesDownloads()
+                || current.getGeneration() != 0
+                || current.getExportMillis() != 0)
+            && copy.getLatestDownload().getExportMillis() > current.getExportMillis()
         ? copy.getLatestDownload().toBuilder()
+            .clearReplacement()
             .addAllChecksumsWithoutGeneration(copy.getChecksumsWithoutGenerationList())
             .build()
         : copy;
@@ -263,7 +275,7 @@ public final class OutputLookupStage extends RuntimeStage {
     }
     copiesByLocation.values().stream()
         .map(this::selectLatestExport)
-        .filter(copy -> copy.getIsUsable() || copy.getNeedsAbsentHost())
+        .filter(copy -> copy.getIsUsable() || copy.getNeedsAbsentHost() || copy.hasReplacement())
         .findFirst()
         .ifPresentOrElse(
             copy -> channel.send(copy.getWorker(), message.setSelected(copy).build()),
@@ -287,6 +299,8 @@ public final class OutputLookupStage extends RuntimeStage {
       result.getSummaryBuilder().putMetrics(OutputLookup.LACKS_CENTROIDS_METRIC, 1);
     }
     if (copy.hasReplacement()) {
+      findRecordedJobJson(copy)
+          .ifPresent(json -> result.getSummaryBuilder().putSchemas(OutputLookup.JOB_JSON, json));
       commitResult(result, List.of());
       return;
     }
@@ -303,9 +317,21 @@ public final class OutputLookupStage extends RuntimeStage {
                 () -> context.restartStage("an output was replaced during its lookup")));
   }
 
+  private Optional<String> findRecordedJobJson(OutputCopy copy) {
+    return context.getAssignment().getMissedPublicationsList().stream()
+        .filter(publication -> publication.getGeneration() == copy.getReplacement().getGeneration())
+        .map(MissedPublication::getJobJson)
+        .filter(json -> !json.isEmpty() && isJobFile(copy.getLocation()))
+        .findFirst();
+  }
+
+  private static boolean isJobFile(String location) {
+    return location.endsWith("/" + StagedOutput.JOB_FILE);
+  }
+
   /** An unreadable file counts as missing, which permits no replacement of its output. */
   private Optional<String> readJobJson(String location) {
-    if (!location.endsWith("/" + StagedOutput.JOB_FILE)) {
+    if (!isJobFile(location)) {
       return Optional.empty();
     }
     try {
