@@ -10,7 +10,7 @@
 
 The minimum over the hosts was rejected: one slow clock on a host without shards would refuse valid input. A first version started the monotonic measurement only when a host answered, and `inputMayBeWrittenBetweenARemovalAndTheStartOfTheWorkers` caught its false refusal.
 
-**Cost.** Not measured. One number per loss in each `StartAttempt` entry and import assignment, and a pass over the losses in each tick of the leader. While no host with a time answers a new leader, the loss counts from the election, so older input needs `--accept-lost-shards` or a manifest. A host that joins with a fast clock dates the loss late by that error.
+**Cost.** Not measured. One number per loss in each `StartAttempt` entry and import assignment, and a pass over the losses in each tick of the leader. While no host with a time answers a new leader, the loss counts from the election, so older input needs `--accept-lost-shards` or a manifest. A host that joins with a fast clock: see [joining-clock-redates-removal.md](joining-clock-redates-removal.md).
 
 **Limit.** A loss that was stored without any host's time still has only the leader's.
 

@@ -2,8 +2,6 @@
 
 **Found by** an independent tester (model), operator.
 
-**Status.** Open. No fix was implemented.
-
 **Symptom.** A machine is replaced under its name after a metadata backup, later shards are written, and the backup is restored.
 A job on those complete shards fails with `DATA_LOST`. A `_MANIFEST` or `--accept-lost-shards` lets it run.
 
@@ -12,8 +10,17 @@ A job on those complete shards fails with `DATA_LOST`. A `_MANIFEST` or `--accep
 **Rejected designs.** The new disk's creation time is too early if a spare disk was prepared while the old one still received shards.
 Its first registration is too early if the machine went back to the old disk in between. Both would hide a real loss.
 
-**Design left to try.** Workers store each committed `LostDisk` with its times on all hosts' clocks, and report it when they register, as they do `KnownHosts`.
-A restored leader may use it only if it can rule out a later loss of the same disk. This changes the registration protocol and the workers' stored data.
+**Fix.** Directives carry the position and time of the latest recorded loss in the cluster, the *disk change*. Each worker stores it with its own host and time, and reports it when it registers. A replacement that the lost history had recorded is no later than that history's last change. `LossDating` uses that date if all of these hold:
 
-**Tests.** `RestoredDiskLossScenarioTest.shardsThatAreNewerThanAReplacementStayUsableAfterARestore` is expected to fail.
+- The metadata lacks the reported position, and the disk saw it as a member on this host.
+- No worker of the host has registered since, as the old disks may have after the restore.
+- No worker reports a later change, which may be a return of the old disks. A later report dates the loss anew, and a job on shards waits for all hosts.
+
+Storing every `LostDisk` on the workers was the earlier design. It needs the same three conditions, and files with content.
+
+**Cost.** Not measured. One empty file on each worker, and about 25 bytes in each directive. A later change on any other machine dates the replacement to that change, or to the restore if the replacement missed it.
+
+**Limit.** The old disks return, receive shards and are replaced again while the workers of all other machines are down, and the metadata is restored before any of those starts. The first replacement then dates the loss, which is a wrong answer where there was a refusal. Every remaining disk is as it would be without that return, so only a refusal of both cases avoids it. `aRestoreDoesNotHideAChangeThatNoOtherHostSaw` is expected to fail.
+
+**Tests.** In `RestoredDiskLossScenarioTest`, `shardsThatAreNewerThanAReplacementStayUsableAfterARestore` was expected to fail. `aRestoreDoesNotHideAChangeThatTheSpareDisksMissed` guards the last two conditions, and failed without the second.
 `aRestoreDoesNotHideASecondChangeToTheSameDisks` passes, and covers the loss that the rejected designs would hide.

@@ -185,7 +185,11 @@ final class JobSubmitter {
       options.put("accept-lost-shards", String.join(",", request.getAcceptedLostHosts()));
     }
     if (!uploadedLocations.contains(location)) {
-      return new JobSubmission.Input(location, options, List.of());
+      return new JobSubmission.Input(
+          location,
+          options,
+          List.of(),
+          request.getUploadMode() == UploadMode.AUTO && hasLocalCopy(location));
     }
     List<InputFile> files =
         new ArrayList<>(FileAccess.createUnrestricted().listCompleteInput(location));
@@ -198,7 +202,12 @@ final class JobSubmitter {
           "the input %s is empty on the client: it has no files, apart from names that start with '.' or '_'"
               .formatted(location));
     }
-    return new JobSubmission.Input(location, options, upload.uploadFiles(files));
+    return new JobSubmission.Input(location, options, upload.uploadFiles(files), false);
+  }
+
+  static boolean hasLocalCopy(String location) {
+    return !FileAccess.isS3Location(location)
+        && FileAccess.createUnrestricted().isVisible(location);
   }
 
   private List<String> listLocations() {

@@ -193,10 +193,12 @@ public final class StaggerClient {
             ? null
             : checksumDirectories.stream().map(JobSubmitter::resolveLocation).toList();
     String hosts = acceptedLostHosts.isEmpty() ? null : String.join(",", acceptedLostHosts);
+    String resolved = JobSubmitter.resolveLocation(location);
     ApiRequest request =
         ApiRequest.of("POST", "/v1/listings")
             .withJson(
-                new ListingSubmission(JobSubmitter.resolveLocation(location), hosts, directories));
+                new ListingSubmission(
+                    resolved, hosts, directories, JobSubmitter.hasLocalCopy(resolved)));
     JobStatus submitted = leader.sendRequest(request, JobStatus.class);
     JobStatus listing = watcher.waitForUnlistedJob(submitted, submitted, _ -> false);
     ErrorDetail error = listing.error();

@@ -27,9 +27,17 @@ public record JobSubmission(
     double deadlineSeconds,
     Map<String, String> fingerprints) {
 
-  /** Files that workers read from {@code location}, unless {@code uploadedFiles} has any. */
+  /**
+   * Files that workers read from {@code location}, unless {@code uploadedFiles} has any.
+   *
+   * @param uploadable the client uploads its copy if no worker sees one, so no absent host is
+   *     awaited
+   */
   public record Input(
-      @Nullable String location, Map<String, String> options, List<UploadedFile> uploadedFiles) {}
+      @Nullable String location,
+      Map<String, String> options,
+      List<UploadedFile> uploadedFiles,
+      boolean uploadable) {}
 
   /** A file as the handles of its consecutive uploaded blocks. */
   public record UploadedFile(@Nullable String name, List<String> blocks) {}

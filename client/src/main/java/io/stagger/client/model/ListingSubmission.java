@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param acceptLostShards the value of the input option {@code accept-lost-shards}
  * @param checksumDirectories whose files the input's version identifies by content, not by time
+ * @param uploadable as in {@link JobSubmission.Input}
  */
 public record ListingSubmission(
     @Nullable String location,
     @Nullable String acceptLostShards,
-    @Nullable List<String> checksumDirectories) {}
+    @Nullable List<String> checksumDirectories,
+    boolean uploadable) {}

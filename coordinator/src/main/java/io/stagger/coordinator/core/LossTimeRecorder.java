@@ -11,11 +11,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
  * Measures the age of each disk loss without any leader's wall clock. For later leaders, it keeps
- * the time of the loss on the clocks of registered hosts: a host's present time minus that age.
+ * the time of the loss on the clocks of registered hosts: a host's present time minus that age. It
+ * is only an estimate if the host's clock may have stepped since the loss.
  */
 final class LossTimeRecorder {
   private final Term term;
@@ -47,8 +49,13 @@ final class LossTimeRecorder {
       long ageMillis = estimateAgeMillis(disk, nowMillisByHost);
       if (!hosts.isEmpty()) {
         LostDisk.Builder update = LostDisks.getKey(disk).toBuilder();
-        hosts.forEach(host ->
-            update.putMillisByHost(host, nowMillisByHost.getOrDefault(host, 0L) - ageMillis));
+        for (String host : hosts) {
+          long lossMillis = nowMillisByHost.getOrDefault(host, 0L) - ageMillis;
+          update.putMillisByHost(host, lossMillis);
+          if (lossMillis < sessions.getClockStartMillis(host)) {
+            update.addEstimatedHosts(host);
+          }
+        }
         updates.addDisks(update);
         updatedHosts.addAll(hosts);
       }
@@ -98,14 +105,21 @@ final class LossTimeRecorder {
     long nowNanos = term.getLoop().nanoTime();
     long lossNanos = lossNanosByKey.computeIfAbsent(LostDisks.getKey(disk), _ -> nowNanos);
     long minAgeMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lossNanos);
-    long[] ages =
-        disk.getMillisByHostMap().keySet().stream()
-            .filter(host -> LostDisks.hasTime(disk, host) && nowMillisByHost.containsKey(host))
-            .mapToLong(
-                host -> nowMillisByHost.getOrDefault(host, 0L) - disk.getMillisByHostOrThrow(host))
-            .filter(ageMillis -> ageMillis >= 0)
-            .sorted()
-            .toArray();
+    long[] ages = listAges(disk, nowMillisByHost, LostDisks::hasObservedTime);
+    if (ages.length == 0) {
+      ages = listAges(disk, nowMillisByHost, LostDisks::hasTime);
+    }
     return ages.length == 0 ? minAgeMillis : Math.max(minAgeMillis, ages[(ages.length - 1) / 2]);
+  }
+
+  private static long[] listAges(
+      LostDisk disk, Map<String, Long> nowMillisByHost, BiPredicate<LostDisk, String> hasTime) {
+    return disk.getMillisByHostMap().keySet().stream()
+        .filter(host -> hasTime.test(disk, host) && nowMillisByHost.containsKey(host))
+        .mapToLong(
+            host -> nowMillisByHost.getOrDefault(host, 0L) - disk.getMillisByHostOrThrow(host))
+        .filter(ageMillis -> ageMillis >= 0)
+        .sorted()
+        .toArray();
   }
 }

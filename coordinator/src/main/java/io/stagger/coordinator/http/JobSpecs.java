@@ -111,6 +111,9 @@ final class JobSpecs {
     }
     job.attachments().forEach((name, handle) -> spec.putAttachments(name, decodeHandle(handle)));
     job.vertexValues().forEach((name, input) -> spec.putVertexValues(name, convertInput(input)));
+    Stream.concat(Stream.of(job.input(), job.vertexList()), job.vertexValues().values().stream())
+        .filter(input -> input != null && input.uploadable())
+        .forEach(input -> spec.addUploadableLocations(requireField("location", input.location())));
     // Only a run to a tolerance has the same result from any initial ranks.
     spec.setWarmStartIsHint(
         spec.hasInput()
@@ -186,7 +189,9 @@ final class JobSpecs {
     if (listing.checksumDirectories() != null) {
       input.putAllOptions(ChecksumDirectories.formatOptions(listing.checksumDirectories()));
     }
-    return createListing(input);
+    return createListing(input).toBuilder()
+        .addAllUploadableLocations(listing.uploadable() ? List.of(input.getLocation()) : List.of())
+        .build();
   }
 
   static JobSpec convertLookup(LookupSubmission submission) {

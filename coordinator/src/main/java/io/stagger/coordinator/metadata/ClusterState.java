@@ -26,8 +26,8 @@ public final class ClusterState {
   private final Map<String, DatasetRecord> datasets = new TreeMap<>();
   private final Map<Long, LeaseRecord> leases = new TreeMap<>();
   private final OutputTable outputs = new OutputTable();
-  private final ShardHistory shards = new ShardHistory();
   private final ScopeAllocator scopes = new ScopeAllocator();
+  private final ShardHistory shards = new ShardHistory(new LossDating(scopes));
   private long entryMillis;
 
   public static ClusterState fromSnapshot(Snapshot snapshot) {

@@ -31,12 +31,14 @@ public final class EntryApplier {
     try {
       switch (entry.getCommandCase()) {
         case REGISTER_WORKER -> {
+          state.getShards().recordReportedChange(entry);
           if (entry.getRecordsNewDisk()) {
             state
                 .getShards()
                 .recordNewDisk(entry.getRegisterWorker().getWorker(), state.getWorkers(), entry);
           }
           workers.registerWorker(entry);
+          LossDating.recordRegistration(state, entry);
           state
               .getOutputs()
               .recordUnpublishedAttempts(

@@ -3,6 +3,7 @@ package io.stagger.coordinator.metadata;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.Snapshot;
 import io.stagger.transport.LostDisks;
+import io.stagger.transport.proto.DiskChange;
 import io.stagger.transport.proto.LostDisk;
 import io.stagger.transport.proto.ShardListing;
 import io.stagger.transport.proto.StageAssignment;
@@ -42,10 +43,27 @@ public final class ShardHistory {
   private final List<LostDisk> lostDisks = new ArrayList<>();
   private final SequencedMap<ListingKey, ShardListing> listingsByLocation = new LinkedHashMap<>();
   private final Set<Long> clonedDiskIds = new TreeSet<>();
+  private final LossDating dating;
   private long listingBytes;
 
+  ShardHistory(LossDating dating) {
+    this.dating = dating;
+  }
+
+  public DiskChange getLastDiskChange() {
+    return dating.getLastChange();
+  }
+
+  /** Must precede the other effects of the registration in {@code entry}. */
+  void recordReportedChange(LogEntry entry) {
+    dating.recordReport(entry.getRegisterWorker().getDiskChange());
+    lostDisks.replaceAll(
+        disk -> dating.isOutdated(disk) ? dating.dateLoss(disk.toBuilder(), entry).build() : disk);
+  }
+
   void recordLostDisk(WorkerInfo worker, WorkerTable workers, LogEntry entry) {
-    addLostDisk(createLostDisk(worker, workers, entry).addHostDiskIds(worker.getDiskId()));
+    LostDisk.Builder disk = createLostDisk(worker, workers).addHostDiskIds(worker.getDiskId());
+    addLostDisk(dating.dateReplacement(disk, workers, entry));
   }
 
   private void addLostDisk(LostDisk.Builder disk) {
@@ -76,10 +94,7 @@ public final class ShardHistory {
                   .map(WorkerInfo::getDiskId),
               lostDisks.stream().flatMap(disk -> disk.getHostDiskIdsList().stream()));
       if (recordedDiskIds.noneMatch(known.getHostDiskIdsList()::contains)) {
-        addLostDisk(
-            known.toBuilder()
-                .setLossMillis(entry.getTimeMillis())
-                .putAllMillisByHost(entry.getMillisByHostMap()));
+        addLostDisk(dating.dateLoss(known.toBuilder(), entry));
       }
     }
   }
@@ -99,21 +114,16 @@ public final class ShardHistory {
    */
   void recordNewDisk(WorkerInfo worker, WorkerTable workers, LogEntry entry) {
     if (workers.findWorker(worker.getNodeId()) == null) {
-      LostDisk disk = buildLostDisk(createLostDisk(worker, workers, entry));
+      LostDisk.Builder disk = createLostDisk(worker, workers);
       if (disk.getHostDiskIdsCount() > 0) {
-        lostDisks.add(disk);
+        lostDisks.add(buildLostDisk(dating.dateReplacement(disk, workers, entry)));
       }
     }
   }
 
   /** Returns a record with the disks of the other workers on the host of {@code worker}. */
-  private static LostDisk.Builder createLostDisk(
-      WorkerInfo worker, WorkerTable workers, LogEntry entry) {
-    LostDisk.Builder disk =
-        LostDisk.newBuilder()
-            .setHost(worker.getHost())
-            .setLossMillis(entry.getTimeMillis())
-            .putAllMillisByHost(entry.getMillisByHostMap());
+  private static LostDisk.Builder createLostDisk(WorkerInfo worker, WorkerTable workers) {
+    LostDisk.Builder disk = LostDisk.newBuilder().setHost(worker.getHost());
     workers.listWorkers().stream()
         .filter(other ->
             other.getInfo().getHost().equals(worker.getHost()) && !other.getInfo().equals(worker))
@@ -145,6 +155,10 @@ public final class ShardHistory {
   /** Beyond the limit, drops removed hosts and pending times first. */
   private static LostDisk mergeTimes(LostDisk disk, LostDisk update, Set<String> registeredHosts) {
     Map<String, Long> millisByHost = new TreeMap<>(disk.getMillisByHostMap());
+    Set<String> estimatedHosts = new TreeSet<>(disk.getEstimatedHostsList());
+    update.getEstimatedHostsList().stream()
+        .filter(host -> !LostDisks.hasTime(disk, host))
+        .forEach(estimatedHosts::add);
     update
         .getMillisByHostMap()
         .forEach((host, millis) -> {
@@ -160,7 +174,8 @@ public final class ShardHistory {
                     || time.getValue() == LostDisks.PENDING_MILLIS))
         .limit(LostDisks.MAX_HOST_CLOCKS)
         .forEach(time -> merged.putMillisByHost(time.getKey(), time.getValue()));
-    return merged.build();
+    estimatedHosts.retainAll(merged.getMillisByHostMap().keySet());
+    return merged.clearEstimatedHosts().addAllEstimatedHosts(estimatedHosts).build();
   }
 
   /**
@@ -235,13 +250,15 @@ public final class ShardHistory {
   }
 
   Snapshot.Builder createSnapshot() {
-    return Snapshot.newBuilder()
+    return dating
+        .createSnapshot()
         .addAllLostDisks(lostDisks)
         .addAllClonedDiskIds(clonedDiskIds)
         .addAllShardListings(listingsByLocation.values());
   }
 
   void restoreSnapshot(Snapshot snapshot) {
+    dating.restoreSnapshot(snapshot);
     lostDisks.addAll(snapshot.getLostDisksList());
     clonedDiskIds.addAll(snapshot.getClonedDiskIdsList());
     snapshot.getShardListingsList().forEach(this::recordListing);

@@ -403,7 +403,6 @@ class LostShardScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("No process has seen the step, so the shards look newer than the removal.")
   void aBackwardStepWhileTheWorkersAreStoppedHidesNoRemoval() {
     cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::losePower);
     cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::startIfStopped);
@@ -443,7 +442,6 @@ class LostShardScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("The cluster cannot tell whether the client has the file and would upload it.")
   void waitsForTheOnlyHolderOfASingleFile() throws IOException {
     Path input = Files.copy(getEdgeFile(), shards.mountHost("host-3").resolve("edges"));
     killMachine();
@@ -456,8 +454,27 @@ class LostShardScenarioTest extends CoordinatorScenario {
     assertCompletesCorrectly(jobId);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0, 5", "false, 100, 130"})
+  void aPathThatNoHostSeesFailsOnceNoHolderIsAwaited(
+      boolean isUploadable, int minSeconds, int maxSeconds) {
+    String location = shards.getPath().resolve("edges").toString();
+    killMachine();
+    long startNanos = simulator.nanoTime();
+
+    String jobId =
+        submitJob(
+            createSpec()
+                .setInput(InputSpec.newBuilder().setLocation(location))
+                .addAllUploadableLocations(isUploadable ? List.of(location) : List.of()));
+
+    assertThat(awaitEnd(jobId).getFailure().getKind())
+        .isEqualTo(FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE);
+    assertThat(Duration.ofNanos(simulator.nanoTime() - startNanos))
+        .isBetween(Duration.ofSeconds(minSeconds), Duration.ofSeconds(maxSeconds));
+  }
+
   @Test
-  @ExpectedToFail("The step is only in memory, so the shards look newer than the removal.")
   void aRollingRestartAfterABackwardStepHidesNoRemoval() {
     Duration offset = Duration.ofHours(-1);
     cluster.listNodes().forEach(node -> node.getProcess().setClockOffset(offset));
@@ -476,7 +493,6 @@ class LostShardScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("The removal's time on the new host's clock is never corrected.")
   void aMachineThatJoinsWithAFastClockRefusesNoLaterInput() throws IOException {
     var joiningWorkers = List.of(cluster.listWorkers().get(2), cluster.listWorkers().get(6));
     joiningWorkers.forEach(SimulatedCluster.WorkerSlot::losePower);
@@ -499,6 +515,72 @@ class LostShardScenarioTest extends CoordinatorScenario {
     }
 
     assertCompletesCorrectly(submitJob(createSpec()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 48})
+  void aBackwardStepWhileAllNodesAreStoppedHidesNoRemoval(int stepHours) {
+    cluster.listNodes().forEach(SimulatedCluster.NodeSlot::losePower);
+    for (var node : cluster.listNodes()) {
+      node.startIfStopped();
+      node.getProcess().setClockOffset(Duration.ofHours(-stepHours));
+    }
+    simulator.runFor(Duration.ofSeconds(5));
+    killMachine();
+    removeMachine();
+
+    assertNamesLostMachine(submitJob(createSpec()));
+  }
+
+  @Test
+  void aBackwardStepHidesNoRemovalFromHostsThatAreDownAtIt() {
+    setAllClocksSlow();
+    cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(11));
+    removeMachine();
+    for (var worker : cluster.listWorkers()) {
+      if (!listMachineWorkers().contains(worker)) {
+        worker.startIfStopped();
+        worker.getProcess().setClockOffset(Duration.ofMinutes(-1));
+      }
+    }
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertNamesLostMachine(submitJob(createSpec()));
+  }
+
+  @Test
+  void aBackwardStepAfterARemovalRefusesNoInputFromBetweenThem() throws IOException {
+    killMachine();
+    removeMachine();
+    simulator.runFor(Duration.ofSeconds(5));
+    for (int shard = 0; shard < 4; shard++) {
+      writeShard(shard, "host-" + shard % 3);
+    }
+    simulator.runFor(Duration.ofSeconds(70));
+    cluster.listNodes().forEach(node -> node.getProcess().setClockOffset(Duration.ofMinutes(-1)));
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertCompletesCorrectly(submitJob(createSpec()));
+  }
+
+  @Test
+  @ExpectedToFail("New disks have no reading from before the step, so it leaves no evidence.")
+  void aBackwardStepBeforeTheFirstReadingsHidesNoRemoval() {
+    for (var worker : cluster.listWorkers()) {
+      worker.losePower();
+      worker.replaceDisk(new SimulatedDisk());
+      worker.startIfStopped();
+      worker.getProcess().setClockOffset(Duration.ofHours(-1));
+      simulator.runFor(Duration.ofSeconds(2));
+    }
+    cluster
+        .listCoordinators()
+        .forEach(node -> node.getProcess().setClockOffset(Duration.ofHours(-1)));
+    killMachine();
+    removeMachine();
+
+    assertNamesLostMachine(submitJob(createSpec()));
   }
 
   private void setAllClocksSlow() {

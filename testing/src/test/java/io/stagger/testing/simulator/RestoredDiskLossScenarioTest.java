@@ -2,6 +2,7 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
@@ -44,6 +45,12 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
   }
 
   private void writeAndReadShards() throws IOException {
+    writeShards();
+    assertCompletesCorrectly(submitShardJob());
+    simulator.runFor(Duration.ofSeconds(5));
+  }
+
+  private void writeShards() throws IOException {
     List<String> lines =
         Files.readAllLines(Path.of(workload.createSpec().getInput().getLocation()));
     for (int shard = 0; shard < 4; shard++) {
@@ -53,8 +60,6 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
           file, FileTime.fromMillis(addedWorkers.getFirst().getProcess().currentTimeMillis()));
     }
     simulator.runFor(Duration.ofSeconds(1));
-    assertCompletesCorrectly(submitShardJob());
-    simulator.runFor(Duration.ofSeconds(5));
   }
 
   @ParameterizedTest(name = "returns before the restore: {0}")
@@ -103,7 +108,6 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("The restored metadata dates the replacement to the next registration.")
   void shardsThatAreNewerThanAReplacementStayUsableAfterARestore() throws IOException {
     backup = cluster.getConsensus().takeBackup();
     replaceDisks(addedWorkers);
@@ -129,6 +133,71 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
     startAllNodes();
 
     assertNamesLostMachine(submitShardJob());
+  }
+
+  /** The spare disks have seen only the first change, so another host or the leader must object. */
+  @ParameterizedTest(name = "the original disks return before the restore: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRestoreDoesNotHideAChangeThatTheSpareDisksMissed(boolean returnsBeforeRestore)
+      throws IOException {
+    backup = cluster.getConsensus().takeBackup();
+    List<SimulatedDisk> originalDisks = copyDisks();
+    replaceDisks(addedWorkers);
+    List<SimulatedDisk> spareDisks = copyDisks();
+    if (!returnsBeforeRestore) {
+      restoreMetadata();
+    }
+    installDisks(originalDisks);
+    writeAndReadShards();
+    Files.delete(shards.mountHost("host-3").resolve("part-3"));
+    // Without the listing, only the date of the loss can reveal it.
+    for (int shard = 0; shard < 3; shard++) {
+      Path file = shards.mountHost("host-" + shard).resolve("part-" + shard);
+      Files.move(file, Files.createDirectory(file.resolveSibling("new")).resolve("shard-" + shard));
+    }
+    Files.createDirectory(shards.mountHost("host-3").resolve("new"));
+    if (returnsBeforeRestore) {
+      restoreMetadata();
+    }
+    installDisks(spareDisks);
+
+    assertNamesLostMachine(submitShardJob(shards.getPath().resolve("new")));
+  }
+
+  @Test
+  @ExpectedToFail("No remaining disk has seen the return of the original disks.")
+  void aRestoreDoesNotHideAChangeThatNoOtherHostSaw() throws IOException {
+    backup = cluster.getConsensus().takeBackup();
+    List<SimulatedDisk> originalDisks = copyDisks();
+    replaceDisks(addedWorkers);
+    List<SimulatedDisk> spareDisks = copyDisks();
+    cluster.listWorkers().forEach(WorkerSlot::losePower);
+    for (int index = 0; index < originalDisks.size(); index++) {
+      addedWorkers.get(index).replaceDisk(originalDisks.get(index));
+      addedWorkers.get(index).startIfStopped();
+    }
+    simulator.runFor(Duration.ofSeconds(5));
+    writeShards();
+    Files.delete(shards.mountHost("host-3").resolve("part-3"));
+    restoreMetadata();
+    installDisks(spareDisks);
+
+    assertNamesLostMachine(submitShardJob());
+  }
+
+  @Test
+  void aRestoreDoesNotHideAReplacementFromOlderShards() throws IOException {
+    backup = cluster.getConsensus().takeBackup();
+    writeAndReadShards();
+    Files.delete(shards.mountHost("host-3").resolve("part-3"));
+    replaceDisks(addedWorkers);
+    restoreMetadata();
+    startAllNodes();
+
+    assertNamesLostMachine(submitShardJob());
+    ClusterState state = cluster.findLeader().getState();
+    assertThat(ClusterState.fromSnapshot(state.toSnapshot()).toSnapshot())
+        .isEqualTo(state.toSnapshot());
   }
 
   private List<SimulatedDisk> copyDisks() {
@@ -166,10 +235,12 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
   }
 
   private String submitShardJob() {
+    return submitShardJob(shards.getPath());
+  }
+
+  private String submitShardJob(Path location) {
     return submitJob(
-        workload
-            .createSpec()
-            .setInput(InputSpec.newBuilder().setLocation(shards.getPath().toString())));
+        workload.createSpec().setInput(InputSpec.newBuilder().setLocation(location.toString())));
   }
 
   private void assertNamesLostMachine(String jobId) {

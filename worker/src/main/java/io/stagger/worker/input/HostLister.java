@@ -15,6 +15,7 @@ import io.stagger.formats.output.RankTables;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointColumns;
 import io.stagger.formats.point.PointReader;
+import io.stagger.transport.HistoryPositions;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.runtime.EventLoop;
@@ -23,6 +24,7 @@ import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.stage.ClockStep;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -43,6 +46,7 @@ final class HostLister {
   private final ListingRules rules;
   private final SplitResolver resolver;
   private final FileAccess files;
+  private final List<ClockStep> clockSteps;
   private final int worker;
 
   HostLister(
@@ -50,6 +54,7 @@ final class HostLister {
       EventLoop loop,
       TaskExecutor executor,
       FileAccess files,
+      List<ClockStep> clockSteps,
       ListingRules rules,
       SplitResolver resolver) {
     this.loop = loop;
@@ -59,6 +64,7 @@ final class HostLister {
     hosts = rules.hosts();
     this.resolver = resolver;
     this.files = files;
+    this.clockSteps = clockSteps;
     this.worker = worker;
   }
 
@@ -194,6 +200,12 @@ final class HostLister {
             .setModifiedNanos(files.getModifiedNanos(file))
             .setInodeHash(FileIdentity.computeInodeHash(Path.of(file.name())));
         checksumDirectories.findChecksum(file).ifPresent(listed::setVersionChecksum);
+        long modifiedMillis = TimeUnit.NANOSECONDS.toMillis(listed.getModifiedNanos());
+        clockSteps.stream()
+            .filter(step -> step.mayFollowWrite(modifiedMillis))
+            .map(ClockStep::position)
+            .min(HistoryPositions.ORDER)
+            .ifPresent(listed::setStepPosition);
       }
       input.addFiles(listed);
     }

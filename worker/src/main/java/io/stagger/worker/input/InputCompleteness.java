@@ -6,7 +6,9 @@ import io.stagger.api.StaggerException;
 import io.stagger.formats.location.InputManifest;
 import io.stagger.formats.location.MissingFiles;
 import io.stagger.formats.location.ShardNames;
+import io.stagger.transport.HistoryPositions;
 import io.stagger.transport.LostDisks;
+import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.LostDisk;
@@ -45,12 +47,7 @@ record InputCompleteness(
 
   void checkComplete() {
     if (!input.getVisible() && !(isHint() && input.getIsInAbsentOutput())) {
-      throw new StaggerException(
-          ErrorCode.PATH_NOT_VISIBLE,
-          input.getHasForbiddenShards()
-              ? describeForbiddenLocation() + "; allow it there, or pass --upload always"
-              : spec.getLocation()
-                  + " does not exist on any worker, or is outside the workers' allowed roots");
+      throw createInvisibleInputError();
     }
     if (!isHint()) {
       InputGenerations.checkNotReplaced(spec.getLocation(), input, listAcceptedHosts(), assignment);
@@ -77,6 +74,24 @@ record InputCompleteness(
           "the input %s is empty: it has no files, apart from names that start with '.' or '_'"
               .formatted(spec.getLocation()));
     }
+  }
+
+  /** An absent host may be the only holder, which matters unless the client uploads its copy. */
+  private RuntimeException createInvisibleInputError() {
+    String location = spec.getLocation();
+    if (input.getHasForbiddenShards()) {
+      return new StaggerException(
+          ErrorCode.PATH_NOT_VISIBLE,
+          describeForbiddenLocation() + "; allow it there, or pass --upload always");
+    }
+    String message =
+        location + " does not exist on any worker, or is outside the workers' allowed roots";
+    return HostLister.isLocalPath(spec)
+            && !isHint()
+            && !assignment.getSpec().getUploadableLocationsList().contains(location)
+            && !listAcceptedHosts().containsAll(assignment.getAbsentHostsList())
+        ? new AbsentHostsException(FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE, message, assignment)
+        : new StaggerException(ErrorCode.PATH_NOT_VISIBLE, message);
   }
 
   /** Tells the leader whether a restart needs every host, and what later jobs should find. */
@@ -377,7 +392,7 @@ record InputCompleteness(
     long ageMillis = assignment.getAgesByLossMillisOrDefault(disk.getLossMillis(), Long.MAX_VALUE);
     return input.getMaxAgeMillis() >= ageMillis
         || mayHaveExistedAt(disk.getLossMillis())
-        || hasFileOlderThan(disk.getMillisByHostMap());
+        || hasFileOlderThan(disk);
   }
 
   /** Compares two ages, so the clocks of the leader and of the hosts need not agree. */
@@ -386,18 +401,22 @@ record InputCompleteness(
         || input.getMaxAgeMillis() >= assignment.getStartMillis() - leaderMillis;
   }
 
-  /** Compares each file with the clock of its own host, so no step of a leader's clock matters. */
-  private boolean hasFileOlderThan(Map<String, Long> millisByHost) {
-    if (millisByHost.isEmpty()) {
-      return false;
-    }
-    List<String> names = hosts.listAllNames();
+  /** Returns whether a file has a time that its own host's clock had shown before the loss. */
+  private boolean hasFileOlderThan(LostDisk disk) {
+    long[] lossMillis =
+        hosts.listAllNames().stream()
+            .mapToLong(host ->
+                LostDisks.hasObservedTime(disk, host)
+                    ? disk.getMillisByHostOrThrow(host)
+                    : Long.MIN_VALUE)
+            .toArray();
     return input.getFilesList().stream()
         .anyMatch(file ->
-            decodeHosts(file).stream()
-                .anyMatch(host ->
-                    TimeUnit.NANOSECONDS.toMillis(file.getModifiedNanos())
-                        < millisByHost.getOrDefault(names.get(host), Long.MIN_VALUE)));
+            (file.hasStepPosition()
+                    && HistoryPositions.isBefore(file.getStepPosition(), disk.getPosition()))
+                || decodeHosts(file).stream()
+                    .anyMatch(host ->
+                        TimeUnit.NANOSECONDS.toMillis(file.getModifiedNanos()) < lossMillis[host]));
   }
 
   /** A directory counts as shared only if at least two hosts list it, all with the same inodes. */

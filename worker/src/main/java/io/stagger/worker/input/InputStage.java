@@ -38,7 +38,13 @@ public abstract class InputStage extends RuntimeStage {
             rules,
             resolver,
             new HostLister(
-                worker, context.getEventLoop(), executor, context.getFiles(), rules, resolver));
+                worker,
+                context.getEventLoop(),
+                executor,
+                context.getFiles(),
+                context.listClockSteps(),
+                rules,
+                resolver));
   }
 
   /**

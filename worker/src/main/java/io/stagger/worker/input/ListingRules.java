@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.location.InputManifest;
+import io.stagger.transport.HistoryPositions;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageAssignment;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** Merges the listings of hosts, and rejects a listing that may be only a part of the input. */
@@ -185,19 +187,25 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
                   hosts.getFirstName(first.getHosts()),
                   hosts.getFirstName(second.getHosts())));
     }
-    return (first.hasVersionChecksum() || !second.hasVersionChecksum() ? first : second)
-        .toBuilder()
-            .setHosts(Hosts.mergeSets(first.getHosts(), second.getHosts()))
-            .setModifiedNanos(Math.max(first.getModifiedNanos(), second.getModifiedNanos()))
-            .setHasSeparateInodes(
-                first.getHasSeparateInodes()
-                    || second.getHasSeparateInodes()
-                    || first.getInodeHash() != second.getInodeHash())
-            .setHasUnequalTimes(
-                first.getHasUnequalTimes()
-                    || second.getHasUnequalTimes()
-                    || first.getModifiedNanos() != second.getModifiedNanos())
-            .build();
+    ListedFile.Builder merged =
+        (first.hasVersionChecksum() || !second.hasVersionChecksum() ? first : second).toBuilder();
+    Stream.of(first, second)
+        .filter(ListedFile::hasStepPosition)
+        .map(ListedFile::getStepPosition)
+        .min(HistoryPositions.ORDER)
+        .ifPresent(merged::setStepPosition);
+    return merged
+        .setHosts(Hosts.mergeSets(first.getHosts(), second.getHosts()))
+        .setModifiedNanos(Math.max(first.getModifiedNanos(), second.getModifiedNanos()))
+        .setHasSeparateInodes(
+            first.getHasSeparateInodes()
+                || second.getHasSeparateInodes()
+                || first.getInodeHash() != second.getInodeHash())
+        .setHasUnequalTimes(
+            first.getHasUnequalTimes()
+                || second.getHasUnequalTimes()
+                || first.getModifiedNanos() != second.getModifiedNanos())
+        .build();
   }
 
   /** Returns the names whose files may differ between hosts outside the fingerprint's samples. */

@@ -7,6 +7,7 @@ import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.Cancellable;
+import io.stagger.worker.stage.ClockStep;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.UnpublishedAttempts;
@@ -27,6 +28,8 @@ interface AttemptHost {
   Cancellable locateBlock(BlockRef block, Consumer<List<WorkerInfo>> onHolders);
 
   UnpublishedAttempts getUnpublishedAttempts();
+
+  List<ClockStep> listClockSteps();
 
   /** Tells the leader of an attempt's end or model size, ahead of the next heartbeat. */
   void sendReportNow();

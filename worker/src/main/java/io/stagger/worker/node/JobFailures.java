@@ -49,7 +49,7 @@ final class JobFailures {
 
   private static FailureKind getKind(Throwable cause) {
     return switch (cause) {
-      case AbsentHostsException _ -> FailureKind.FAILURE_KIND_REFUSED;
+      case AbsentHostsException absent -> absent.getKind();
       case StaggerException known ->
           switch (known.getCode()) {
             case INVALID_INPUT, NOT_FOUND, CONFLICT -> FailureKind.FAILURE_KIND_INVALID_INPUT;

@@ -6,7 +6,6 @@ import io.stagger.storage.disk.Disk;
 import io.stagger.transport.proto.LostDisk;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.TaskPool;
-import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.Collections;
@@ -20,17 +19,13 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Other hosts that this worker has seen as members, each with groups of disk ids. A new group
  * starts when a host appears with none of its known disks. They tell restored coordinators which
- * machines and disk losses their backup lacks. Stored as the names of empty files, like {@link
- * ObservedHistory}. Confined to the event loop.
+ * machines and disk losses their backup lacks. Confined to the event loop.
  */
 final class KnownHosts {
-  private static final Logger LOG = LoggerFactory.getLogger(KnownHosts.class);
   private static final Pattern FILE_NAME =
       Pattern.compile("host-(\\d{1,9})-(\\p{XDigit}{1,16})-(.+)");
 
@@ -40,31 +35,22 @@ final class KnownHosts {
   private static final int MAX_GROUPS_PER_HOST = 4;
   private static final int MAX_ABSENT_DISKS_PER_GROUP = 64;
 
-  private final Disk disk;
-  private final TaskPool diskPool;
+  private final MarkerFiles files;
 
   /** The disk ids of each group, by an index that increases with each new group of the host. */
   private final Map<String, NavigableMap<Integer, Set<Long>>> groupsByHost = new TreeMap<>();
 
-  private List<String> savedNames = List.of();
-  private boolean isSaving;
-
   KnownHosts(Disk disk, TaskPool diskPool) {
-    this.disk = disk;
-    this.diskPool = diskPool;
+    files = new MarkerFiles(disk, diskPool, FILE_NAME);
   }
 
   void loadFileNames(List<String> names) {
-    for (String name : names) {
-      Matcher matcher = FILE_NAME.matcher(name);
-      if (matcher.matches()) {
-        groupsByHost
-            .computeIfAbsent(URLDecoder.decode(matcher.group(3), UTF_8), _ -> new TreeMap<>())
-            .computeIfAbsent(Integer.parseInt(matcher.group(1)), _ -> new TreeSet<>())
-            .add(Long.parseUnsignedLong(matcher.group(2), 16));
-      }
+    for (Matcher matcher : files.loadNames(names)) {
+      groupsByHost
+          .computeIfAbsent(URLDecoder.decode(matcher.group(3), UTF_8), _ -> new TreeMap<>())
+          .computeIfAbsent(Integer.parseInt(matcher.group(1)), _ -> new TreeSet<>())
+          .add(Long.parseUnsignedLong(matcher.group(2), 16));
     }
-    savedNames = listFileNames();
   }
 
   List<LostDisk> listDiskGroups() {
@@ -107,7 +93,7 @@ final class KnownHosts {
         }
       }
     });
-    saveIfChanged();
+    files.saveNames(listFileNames());
   }
 
   private List<String> listFileNames() {
@@ -123,41 +109,5 @@ final class KnownHosts {
                                     diskId,
                                     URLEncoder.encode(host.getKey(), UTF_8)))))
         .toList();
-  }
-
-  private void saveIfChanged() {
-    List<String> names = listFileNames();
-    if (isSaving || names.equals(savedNames)) {
-      return;
-    }
-    isSaving = true;
-    diskPool.submit(
-        () -> writeFiles(names),
-        written -> {
-          isSaving = false;
-          savedNames = written;
-          saveIfChanged();
-        },
-        cause -> {
-          isSaving = false;
-          LOG.warn("cannot store the known hosts: {}", cause.toString());
-        });
-  }
-
-  private List<String> writeFiles(List<String> names) throws IOException {
-    List<String> storedNames =
-        disk.listFiles().stream().filter(FILE_NAME.asMatchPredicate()).toList();
-    for (String name : names) {
-      if (!storedNames.contains(name)) {
-        disk.writeFile(name, 0, List.of());
-      }
-    }
-    disk.syncDirectory();
-    for (String name : storedNames) {
-      if (!names.contains(name)) {
-        disk.deleteFile(name);
-      }
-    }
-    return names;
   }
 }

@@ -1,16 +1,17 @@
 package io.stagger.worker.node;
 
 import io.stagger.storage.disk.Disk;
+import io.stagger.transport.HistoryPositions;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockList;
 import io.stagger.transport.proto.Directive;
 import io.stagger.transport.proto.HistoryPosition;
 import io.stagger.transport.runtime.TaskPool;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,13 +27,12 @@ public final class ObservedHistory {
   private static final Logger LOG = LoggerFactory.getLogger(ObservedHistory.class);
   private static final Pattern POSITION_NAME = Pattern.compile("history-(\\d+)-(\\d+)");
   private static final Pattern RETENTION_NAME = Pattern.compile("retained-before-(\\d+)");
-  private static final Comparator<HistoryPosition> POSITION_ORDER =
-      Comparator.comparingLong(HistoryPosition::getNextScope)
-          .thenComparingLong(HistoryPosition::getStateVersion);
 
   private final Disk disk;
   private final TaskPool diskPool;
   private final KnownHosts knownHosts;
+  private final ClockHistory clock;
+  private final ObservedDiskChange diskChange;
   private final UnpublishedAttemptStore unpublishedAttempts;
   private HistoryPosition position = HistoryPosition.getDefaultInstance();
   private HistoryPosition savedPosition = position;
@@ -49,11 +49,26 @@ public final class ObservedHistory {
     this.disk = disk;
     this.diskPool = diskPool;
     knownHosts = new KnownHosts(disk, diskPool);
+    clock = new ClockHistory(disk, diskPool);
+    diskChange = new ObservedDiskChange(disk, diskPool);
     unpublishedAttempts = new UnpublishedAttemptStore(disk);
   }
 
   UnpublishedAttemptStore getUnpublishedAttempts() {
     return unpublishedAttempts;
+  }
+
+  ClockHistory getClock() {
+    return clock;
+  }
+
+  ObservedDiskChange getDiskChange() {
+    return diskChange;
+  }
+
+  void recordClocks(long monotonicNanos, long wallMillis) {
+    clock.addSample(
+        ClockHistory.BOOT_ID, TimeUnit.NANOSECONDS.toMillis(monotonicNanos), wallMillis, position);
   }
 
   KnownHosts getKnownHosts() {
@@ -70,6 +85,8 @@ public final class ObservedHistory {
         names -> {
           names.forEach(this::loadFileName);
           knownHosts.loadFileNames(names);
+          clock.loadFileNames(names, position);
+          diskChange.loadFileNames(names);
           savedPosition = position;
           savedRetentionScope = firstCollectableScope;
           // A block proves that its scope was allocated, even on a disk without a position.
@@ -134,7 +151,7 @@ public final class ObservedHistory {
   private void advancePosition(long nextScope, long stateVersion) {
     HistoryPosition seen =
         HistoryPosition.newBuilder().setNextScope(nextScope).setStateVersion(stateVersion).build();
-    if (POSITION_ORDER.compare(seen, position) > 0) {
+    if (HistoryPositions.isBefore(position, seen)) {
       position = seen;
     }
   }

@@ -26,6 +26,7 @@ import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.proto.WorkerMessage;
 import io.stagger.transport.runtime.Cancellable;
 import io.stagger.worker.export.StaleOutputs;
+import io.stagger.worker.stage.ClockStep;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.UnpublishedAttempts;
@@ -58,7 +59,6 @@ public final class WorkerNode {
   private final SurplusCopyDeleter surplusCopies;
   private final AttemptTable attempts;
   private final StaleOutputs staleOutputs;
-  private final ClockStepDetector clockSteps = new ClockStepDetector();
   private Directive directive = Directive.getDefaultInstance();
   private long heartbeatCount;
   private long outputVersion;
@@ -136,7 +136,7 @@ public final class WorkerNode {
 
   private void sendHeartbeat() {
     long nowMillis = environment.loop().currentTimeMillis();
-    clockSteps.addSample(nowMillis, environment.loop().nanoTime());
+    history.recordClocks(environment.loop().nanoTime(), nowMillis);
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setNodeId(settings.nodeId())
@@ -145,7 +145,7 @@ public final class WorkerNode {
             .setProbe(directive.getProbe())
             .setSeenPosition(history.getPosition())
             .setSendMillis(nowMillis)
-            .setPreStepMillis(clockSteps.getPreStepMillis())
+            .setClockStartMillis(history.getClock().getStartMillis())
             .setOutputVersion(outputVersion)
             .setFreeDiskBytes(environment.store().getFreeBytes())
             .setFirstCollectableScope(history.getFirstCollectableScope())
@@ -208,6 +208,14 @@ public final class WorkerNode {
     }
     directive = received;
     history.recordDirective(received);
+    if (received.getHistoryVerified()) {
+      history
+          .getDiskChange()
+          .recordChange(
+              received.getDiskChange(),
+              environment.network().getLocalPeer().host(),
+              environment.loop().currentTimeMillis());
+    }
     leader.recordContact(sender, received.getTerm());
     switch (received.getMembership()) {
       case MEMBERSHIP_REGISTERED -> {
@@ -259,6 +267,7 @@ public final class WorkerNode {
         Registration.newBuilder()
             .setWorker(worker)
             .setPreviousIncarnation(previousIncarnation)
+            .setDiskChange(history.getDiskChange().getLatest())
             .addAllUnpublishedAttempts(history.getUnpublishedAttempts().listAttempts())
             .addAllInventory(environment.store().listBlocks());
     if (hasUnreportedRollback) {
@@ -333,6 +342,11 @@ public final class WorkerNode {
     @Override
     public UnpublishedAttempts getUnpublishedAttempts() {
       return history.getUnpublishedAttempts();
+    }
+
+    @Override
+    public List<ClockStep> listClockSteps() {
+      return history.getClock().listSteps();
     }
 
     @Override

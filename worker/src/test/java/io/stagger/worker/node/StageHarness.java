@@ -24,6 +24,7 @@ import io.stagger.transport.proto.StageStatistics;
 import io.stagger.transport.proto.UnpublishedAttempt;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.Cancellable;
+import io.stagger.worker.stage.ClockStep;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
@@ -379,6 +380,11 @@ public final class StageHarness {
                   workers.stream()
                       .filter(holder -> block.getHoldersList().contains(holder.getIncarnation()))
                       .toList()));
+    }
+
+    @Override
+    public List<ClockStep> listClockSteps() {
+      return List.of();
     }
 
     @Override
