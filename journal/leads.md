@@ -58,6 +58,9 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `# of links,,`, a line `""` among four columns, and a shard with only `()` are dropped | Fixed, but for the first, a known issue: [short-empty-rows-dropped](short-empty-rows-dropped.md) |
 | The preamble `% 200` above blank-delimited string edges is refused, as is a split matrix with ids above its order | Fixed: [preamble-with-a-count-refused](preamble-with-a-count-refused.md). The matrix is a known issue if only a later part has such ids: [truncated-matrix-beside-foreign-ids](truncated-matrix-beside-foreign-ids.md) |
 | Polars' default quoting cannot read the id `a"b` in a TSV output | Fixed: [unquoted-quote-in-output](unquoted-quote-in-output.md) |
+| A one-column CSV that quotes only an id with a comma needs `--quotes double` | Present. The error names the option. |
+| An empty point file beside an `--init` with a header is reported as unreadable | Present. The job is refused either way. |
+| `--local` warns that it cannot delete a worker's `blocks` after a refused input | Seen once, under load. The directory was gone later. |
 | A failed `stat` under a glob is skipped | Fixed: [glob-failed-stat](glob-failed-stat.md) |
 | A manifest below the root is ignored | Fixed: [nested-manifests](nested-manifests.md) |
 | A linked directory is read twice | Fixed: [linked-directory-read-twice](linked-directory-read-twice.md) |
