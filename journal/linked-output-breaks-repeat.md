@@ -1,4 +1,4 @@
-# A repeated run is refused if a job names an earlier job's output through a link (open)
+# A repeated run is refused if a job names an earlier job's output through a link
 
 **Found by** an independent tester (model), outputs.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The run's listing includes `job.json`, which the job omits. Each export writes its own submit time there.
 
-**No fix was built.** A listing does not know whether its location holds vertex values. Omitting `job.json` from every listing could hide a change of an input that does read that file. The listing request needs a field for the input's role.
+**Fix.** A run's listing omits the `job.json` of the outputs that the run has rewritten, unless that is the only file of the input. The result's files still count by a checksum of all bytes.
 
-**Test.** `RepeatedCommandTest.runSkipsAJobThatNamesARewrittenOutputByALink` is expected to fail.
+**Options not taken.** Omitting `job.json` from every listing could hide a change of an input that does read such a file. A field for the input's role would change the listing request.
+
+**Cost.** None. The keys of other inputs are unchanged.
+
+**Test.** `RepeatedCommandTest.runSkipsAJobThatNamesARewrittenOutputByALink` failed before.

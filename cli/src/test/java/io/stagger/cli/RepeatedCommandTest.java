@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats commands after their jobs, outputs or datasets have changed. */
 class RepeatedCommandTest {
@@ -204,7 +203,6 @@ class RepeatedCommandTest {
   }
 
   @Test
-  @ExpectedToFail("the listing includes job.json, whose submit time each export changes")
   void runSkipsAJobThatNamesARewrittenOutputByALink() throws IOException {
     Files.createSymbolicLink(directory.resolve("teleport-link"), Path.of("teleport-source"));
     Files.writeString(

@@ -269,7 +269,9 @@ final class RunKey {
     FileAccess files = FileAccess.createUnrestricted();
     List<Object> parts = new ArrayList<>();
     if (files.isVisible(location)) {
-      for (InputFile file : files.listFiles(location)) {
+      List<InputFile> listed = new ArrayList<>(files.listFiles(location));
+      checksumDirectories.removeJobFiles(listed);
+      for (InputFile file : listed) {
         parts.addAll(List.of(file.name(), file.size(), file.fingerprint()));
         checksumDirectories
             .findChecksum(file)

@@ -2,6 +2,7 @@ package io.stagger.formats.location;
 
 import io.stagger.api.StaggerException;
 import io.stagger.formats.file.InputFile;
+import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,6 +45,19 @@ public final class ChecksumDirectories {
             && realPaths.stream().anyMatch(resolveRealPath(file.name())::startsWith)
         ? OptionalInt.of(file.computeChecksum())
         : OptionalInt.empty();
+  }
+
+  /**
+   * Removes the {@code job.json} of the directories from {@code files}, unless it is the only file.
+   * Each export writes another time into it, and no job reads it beside the data.
+   */
+  public void removeJobFiles(List<InputFile> files) {
+    if (!realPaths.isEmpty() && files.size() > 1) {
+      files.removeIf(file ->
+          file.name().endsWith("/" + StagingArea.MARKER_NAME)
+              && !FileAccess.isS3Location(file.name())
+              && realPaths.contains(resolveRealPath(file.name()).getParent()));
+    }
   }
 
   private static Path resolveRealPath(String location) {

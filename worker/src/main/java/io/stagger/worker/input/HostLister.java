@@ -154,6 +154,7 @@ final class HostLister {
       return input.build();
     }
     ByteString hostSet = isLocalPath(spec) ? hosts.getHostSet(worker) : hosts.getAllHostsSet();
+    var checksumDirectories = ChecksumDirectories.parseOptions(spec.getOptionsMap());
     List<InputFile> found;
     if (spec.getUploadedFilesCount() > 0) {
       found =
@@ -164,6 +165,7 @@ final class HostLister {
     } else if (files.isVisible(spec.getLocation())) {
       LocationListing listing = files.listLocation(spec.getLocation(), onDirectory);
       found = new ArrayList<>(listing.getFiles());
+      checksumDirectories.removeJobFiles(found);
       if (rules.assignment().getSpec().getVertexValuesMap().containsValue(spec)) {
         input.setIsJobOutput(StagedOutput.removeJobFile(found));
       }
@@ -187,7 +189,6 @@ final class HostLister {
       }
       return input.addMissingHosts(hosts.getFirstName(hostSet)).build();
     }
-    var checksumDirectories = ChecksumDirectories.parseOptions(spec.getOptionsMap());
     for (InputFile file : found) {
       ListedFile.Builder listed =
           ListedFile.newBuilder()
