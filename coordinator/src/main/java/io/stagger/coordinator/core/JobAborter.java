@@ -71,13 +71,14 @@ final class JobAborter {
     for (BlockId block : BlockTable.listBlockIds(manifest)) {
       if (blocks.listLiveHolders(block).stream().noneMatch(sessions::isResponsive)) {
         unavailable = block;
-        if (blocks.listHolders(block).isEmpty()) {
-          failJob(job, FailureKind.FAILURE_KIND_DATA_LOST, blocks.describeUnavailable(block));
+        if (blocks.isLost(block, manifest)) {
+          failJob(
+              job, FailureKind.FAILURE_KIND_DATA_LOST, blocks.describeUnavailable(block, manifest));
           return false;
         }
       }
     }
     return monitor.proceedUnlessBlocked(
-        job, unavailable == null ? null : blocks.describeUnavailable(unavailable));
+        job, unavailable == null ? null : blocks.describeUnavailable(unavailable, manifest));
   }
 }

@@ -101,8 +101,8 @@ final class LeaseTracker {
     BlockId block = lease.getManifest().getEntries(entryIndex).getBlock().getId();
     if (blocks.listLiveHolders(block).isEmpty()) {
       throw new StaggerException(
-          blocks.listHolders(block).isEmpty() ? ErrorCode.DATA_LOST : ErrorCode.UNAVAILABLE,
-          blocks.describeUnavailable(block));
+          blocks.isLost(block, lease.getManifest()) ? ErrorCode.DATA_LOST : ErrorCode.UNAVAILABLE,
+          blocks.describeUnavailable(block, lease.getManifest()));
     }
     blockClient.read(
         lease.getManifest().getEntries(entryIndex).getBlock(),

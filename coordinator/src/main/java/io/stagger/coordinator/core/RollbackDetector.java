@@ -2,6 +2,9 @@ package io.stagger.coordinator.core;
 
 import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.ReplicaUpdates;
+import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.FailureKind;
@@ -9,19 +12,29 @@ import io.stagger.transport.proto.Heartbeat;
 import io.stagger.transport.proto.HistoryPosition;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.Rollback;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells a worker that it has seen metadata that this leader lacks, as after a restore. */
+/**
+ * Tells a worker that it has seen metadata that this leader lacks, as after a restore. Blocks may
+ * have moved in that history, so the inventories of absent workers become outdated.
+ */
 final class RollbackDetector {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
+
+  /** Covers a reboot, or an operator who starts the machines one after another. */
+  private static final long FORGOTTEN_HOST_TIMEOUT_NANOS = Duration.ofMinutes(2).toNanos();
 
   private final Term term;
   private final WorkerSessions sessions;
   private final JobAborter aborter;
   private final BooleanSupplier isStopped;
+  private long expiryStartNanos;
+  private boolean hasProposedOutdatedInventories;
+  private boolean hasCommittedOutdatedInventories;
 
   RollbackDetector(
       Term term, WorkerSessions sessions, JobAborter aborter, BooleanSupplier isStopped) {
@@ -29,11 +42,14 @@ final class RollbackDetector {
     this.sessions = sessions;
     this.aborter = aborter;
     this.isStopped = isStopped;
+    expiryStartNanos = term.getLoop().nanoTime();
   }
 
   /** Returns whether this leader knows all that {@code heartbeat} echoes, and may act on it. */
   boolean verifyHeartbeat(Peer sender, Heartbeat heartbeat) {
     if (isKnown(heartbeat)) {
+      confirmInventory(sender);
+      expireForgottenHosts();
       return true;
     }
     // A deposed leader is behind its workers too, but no majority confirms it.
@@ -41,13 +57,58 @@ final class RollbackDetector {
       if (!isStopped.getAsBoolean() && !isKnown(heartbeat)) {
         List<JobRecord> exports = listOutdatedExports(heartbeat.getSeenPosition());
         exports.forEach(this::failExport);
-        // The report lets the worker register and run them, so it waits for a later heartbeat.
-        if (exports.isEmpty()) {
+        markInventoriesOutdated();
+        // The report lets the worker register, and ends its evidence, so it follows these entries.
+        if (exports.isEmpty() && hasCommittedOutdatedInventories) {
           reportRollback(sender, heartbeat);
         }
       }
     });
     return false;
+  }
+
+  /** One entry covers a term, since a worker that answers later has reported to this leader. */
+  private void markInventoriesOutdated() {
+    if (hasProposedOutdatedInventories) {
+      return;
+    }
+    hasProposedOutdatedInventories = true;
+    ReplicaUpdates.Builder updates = ReplicaUpdates.newBuilder();
+    term.getState().getWorkers().listWorkers().stream()
+        .map(WorkerRecord::getInfo)
+        .filter(worker -> !sessions.hasAnswered(worker, 0))
+        .forEach(worker -> updates.addOutdatedIncarnations(worker.getIncarnation()));
+    term.proposeEntry(
+        LogEntry.newBuilder().setUpdateReplicas(updates),
+        _ -> hasCommittedOutdatedInventories = true,
+        _ -> hasProposedOutdatedInventories = false);
+  }
+
+  /** A registered process that has seen no lost history holds what this state says. */
+  private void confirmInventory(Peer sender) {
+    WorkerRecord worker = term.getState().getWorkers().findIncarnation(sender.incarnation());
+    if (worker != null && worker.getUp() && worker.getHasOutdatedInventory()) {
+      term.proposeDecision(
+          "confirming the inventory of " + worker.getInfo().getNodeId(),
+          LogEntry.newBuilder()
+              .setUpdateReplicas(
+                  ReplicaUpdates.newBuilder().addConfirmedIncarnations(sender.incarnation())));
+    }
+  }
+
+  /** A host that the metadata lacks cannot be removed, so the wait for its blocks is bounded. */
+  private void expireForgottenHosts() {
+    long nowNanos = term.getLoop().nanoTime();
+    if (nowNanos - expiryStartNanos > FORGOTTEN_HOST_TIMEOUT_NANOS) {
+      expiryStartNanos = nowNanos;
+      if (term.getState().getWorkers().listWorkers().stream()
+          .anyMatch(worker -> worker.getForgottenHostsCount() > 0)) {
+        term.proposeDecision(
+            "ending the wait for hosts that the restored metadata lacks",
+            LogEntry.newBuilder()
+                .setUpdateReplicas(ReplicaUpdates.newBuilder().setClearsForgottenHosts(true)));
+      }
+    }
   }
 
   /**
@@ -84,6 +145,7 @@ final class RollbackDetector {
   }
 
   private void reportRollback(Peer worker, Heartbeat heartbeat) {
+    expiryStartNanos = term.getLoop().nanoTime();
     LOG.warn(
         "Worker {} has seen metadata that the coordinators have lost; see docs/coordinators.md",
         heartbeat.getNodeId());

@@ -117,6 +117,11 @@ final class ViewBuilder {
       workers.put(worker.getInfo().getNodeId(), WorkerView.newBuilder().setInfo(worker.getInfo()));
     }
     BlockTable blocks = state.getBlocks();
+    Set<BlockId> releasedBlocks = new HashSet<>();
+    state.getJobs().listJobs().stream()
+        .map(JobRecord::getLastRound)
+        .filter(blocks::isReleasedResult)
+        .forEach(result -> releasedBlocks.addAll(BlockTable.listBlockIds(result)));
     long underReplicatedCount = 0;
     long unavailableCount = 0;
     for (BlockId block : blocks.listBlocks()) {
@@ -132,7 +137,8 @@ final class ViewBuilder {
               .filter(holder -> isUp(holder) && !holder.getDraining())
               .map(WorkerRecord::getInfo)
               .toList();
-      if (WorkerTable.countFailureDomains(copies) < BlockClient.DURABLE_COPY_COUNT) {
+      if (WorkerTable.countFailureDomains(copies) < BlockClient.DURABLE_COPY_COUNT
+          && !releasedBlocks.contains(block)) {
         underReplicatedCount++;
         unavailableCount += readable.stream().anyMatch(this::isUp) ? 0 : 1;
         holders.forEach(holder -> busyNodeIds.add(holder.getInfo().getNodeId()));
@@ -142,7 +148,7 @@ final class ViewBuilder {
         ClusterView.newBuilder()
             .setRequiredFailureDomains(BlockClient.DURABLE_COPY_COUNT)
             .setAnsweringFailureDomains(WorkerTable.countFailureDomains(sessions.listResponsive()))
-            .setBlockCount(blocks.listBlocks().size())
+            .setBlockCount(blocks.listBlocks().size() - releasedBlocks.size())
             .setUnderReplicatedBlockCount(underReplicatedCount)
             .setUnavailableBlockCount(unavailableCount);
     workers.forEach((nodeId, view) ->

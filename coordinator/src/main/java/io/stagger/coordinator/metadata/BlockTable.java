@@ -32,6 +32,9 @@ public final class BlockTable {
 
     private int referenceCount;
 
+    /** The holders that returned after a rollback with their disks, but without this block. */
+    private int deletedCopyCount;
+
     Block(long length, int checksum) {
       this.length = length;
       this.checksum = checksum;
@@ -81,7 +84,7 @@ public final class BlockTable {
         && !BlockFormat.isSameContent(block, describeBlock(block.getId()));
   }
 
-  /** Lists the holders, those that are down included. An empty list means the block is gone. */
+  /** Lists the holders, those that are down included. See {@link #isLost} for an empty list. */
   public List<WorkerRecord> listHolders(BlockId id) {
     Block block = blocks.get(id);
     return block == null ? List.of() : block.holders.stream().map(workers::getWorker).toList();
@@ -135,14 +138,38 @@ public final class BlockTable {
     return countSchedulableCopies(id) < BlockClient.DURABLE_COPY_COUNT;
   }
 
-  /** Explains to a user why a block cannot be read. */
-  public String describeUnavailable(BlockId id) {
-    List<String> nodeIds =
-        listHolders(id).stream().map(holder -> holder.getInfo().getNodeId()).toList();
-    return nodeIds.isEmpty()
-        ? "every copy of block %s is lost".formatted(BlockFormat.formatId(id))
+  /** Returns whether no worker holds a block of {@code manifest}, or can have got it unnoticed. */
+  public boolean isLost(BlockId id, Manifest manifest) {
+    return listHolders(id).isEmpty()
+        && (workers.listUnreportedNames().isEmpty() || isReleasedResult(manifest));
+  }
+
+  /**
+   * Returns whether {@code manifest} is a result that expired or was deleted in a lost history:
+   * each of its blocks is on no disk, and has left as many intact disks as make it durable.
+   */
+  public boolean isReleasedResult(Manifest manifest) {
+    return manifest.getEntriesList().stream().anyMatch(BlockTable::isResultEntry)
+        && manifest.getEntriesList().stream()
+            .map(entry -> blocks.get(entry.getBlock().getId()))
+            .allMatch(block ->
+                block != null
+                    && block.holders.isEmpty()
+                    && block.deletedCopyCount >= BlockClient.DURABLE_COPY_COUNT);
+  }
+
+  /** Explains to a user why a block of {@code manifest} cannot be read. */
+  public String describeUnavailable(BlockId id, Manifest manifest) {
+    String name = BlockFormat.formatId(id);
+    if (isLost(id, manifest)) {
+      return "every copy of block %s is lost".formatted(name);
+    }
+    List<WorkerRecord> holders = listHolders(id);
+    return holders.isEmpty()
+        ? "block %s can only be on workers that have not reported since the metadata was rolled back; start or remove them: %s"
+            .formatted(name, workers.listUnreportedNames())
         : "block %s is only on workers that do not answer or cannot read it: %s"
-            .formatted(BlockFormat.formatId(id), nodeIds);
+            .formatted(name, holders.stream().map(holder -> holder.getInfo().getNodeId()).toList());
   }
 
   /** Returns whether each block is committed already or has current holders in enough domains. */
@@ -196,6 +223,8 @@ public final class BlockTable {
     WorkerRecord worker = workers.findIncarnation(incarnation);
     if (block != null && worker != null) {
       setHolder(block, worker.getInfo().getNodeId(), present);
+      // The block has outlived the rollback, so a later loss is a real one.
+      block.deletedCopyCount = 0;
     }
   }
 
@@ -204,6 +233,15 @@ public final class BlockTable {
     if (worker != null && listReadableHolders(id).contains(worker)) {
       Objects.requireNonNull(blocks.get(id)).unreadableHolders.add(worker.getInfo().getNodeId());
     }
+  }
+
+  /** Counts the copies that {@code nodeId} has deleted from its disk in a lost history. */
+  void recordDeletedCopies(String nodeId, Set<BlockId> inventory) {
+    blocks.forEach((id, block) -> {
+      if (block.holders.contains(nodeId) && !inventory.contains(id)) {
+        block.deletedCopyCount++;
+      }
+    });
   }
 
   void replaceInventory(String nodeId, Set<BlockId> inventory) {
@@ -226,6 +264,7 @@ public final class BlockTable {
                 .setId(entry.getKey())
                 .addAllNodeIds(entry.getValue().holders)
                 .addAllUnreadableNodeIds(entry.getValue().unreadableHolders)
+                .setDeletedCopyCount(entry.getValue().deletedCopyCount)
                 .build())
         .toList();
   }
@@ -236,6 +275,7 @@ public final class BlockTable {
     block.holders.clear();
     block.holders.addAll(stored.getNodeIdsList());
     block.unreadableHolders.addAll(stored.getUnreadableNodeIdsList());
+    block.deletedCopyCount = stored.getDeletedCopyCount();
     blocks.put(stored.getId(), block);
   }
 }

@@ -138,11 +138,13 @@ public final class JobSubmission {
     for (BlockId block : BlockTable.listBlockIds(dataset.getManifest())) {
       if (state.getBlocks().listLiveHolders(block).isEmpty()) {
         throw new StaggerException(
-            state.getBlocks().listHolders(block).isEmpty()
+            state.getBlocks().isLost(block, dataset.getManifest())
                 ? ErrorCode.DATA_LOST
                 : ErrorCode.REFUSED,
             "dataset '%s': %s"
-                .formatted(dataset.getName(), state.getBlocks().describeUnavailable(block)));
+                .formatted(
+                    dataset.getName(),
+                    state.getBlocks().describeUnavailable(block, dataset.getManifest())));
       }
     }
     job.setSpec(spec.toBuilder().setDatasetKind(dataset.getKind()));

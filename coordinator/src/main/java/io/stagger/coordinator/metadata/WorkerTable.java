@@ -3,6 +3,7 @@ package io.stagger.coordinator.metadata;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.coordinator.proto.WorkerRecord;
+import io.stagger.transport.proto.LostDisk;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.Collection;
 import java.util.Collections;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The registered workers, each with its current incarnation. */
@@ -44,6 +46,33 @@ public final class WorkerTable {
     return byNodeId.values().stream()
         .filter(worker -> worker.getUp() && !worker.getDraining())
         .map(WorkerRecord::getInfo)
+        .toList();
+  }
+
+  /** Names the workers and hosts whose blocks are unknown since a rollback of the metadata. */
+  List<String> listUnreportedNames() {
+    return Stream.concat(
+            byNodeId.values().stream()
+                .filter(WorkerRecord::getHasOutdatedInventory)
+                .map(worker -> worker.getInfo().getNodeId()),
+            byNodeId.values().stream().flatMap(worker -> worker.getForgottenHostsList().stream()))
+        .distinct()
+        .toList();
+  }
+
+  /** Lists the hosts of {@code knownHosts} that have a disk of no present or removed worker. */
+  List<String> listForgottenHosts(List<LostDisk> knownHosts) {
+    if (knownHosts.isEmpty()) {
+      return List.of();
+    }
+    Set<Long> diskIds =
+        Stream.concat(byNodeId.values().stream().map(WorkerRecord::getInfo), tombstones.stream())
+            .map(WorkerInfo::getDiskId)
+            .collect(Collectors.toSet());
+    return knownHosts.stream()
+        .filter(known -> !diskIds.containsAll(known.getHostDiskIdsList()))
+        .map(LostDisk::getHost)
+        .distinct()
         .toList();
   }
 

@@ -43,7 +43,8 @@ final class WorkerTransitions {
         || workers.isUp(info.getIncarnation())) {
       return;
     }
-    WorkerRecord.Builder worker = previous.toBuilder().setInfo(info).setUp(true);
+    WorkerRecord.Builder worker =
+        previous.toBuilder().setInfo(info).setUp(true).clearHasOutdatedInventory();
     if (found != null && previousIncarnation != info.getIncarnation()) {
       markDown(List.of(previousIncarnation));
       worker.clearRetiredIncarnations().addRetiredIncarnations(previousIncarnation);
@@ -62,9 +63,14 @@ final class WorkerTransitions {
         || !previous.getInfo().getHost().equals(info.getHost())) {
       worker.setIdentityVersion(state.getVersion()).setJoinVersion(findJoinVersion(info));
     }
+    worker.addAllForgottenHosts(workers.listForgottenHosts(registration.getKnownHostsList()));
     state.getShards().recordPresentDisks(List.of(info));
     workers.putWorker(worker.build());
-    blocks.replaceInventory(info.getNodeId(), Set.copyOf(registration.getInventoryList()));
+    Set<BlockId> inventory = Set.copyOf(registration.getInventoryList());
+    if (previous.getHasOutdatedInventory() && previous.getInfo().getDiskId() == info.getDiskId()) {
+      blocks.recordDeletedCopies(info.getNodeId(), inventory);
+    }
+    blocks.replaceInventory(info.getNodeId(), inventory);
   }
 
   /** A machine keeps its outputs under a new name, with a new data directory, and if removed. */
@@ -127,6 +133,21 @@ final class WorkerTransitions {
         blocks.markUnreadable(update.getBlock(), update.getIncarnation());
       } else {
         blocks.updateHolder(update.getBlock(), update.getIncarnation(), update.getPresent());
+      }
+    }
+    setInventoriesOutdated(updates.getOutdatedIncarnationsList(), true);
+    setInventoriesOutdated(updates.getConfirmedIncarnationsList(), false);
+    if (updates.getClearsForgottenHosts()) {
+      List.copyOf(workers.listWorkers())
+          .forEach(worker -> workers.putWorker(worker.toBuilder().clearForgottenHosts().build()));
+    }
+  }
+
+  private void setInventoriesOutdated(List<Long> incarnations, boolean isOutdated) {
+    for (long incarnation : incarnations) {
+      WorkerRecord worker = workers.findIncarnation(incarnation);
+      if (worker != null) {
+        workers.putWorker(worker.toBuilder().setHasOutdatedInventory(isOutdated).build());
       }
     }
   }

@@ -33,15 +33,22 @@ final class DeletionQueue {
   private final EventLoop eventLoop;
   private final TaskPool ioPool;
   private final Disk disk;
+  private final DirectorySyncBatcher directorySync;
   private final LongConsumer onFreeBytes;
 
   /** The first entry stays until the pause after its deletion has ended. */
   private final Deque<Deletion> deletions = new ArrayDeque<>();
 
-  DeletionQueue(EventLoop eventLoop, TaskPool ioPool, Disk disk, LongConsumer onFreeBytes) {
+  DeletionQueue(
+      EventLoop eventLoop,
+      TaskPool ioPool,
+      Disk disk,
+      DirectorySyncBatcher directorySync,
+      LongConsumer onFreeBytes) {
     this.eventLoop = eventLoop;
     this.ioPool = ioPool;
     this.disk = disk;
+    this.directorySync = directorySync;
     this.onFreeBytes = onFreeBytes;
   }
 
@@ -84,9 +91,17 @@ final class DeletionQueue {
             : Duration.ofNanos(Math.min(pauseNanos, MAX_PAUSE_NANOS)),
         () -> {
           deletions.removeFirst();
-          if (!deletions.isEmpty()) {
+          if (deletions.isEmpty()) {
+            syncDeletions();
+          } else {
             deleteFirstFile();
           }
         });
+  }
+
+  /** Restored metadata recognizes a released result only if none of its files has come back. */
+  private void syncDeletions() {
+    directorySync.requestSync(
+        () -> {}, cause -> LOG.warn("Cannot sync the deletions: {}", cause.toString()));
   }
 }

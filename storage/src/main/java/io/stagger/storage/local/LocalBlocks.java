@@ -60,7 +60,8 @@ public final class LocalBlocks {
     this.disk = disk;
     this.random = random;
     directorySync = new DirectorySyncBatcher(disk, ioPool);
-    deletions = new DeletionQueue(eventLoop, ioPool, disk, bytes -> freeBytes = bytes);
+    deletions =
+        new DeletionQueue(eventLoop, ioPool, disk, directorySync, bytes -> freeBytes = bytes);
     unreadableFiles = new UnreadableFiles(eventLoop, ioPool, disk, this::addToIndex);
   }
 

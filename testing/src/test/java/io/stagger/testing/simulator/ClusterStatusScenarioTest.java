@@ -1,16 +1,19 @@
 package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.WorkerState;
+import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
+import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.testing.simulator.SimulatedConsensus.Backup;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterStatusScenarioTest extends CoordinatorScenario {
   @Test
@@ -32,7 +35,6 @@ class ClusterStatusScenarioTest extends CoordinatorScenario {
 
   /** A deletion releases the blocks as an expiry does, which would take 21 more jobs. */
   @Test
-  @ExpectedToFail("The restored metadata does not distinguish released blocks from lost ones.")
   void aResultThatWasReleasedAfterTheBackupIsNotUnavailable() {
     startCluster(2, 1L << 32);
     String jobId = awaitEnd(submitJob(workload.createSpec())).getId();
@@ -40,13 +42,53 @@ class ClusterStatusScenarioTest extends CoordinatorScenario {
     client.call(service -> service.deleteJob(jobId).thenApply(_ -> jobId));
     simulator.runFor(Duration.ofSeconds(60));
 
+    restoreBackup(backup, cluster.listNodes());
+
+    assertThat(client.call(ClusterService::getCluster).getUnavailableBlockCount()).isZero();
+  }
+
+  @Test
+  void aResultWhoseDisksWereLostAfterTheBackupIsUnavailable() {
+    startCluster(2, 1L << 32);
+    awaitEnd(submitJob(workload.createSpec()));
+    Backup backup = cluster.getConsensus().takeBackup();
+    for (WorkerSlot worker : cluster.listWorkers()) {
+      worker.losePower();
+      worker.replaceDisk(new SimulatedDisk());
+    }
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(5));
+
+    restoreBackup(backup, cluster.listNodes());
+
+    ClusterView view = client.call(ClusterService::getCluster);
+    assertThat(view.getUnavailableBlockCount()).isPositive().isEqualTo(view.getBlockCount());
+  }
+
+  /** A repeated command computes the result again after DATA_LOST, but waits after UNAVAILABLE. */
+  @Test
+  void aReadOfAReleasedResultDoesNotWaitForAnUnrelatedWorker() {
+    startCluster(3, 1L << 32);
+    WorkerSlot deadWorker = cluster.listWorkers().getLast();
+    deadWorker.losePower();
+    simulator.runFor(Duration.ofSeconds(20));
+    String jobId = awaitEnd(submitJob(workload.createSpec())).getId();
+    Backup backup = cluster.getConsensus().takeBackup();
+    client.call(service -> service.deleteJob(jobId).thenApply(_ -> jobId));
+    simulator.runFor(Duration.ofSeconds(60));
+
+    restoreBackup(
+        backup, cluster.listNodes().stream().filter(node -> !node.equals(deadWorker)).toList());
+
+    assertThatThrownBy(() -> client.readRound(jobId, false)).hasMessageContaining("is lost");
+  }
+
+  private void restoreBackup(Backup backup, List<NodeSlot> startedNodes) {
     cluster.listNodes().forEach(NodeSlot::losePower);
     simulator.runFor(Duration.ofSeconds(2));
     cluster.getConsensus().restoreBackup(backup);
-    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+    startedNodes.forEach(NodeSlot::startIfStopped);
     simulator.runFor(Duration.ofSeconds(20));
-
-    assertThat(client.call(ClusterService::getCluster).getUnavailableBlockCount()).isZero();
   }
 
   @Test

@@ -16,8 +16,10 @@ import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.LeaderMessage;
+import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.SurplusCopy;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
@@ -201,33 +203,144 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   @Test
-  @ExpectedToFail("An empty holder list is final before all workers report to the restored leader.")
   void aRestoredJobWaitsForAHolderThatTheBackupDoesNotName() {
-    BlockId block = datasetBlocks.getFirst();
-    List<WorkerSlot> originalHolders =
-        cluster.listWorkers().stream().filter(slot -> !listFiles(slot, block).isEmpty()).toList();
-    setSlowdown(1000);
-    String jobId = submitJob(createStoredSpec(kMeans));
-    runUntil(() -> getLastStage(jobId).isRunning() && getLastStage(jobId).job().getAccepted());
-    Backup backup = cluster.getConsensus().takeBackup();
-    setSlowdown(1);
-    createSurplusCopies();
-    requestDeletions(List.of(originalHolders.getLast()));
-    simulator.runFor(Duration.ofSeconds(5));
-    assertThat(listFiles(originalHolders.getLast(), block)).isEmpty();
+    String jobId = startSlowJob();
+    restoreWithoutNewHolder(datasetBlocks.getFirst());
 
-    cluster.listNodes().forEach(NodeSlot::losePower);
-    simulator.runFor(Duration.ofSeconds(2));
-    originalHolders.getFirst().replaceDisk(new SimulatedDisk());
-    cluster.getConsensus().restoreBackup(backup);
-    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
-    originalHolders.forEach(NodeSlot::startIfStopped);
-    simulator.runFor(Duration.ofSeconds(20));
     cluster.listNodes().forEach(NodeSlot::startIfStopped);
 
     assertThat(datasetBlocks).allMatch(datasetBlock -> countFiles(datasetBlock) >= 1);
     assertThat(awaitEnd(jobId).getFailure().getMessage()).isEmpty();
     kMeans.checkFinalResult(client.readRound(jobId, false));
+  }
+
+  @Test
+  void aRestoredJobFailsOnceTheLastUnreportedWorkerIsRemoved() {
+    String jobId = startSlowJob();
+    String nodeId = restoreWithoutNewHolder(datasetBlocks.getFirst());
+    cluster.listCoordinators().forEach(NodeSlot::losePower);
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(20));
+    assertThat(getJob(jobId).getWaitReason()).contains(nodeId);
+
+    client.call(service -> service.removeWorker(nodeId).thenApply(_ -> nodeId));
+
+    assertThat(awaitEnd(jobId).getFailure().getKind())
+        .isEqualTo(FailureKind.FAILURE_KIND_DATA_LOST);
+  }
+
+  @Test
+  void aRestoredDatasetIsNotLostBeforeAllWorkersHaveReported() {
+    restoreWithoutNewHolder(datasetBlocks.getFirst());
+    startNodesLater();
+
+    assertThat(awaitEnd(submitJob(createStoredSpec(kMeans))).getState())
+        .isEqualTo(JobState.JOB_STATE_COMPLETE);
+  }
+
+  @Test
+  void aRestoredResultIsNotLostBeforeAllWorkersHaveReported() {
+    String jobId = awaitEnd(submitJob(attachCentroids(createStoredSpec(kMeans)))).getId();
+    Manifest result = cluster.findLeader().getState().getJobs().getJob(jobId).getLastRound();
+    datasetBlocks =
+        result.getEntriesList().stream()
+            .filter(BlockTable::isResultEntry)
+            .map(entry -> entry.getBlock().getId())
+            .toList();
+    restoreWithoutNewHolder(datasetBlocks.getFirst());
+    startNodesLater();
+
+    kMeans.checkFinalResult(client.readRound(jobId, false));
+  }
+
+  @Test
+  void aRestoredJobWaitsForAHolderThatJoinedAfterTheBackup() {
+    String jobId = restoreWithoutAddedHolder();
+
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+
+    assertThat(awaitEnd(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+  }
+
+  @Test
+  void aRestoredJobFailsIfAHolderThatJoinedAfterTheBackupNeverStarts() {
+    String jobId = restoreWithoutAddedHolder();
+
+    assertThat(awaitEnd(jobId).getFailure().getKind())
+        .isEqualTo(FailureKind.FAILURE_KIND_DATA_LOST);
+  }
+
+  @Test
+  @ExpectedToFail("The wait for a machine that the metadata lacks ends after 2 minutes.")
+  void aRestoredJobWaitsForAnAddedHolderThatStartsLate() {
+    String jobId = restoreWithoutAddedHolder();
+    simulator.runFor(Duration.ofMinutes(2));
+
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+
+    assertThat(awaitEnd(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+  }
+
+  /** Returns the id of an accepted job of the backup. */
+  private String restoreWithoutAddedHolder() {
+    WorkerSlot addedWorker = cluster.listWorkers().getLast();
+    addedWorker.losePower();
+    simulator.runFor(Duration.ofSeconds(20));
+    client.call(service -> service.removeWorker("worker-2").thenApply(_ -> "worker-2"));
+    addedWorker.replaceDisk(new SimulatedDisk());
+    String jobId = startSlowJob();
+    restoreWithoutNewHolder(datasetBlocks.getFirst());
+    return jobId;
+  }
+
+  private String startSlowJob() {
+    JobSpec.Builder spec = attachCentroids(createStoredSpec(kMeans));
+    setSlowdown(1000);
+    String jobId = submitJob(spec);
+    runUntil(() -> getLastStage(jobId).isRunning() && getLastStage(jobId).job().getAccepted());
+    return jobId;
+  }
+
+  private void startNodesLater() {
+    simulator.schedule(
+        Duration.ofSeconds(10), () -> cluster.listNodes().forEach(NodeSlot::startIfStopped));
+  }
+
+  /**
+   * Takes a backup, moves {@code block} and loses the disk of its remaining original holder. Then
+   * restores the backup without the new holder, and returns that worker's node id.
+   */
+  private String restoreWithoutNewHolder(BlockId block) {
+    List<WorkerSlot> originalHolders =
+        cluster.listWorkers().stream().filter(slot -> !listFiles(slot, block).isEmpty()).toList();
+    assertThat(originalHolders).hasSize(2);
+    Backup backup = cluster.getConsensus().takeBackup();
+    setSlowdown(1);
+    cluster.listWorkers().forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(5));
+    createSurplusCopies();
+    // Repair would restore the third copy of a result.
+    originalHolders.getLast().getDisk().setCapacityBytes(0);
+    requestDeletions(List.of(originalHolders.getLast()));
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(listFiles(originalHolders.getLast(), block)).isEmpty();
+    String newHolderId =
+        getBlocks().listLiveHolders(block).stream()
+            .filter(holder ->
+                originalHolders.stream().noneMatch(slot -> slot.getHost().equals(holder.getHost())))
+            .findAny()
+            .orElseThrow()
+            .getNodeId();
+
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(2));
+    originalHolders.getLast().getDisk().setCapacityBytes(LARGE_DISK_BYTES);
+    originalHolders.getFirst().replaceDisk(new SimulatedDisk());
+    cluster.getConsensus().restoreBackup(backup);
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+    originalHolders.forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(20));
+    return newHolderId;
   }
 
   private void createSurplusCopies() {
