@@ -133,7 +133,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Downloads and repair match a copy by its id alone | Fixed: [copies-matched-by-id-alone](copies-matched-by-id-alone.md) |
 | A missing block directory is noticed at the scrub rate | Fixed: [dead-disk-counts-as-replica](dead-disk-counts-as-replica.md), [unreadable-block-directory](unreadable-block-directory.md) |
 | Surplus replicas are never deleted | Fixed: [surplus-copies-fill-disks](surplus-copies-fill-disks.md), [admission-counts-surplus-copies](admission-counts-surplus-copies.md) |
-| After a restore, leases and dataset submissions may also take an empty list of holders as final | Untried |
+| After a restore, leases and dataset submissions may also take an empty list of holders as final | Fixed, but for one known issue: [restore-after-deletion-fails-job](restore-after-deletion-fails-job.md) |
 | Names are resolved synchronously, so slow DNS may block an event loop | Refuted by reading: `SessionFactory` resolves each name on a virtual thread. No slow DNS server was run. |
 | After a forward clock step, restored histories may share id ranges, which would hide a rollback | Fixed: [ids-reused-after-rollback](ids-reused-after-rollback.md) |
 | Failed snapshots on a coordinator's full disk log a stack trace about every 100 ms | Fixed: [failed-snapshot-retried-for-ever](failed-snapshot-retried-for-ever.md) |
