@@ -2,6 +2,7 @@ package io.stagger.cli.launcher;
 
 import io.stagger.cli.logging.LogConfiguration;
 import io.stagger.cli.warmup.ResidentMemory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -49,7 +50,7 @@ final class NodeCommandLine {
     // bin/lib/aot.sh sets these properties.
     command.add(
         isWorker
-            ? System.getProperty("stagger.workerAotOption", "--add-modules=jdk.incubator.vector")
+            ? selectWorkerAotOption()
             : System.getProperty("stagger.coordinatorAotOption", "-Xshare:auto"));
     if (isWorker) {
       addWorkerOptions(builder, settings);
@@ -70,6 +71,18 @@ final class NodeCommandLine {
     return builder
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(node.getLogFile().toFile()));
+  }
+
+  /** A supervisor outlives the launch script's check of the cache's files. */
+  private static String selectWorkerAotOption() {
+    String option = System.getProperty("stagger.workerAotOption", "");
+    if (option.startsWith("@")) {
+      Path optionFile = Path.of(option.substring(1));
+      if (Files.exists(optionFile) && Files.exists(optionFile.resolveSibling("vector.jar"))) {
+        return option;
+      }
+    }
+    return "--add-modules=jdk.incubator.vector";
   }
 
   // journal/worker-memory.md has the measurements behind these options.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -179,17 +180,33 @@ public final class NodeLauncher {
    * Kills the processes of {@code nodes} and waits for them. Nodes keep nothing that needs a flush.
    */
   public synchronized void stopNodes(List<Node> nodes) throws InterruptedException {
-    for (Node node : nodes) {
-      node.findProcess().ifPresent(ProcessHandle::destroyForcibly);
-    }
+    List<ProcessHandle> processes =
+        nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
     for (Node node : nodes) {
       Process child = startedProcesses.remove(node);
       if (child != null) {
         child.destroyForcibly().waitFor();
       }
-      while (node.findProcess().isPresent()) {
+    }
+    for (ProcessHandle process : processes) {
+      while (process.isAlive() && !isZombie(process)) {
         Thread.sleep(POLL_INTERVAL);
       }
+    }
+  }
+
+  /**
+   * Returns whether all threads of {@code process} have exited, which releases its locks and ports.
+   * In a container, no parent may ever reap it.
+   */
+  private static boolean isZombie(ProcessHandle process) {
+    try {
+      return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status"))
+          .containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+    } catch (IOException e) {
+      // The process was reaped, or this is not Linux.
+      return process.info().commandLine().isEmpty();
     }
   }
 

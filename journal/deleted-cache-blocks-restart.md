@@ -1,0 +1,11 @@
+# A supervisor could not restart a worker without its JVM cache
+
+**Found by** an independent tester (model), operator.
+
+**Symptom.** After `cds` was deleted, `--foreground` restarted a worker every 5 s, and its JVM exited for lack of `worker.options`.
+
+**Cause.** The launch script checks the cache once, and the supervisor kept that choice.
+
+**Fix.** Each launch uses the cache only if its option file and its jar exist.
+
+**Test.** `NodeRestartTest.aWorkerStartsAfterItsCacheWasDeleted` failed before.
