@@ -165,7 +165,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A drain survives a new disk, and cannot be undone | Fixed: a new disk ends it, as does a removal: [replacement-inherits-drain](replacement-inherits-drain.md) |
 | `curl` rejects a replacement coordinator's new host name | Fixed in the manual's steps for a replacement |
 | A cloned machine starts under the original's identity | Untried since it was seen. Jobs stayed correct then, and no election was forced. |
-| `cluster wait` counts drained workers, and `/metrics` omits failed exports | By reading, both are so, and within the promises: the command counts running workers, and the manual lists no gauge for exports. |
+| `cluster wait` counts drained workers, and `/metrics` omits failed exports | The first is fixed: [wait-counts-drained-workers](wait-counts-drained-workers.md). The manual lists no gauge for exports. |
 | Clients with an old `client.json` find no leader while a moved coordinator leads | Untried. The manual says to distribute the change. |
 | An import may erase the record of a replaced machine's lost shards, if that machine still runs undrained | Fixed: [old-worker-hides-lost-shards](old-worker-hides-lost-shards.md) |
 | Allowed roots that contain the cluster directory expose other nodes' files | Within the promise, which names a worker's own directories |

@@ -283,7 +283,8 @@ public final class StaggerClient {
   }
 
   /**
-   * Waits for a cluster that is starting, until it has a leader and {@code workerCount} workers.
+   * Waits for a cluster that is starting, until it has a leader and {@code workerCount} workers
+   * that are up and not drained.
    */
   public ClusterStatus waitForWorkers(int workerCount, Duration timeout) {
     LeaderConnection connection = leader.withoutRetries();
@@ -294,7 +295,7 @@ public final class StaggerClient {
         ClusterStatus cluster =
             connection.sendRequest(ApiRequest.of("GET", "/v1/cluster"), ClusterStatus.class);
         long upCount =
-            cluster.workers().stream().filter(worker -> !worker.state().equals("DOWN")).count();
+            cluster.workers().stream().filter(worker -> worker.state().equals("UP")).count();
         if (upCount >= workerCount) {
           return cluster;
         }

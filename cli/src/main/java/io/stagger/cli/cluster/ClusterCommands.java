@@ -63,7 +63,7 @@ public final class ClusterCommands {
 
   @Command(
       name = "wait",
-      description = "Wait until a number of workers are up on all machines together.",
+      description = "Wait until a number of undrained workers are up on all machines together.",
       footer = {"%nExample:", "  stagger cluster wait --cluster prod --workers 800"})
   static final class Wait extends ClusterCommand {
     @Option(

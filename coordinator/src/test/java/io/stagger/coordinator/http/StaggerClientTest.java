@@ -18,9 +18,11 @@ import io.stagger.client.StaggerClient;
 import io.stagger.client.model.InputKind;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
+import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.DatasetView;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.coordinator.proto.WorkerState;
 import io.stagger.formats.output.ExportTimes;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.JobSpec;
@@ -213,6 +215,18 @@ class StaggerClientTest {
     assertThat(readBlocks(List.of(spec.getAttachmentsOrThrow("jar")))).containsExactly(1, 2);
     assertThat(reports).isNotEmpty().allMatch(JobStatus::accepted);
     assertThat(api.service.commands).endsWith("close 1");
+  }
+
+  @Test
+  void waitForWorkersCountsOnlyThoseThatTakeWork() {
+    var cluster = ClusterView.newBuilder();
+    cluster.addWorkersBuilder().setState(WorkerState.WORKER_STATE_UP);
+    cluster.addWorkersBuilder().setState(WorkerState.WORKER_STATE_DRAINING);
+    cluster.addWorkersBuilder().setState(WorkerState.WORKER_STATE_DRAINED);
+    api.service.cluster = cluster.build();
+
+    assertThat(client.waitForWorkers(1, Duration.ZERO).workers()).hasSize(3);
+    assertFailsWith(() -> client.waitForWorkers(2, Duration.ZERO), ErrorCode.UNAVAILABLE);
   }
 
   @Test
