@@ -69,7 +69,8 @@ final class MemberRecovery {
       Thread.currentThread().setName("raft-history-check");
       while (true) {
         Thread.sleep(settings.electionTimeout().multipliedBy(2));
-        List<PeerStatus> statuses = member.isAlive() ? peers.readStatuses() : List.of();
+        List<PeerStatus> statuses =
+            member.isAlive() ? peers.readStatuses(member.getJoinAddresses()) : List.of();
         if (!member.isAlive()) {
           return false;
         }
@@ -90,7 +91,9 @@ final class MemberRecovery {
     long warningCount = 0;
     while (member.isAlive()) {
       List<PeerStatus> statuses =
-          peers.readStatuses().stream().filter(peer -> !peer.getIsLoading()).toList();
+          peers.readStatuses(member.getJoinAddresses()).stream()
+              .filter(peer -> !peer.getIsLoading())
+              .toList();
       long elapsedNanos = System.nanoTime() - startNanos;
       statuses.forEach(
           peer -> statusByNodeId.put(new PeerIdentity(peer.getPeerId()).getNodeId(), peer));

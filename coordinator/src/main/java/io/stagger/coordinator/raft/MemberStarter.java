@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -85,7 +86,7 @@ final class MemberStarter {
     List<String> members;
     try (var peers = new PeerClient(settings)) {
       members =
-          peers.readStatuses().stream()
+          peers.readStatuses(Map.of()).stream()
               .filter(peer -> peer.getMemberIdsCount() > 0)
               .max(Comparator.comparing(VoteGuard::getLastEntry))
               .orElse(PeerStatus.getDefaultInstance())

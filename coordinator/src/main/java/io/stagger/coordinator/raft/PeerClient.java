@@ -3,8 +3,10 @@ package io.stagger.coordinator.raft;
 import io.stagger.coordinator.raft.proto.PeerStatus;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.client.RaftClient;
@@ -19,6 +21,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.retry.RetryPolicies;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,13 +40,20 @@ final class PeerClient implements Closeable {
     statusClient = createClient(List.copyOf(settings.addresses().keySet()));
   }
 
-  /** Returns the status of every other member that answers. */
-  List<PeerStatus> readStatuses() {
+  /**
+   * Returns the status of every other member that answers. One that is silent at its configured
+   * address is also asked at its entry of {@code joinAddresses}.
+   */
+  List<PeerStatus> readStatuses(Map<String, String> joinAddresses) {
     List<CompletableFuture<Optional<PeerStatus>>> replies =
         settings.addresses().keySet().stream()
             .filter(nodeId -> !nodeId.equals(settings.nodeId()))
             .map(nodeId ->
-                CompletableFuture.supplyAsync(() -> readStatus(nodeId), Thread::startVirtualThread))
+                CompletableFuture.supplyAsync(
+                    () ->
+                        readStatus(nodeId)
+                            .or(() -> readStatusAt(nodeId, joinAddresses.get(nodeId))),
+                    Thread::startVirtualThread))
             .toList();
     return replies.stream().flatMap(reply -> reply.join().stream()).toList();
   }
@@ -117,6 +127,17 @@ final class PeerClient implements Closeable {
       // A new channel has no reconnection backoff.
       statusClient.getClientRpc().handleException(peerId, e, true);
       return Optional.empty();
+    }
+  }
+
+  private Optional<PeerStatus> readStatusAt(String nodeId, @Nullable String address) {
+    if (address == null || address.equals(settings.addresses().get(nodeId))) {
+      return Optional.empty();
+    }
+    try (var client = new PeerClient(settings.withAddresses(Map.of(nodeId, address)))) {
+      return client.readStatus(nodeId);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -7,7 +7,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -15,6 +17,7 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
@@ -119,6 +122,18 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
 
   boolean isInConfiguration() {
     return getDivision().getRaftConf().getPeer(identity.toPeerId()) != null;
+  }
+
+  /** Returns the addresses with which the current replacements have joined, by node id. */
+  Map<String, String> getJoinAddresses() {
+    Map<String, String> addresses = new HashMap<>();
+    for (RaftPeer peer : getDivision().getRaftConf().getCurrentPeers()) {
+      PeerIdentity peerIdentity = PeerIdentity.of(peer.getId());
+      if (!peerIdentity.isFounding()) {
+        addresses.put(peerIdentity.getNodeId(), peer.getAddress());
+      }
+    }
+    return addresses;
   }
 
   boolean isVoting() {

@@ -31,6 +31,19 @@ public record RaftSettings(
     addresses = Map.copyOf(addresses);
   }
 
+  RaftSettings withAddresses(Map<String, String> newAddresses) {
+    return new RaftSettings(
+        nodeId,
+        newAddresses,
+        listenHost,
+        directory,
+        keyManager,
+        trustManager,
+        forceVote,
+        electionTimeout,
+        snapshotInterval);
+  }
+
   boolean isSoleMember() {
     return addresses.size() == 1;
   }

@@ -443,6 +443,27 @@ class RatisLogTest {
   }
 
   @Test
+  void memberWithTheOldAddressOfAReplacementRestartsAndVotes() throws IOException {
+    startWithFirstEntry();
+    RaftSettings oldSettings = cluster.createSettings(0, cluster.getDirectory(0));
+    cluster.stopMember(2);
+    cluster.wipeDisk(2);
+    cluster.assignNewAddress(2);
+    cluster.startMember(2);
+    cluster.waitUntilAllVote();
+    cluster.commitEntry("second");
+    cluster.waitUntilAllHold("first", "second");
+
+    cluster.stopMember(0);
+    cluster.startMember(0, oldSettings);
+
+    cluster.waitUntilAllVote();
+    cluster.stopMember(1);
+    cluster.commitEntry("third");
+    cluster.waitUntilAllHold("first", "second", "third");
+  }
+
+  @Test
   void memberStopsWhenItCannotWriteASnapshot() throws IOException {
     cluster = new RaftCluster(root, 1);
     cluster.commitEntry("first");
