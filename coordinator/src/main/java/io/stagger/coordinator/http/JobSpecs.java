@@ -6,12 +6,14 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.client.model.ExportSubmission;
 import io.stagger.client.model.InputKind;
+import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
 import io.stagger.client.model.Json;
 import io.stagger.client.model.ListingSubmission;
 import io.stagger.client.model.LookupSubmission;
 import io.stagger.client.model.Sync;
+import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.formats.location.ChecksumDirectories;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.OutputFormat;
@@ -164,6 +166,10 @@ final class JobSpecs {
           "'staged=true' does not apply to the option on-workers, with which the workers publish");
     }
     if (!staged) {
+      // The job may complete before the export is committed, but job.json is this status.
+      if (job.state() != JobState.COMPLETE) {
+        throw JobTable.createNoResultException(job.id(), job.state().name());
+      }
       options.putIfAbsent(ExportOptions.JOB_JSON, Json.formatIndented(job) + "\n");
       if (!ExportOptions.parse(options).onWorkers()) {
         options.put(ExportOptions.PUBLISH_SHARED, "true");

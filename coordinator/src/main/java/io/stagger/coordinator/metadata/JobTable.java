@@ -36,6 +36,11 @@ public final class JobTable {
     return Long.parseLong(job.getId().substring(ID_PREFIX.length()), Character.MAX_RADIX);
   }
 
+  public static StaggerException createNoResultException(String jobId, String stateName) {
+    return new StaggerException(
+        ErrorCode.CONFLICT, "job '%s' is %s and has no final result".formatted(jobId, stateName));
+  }
+
   public static boolean isActive(JobRecord job) {
     return job.getState() == JobState.JOB_STATE_QUEUED
         || job.getState() == JobState.JOB_STATE_RUNNING;

@@ -26,9 +26,7 @@ final class LeaseTransitions {
     boolean complete = job.getState() == JobState.JOB_STATE_COMPLETE;
     String stateName = job.getState().name().replace("JOB_STATE_", "");
     if (!complete && !latestRound) {
-      throw new StaggerException(
-          ErrorCode.CONFLICT,
-          "job '%s' is %s and has no final result".formatted(job.getId(), stateName));
+      throw JobTable.createNoResultException(job.getId(), stateName);
     }
     Manifest round = JobTable.findLastRound(job);
     if (round == null || round.getEntriesList().stream().noneMatch(BlockTable::isResultEntry)) {

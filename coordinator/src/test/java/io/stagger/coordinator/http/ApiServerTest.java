@@ -170,6 +170,21 @@ class ApiServerTest {
     assertThat(job.get("networkBytes")).hasToString("{\"import\":0,\"iterate\":11}");
   }
 
+  /** The job could complete before the export's entry is applied, which would then accept it. */
+  @Test
+  void submitsNoExportWithTheStatusOfARunningJob() throws Exception {
+    api.service.jobs.add(RUNNING_JOB);
+
+    HttpResponse<String> response =
+        sendRequest(
+            createRequest(api.leaderUrl, "/v1/jobs/job-0/exports")
+                .POST(HttpRequest.BodyPublishers.ofString("{\"location\": \"/data/ranks\"}")));
+
+    assertThat(response.statusCode()).isEqualTo(409);
+    assertThat(response.body()).contains("is RUNNING and has no final result");
+    assertThat(api.service.submissions).isEmpty();
+  }
+
   @Test
   void extrapolatesTheFinishTimeFromIterationProgress() {
     assertThat(JobDocuments.convertJob(RUNNING_JOB, 9000).estimatedFinishTime())
