@@ -97,14 +97,18 @@ final class Admission {
   boolean checkDatasetFits(JobSpec spec) {
     if (!spec.hasInput() && !spec.hasExport()) {
       Manifest dataset = term.getState().getDataset(spec.getDatasetName()).getManifest();
+      List<WorkerInfo> workers = term.getState().getWorkers().listSchedulable();
+      long diskBytes = DiskSpace.estimateMinResultBytes(spec, dataset);
       String shortage =
-          findShortage(
-              dataset.getEstimate().toBuilder()
-                  .setDiskBytes(DiskSpace.estimateMinResultBytes(spec, dataset))
-                  .build(),
-              term.getState().getWorkers().listSchedulable());
+          findShortage(dataset.getEstimate().toBuilder().setDiskBytes(diskBytes).build(), workers);
       if (shortage != null) {
         throw new StaggerException(ErrorCode.REFUSED, shortage);
+      }
+      if (!haveReported(workers)
+          && diskBytes > measureAvailableSpace(sessions.listResponsive()).computeUsableBytes()) {
+        throw new StaggerException(
+            ErrorCode.UNAVAILABLE,
+            "the job needs the disks of workers that have not yet reported their free space");
       }
       return mayResultExceedDisk(spec, dataset);
     }

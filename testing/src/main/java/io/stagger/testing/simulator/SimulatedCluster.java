@@ -207,6 +207,7 @@ final class SimulatedCluster {
   }
 
   final class WorkerSlot extends NodeSlot {
+    private int memoryReleaseCount;
     private final String nodeId;
     private final Set<String> damagedFiles = new HashSet<>();
     private final Set<String> corruptedUnsyncedFiles = new HashSet<>();
@@ -272,6 +273,10 @@ final class SimulatedCluster {
       }
     }
 
+    int getMemoryReleaseCount() {
+      return memoryReleaseCount;
+    }
+
     /**
      * Lists the files that would survive a power loss, or that an injected fault may have
      * destroyed.
@@ -321,7 +326,7 @@ final class SimulatedCluster {
                   loop, loop.createTaskPool(4), endpoint, disk, simulator.createRandom()),
               FileAccess.createUnrestricted(),
               simulator.createRandom(),
-              () -> {});
+              () -> memoryReleaseCount++);
       List<Peer> addresses =
           coordinators.stream()
               .map(slot -> new Peer(slot.getHost(), 0, Peer.ANY_INCARNATION))

@@ -31,6 +31,9 @@ final class AttemptTable {
   /** Frees the memory while the client of the next job starts, and not in that job's import. */
   private static final Duration MEMORY_RELEASE_DELAY_AFTER_EXPORT = Duration.ofMillis(100);
 
+  /** Exceeds the time for which the block store keeps the mapping of a block that it has served. */
+  private static final Duration UNMAP_DELAY = Duration.ofSeconds(5);
+
   private record Frame(Peer sender, byte[] header, ByteBuffer payload) {}
 
   private final WorkerEnvironment environment;
@@ -46,6 +49,7 @@ final class AttemptTable {
   private long earlyFrameBytes;
   private Directive directive = Directive.getDefaultInstance();
   private boolean hasUnreleasedMemory;
+  private long deletionCount;
 
   /** Encoded in advance, since an exhausted heap would not allow it. */
   private volatile byte[] encodedHaltReport = {};
@@ -183,6 +187,28 @@ final class AttemptTable {
 
   private void releaseCache(String jobId) {
     hasUnreleasedMemory |= jobStates.remove(jobId) != null;
+    releaseMemory();
+  }
+
+  /**
+   * A deleted block keeps its disk space until its mappings are collected. That would pause a
+   * running attempt, so it is left to that attempt's end.
+   */
+  void onBlocksDeleted() {
+    long scheduledCount = ++deletionCount;
+    environment
+        .loop()
+        .schedule(
+            UNMAP_DELAY,
+            () -> {
+              hasUnreleasedMemory = true;
+              if (scheduledCount == deletionCount && attempts.isEmpty()) {
+                releaseMemory();
+              }
+            });
+  }
+
+  private void releaseMemory() {
     if (hasUnreleasedMemory) {
       hasUnreleasedMemory = false;
       environment.releaseMemory().run();

@@ -67,11 +67,13 @@ final class BlockMaintenance {
     }
   }
 
-  void deleteGarbage(BlockList garbage) {
+  /** Returns whether {@code garbage} names a block. */
+  boolean deleteGarbage(BlockList garbage) {
     for (BlockId block : garbage.getBlocksList()) {
       lostBlocks.remove(block);
       store.deleteBlock(block);
     }
+    return garbage.getBlocksCount() > 0;
   }
 
   void copyBlock(CopyRequest request) {

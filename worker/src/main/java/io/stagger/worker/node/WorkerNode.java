@@ -166,7 +166,11 @@ public final class WorkerNode {
         case DIRECTIVE -> onDirective(sender, message.getDirective());
         case ASSIGNMENT -> onAssignment(message.getAssignment(), payload);
         case REPLY -> leader.onReply(message.getReply());
-        case GARBAGE -> maintenance.deleteGarbage(history.selectCollectable(message.getGarbage()));
+        case GARBAGE -> {
+          if (maintenance.deleteGarbage(history.selectCollectable(message.getGarbage()))) {
+            attempts.onBlocksDeleted();
+          }
+        }
         case ROLLBACK -> onRollback(message.getRollback());
         case COPY -> {
           surplusCopies.cancelDeletion(message.getCopy().getBlock().getId());
