@@ -10,3 +10,4 @@
 - **Cost, not measured:** a scan of the block table at admission, repeated at most once for each log entry and second. An admitted job first blocks for some seconds, and results lose their third copy meanwhile.
 - **Limit:** a heartbeat's free space is up to 1.5 s old, so a third copy of that age counts twice.
 - **Test:** `SurplusCopyScenarioTest.aJobThatFitsWithoutSurplusCopiesIsAccepted` failed before. `anImportThatFitsWithoutSurplusCopiesCompletes` covers an import. `copiesThatAreRetainedAfterARollbackAreNotFreeSpace` failed without the heartbeat's field.
+- **On processes:** with three copies of a graph and no free space, a `pagerank --rounds 20` was accepted, and completed in 5 s and one attempt.
