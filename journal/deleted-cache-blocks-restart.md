@@ -6,6 +6,8 @@
 
 **Cause.** The launch script checks the cache once, and the supervisor kept that choice.
 
-**Fix.** Each launch uses the cache only if its option file and its jar exist.
+**Fix.** Each launch uses the cache only if its option file exists.
+
+**Failed attempt.** The first version also required `vector.jar` beside that file. The training run keeps them in different directories, so no cache could be created. The tester's script showed that.
 
 **Test.** `NodeRestartTest.aWorkerStartsAfterItsCacheWasDeleted` failed before.

@@ -76,13 +76,9 @@ final class NodeCommandLine {
   /** A supervisor outlives the launch script's check of the cache's files. */
   private static String selectWorkerAotOption() {
     String option = System.getProperty("stagger.workerAotOption", "");
-    if (option.startsWith("@")) {
-      Path optionFile = Path.of(option.substring(1));
-      if (Files.exists(optionFile) && Files.exists(optionFile.resolveSibling("vector.jar"))) {
-        return option;
-      }
-    }
-    return "--add-modules=jdk.incubator.vector";
+    return option.startsWith("@") && Files.exists(Path.of(option.substring(1)))
+        ? option
+        : "--add-modules=jdk.incubator.vector";
   }
 
   // journal/worker-memory.md has the measurements behind these options.
