@@ -74,6 +74,7 @@ public final class EntryApplier {
         case ADD_LEASE_BLOCK -> leases.addBlock(entry.getAddLeaseBlock());
         case CLOSE_LEASE -> leases.closeLease(entry.getCloseLease());
         case CONFIRM_EXPORT -> termination.confirmExport(entry.getConfirmExport());
+        case RECORD_DOWNLOAD -> state.getOutputs().recordDownload(entry.getRecordDownload());
         case RECORD_HISTORY ->
             HistoryRetention.recordHistory(state.getJobs(), entry.getRecordHistory());
         case COMMAND_NOT_SET -> throw new IllegalStateException("log entry has an unknown command");

@@ -1,5 +1,6 @@
 package io.stagger.coordinator.metadata;
 
+import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.coordinator.proto.Snapshot;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.transport.proto.CommitKind;
@@ -187,6 +188,19 @@ public final class OutputTable {
     evictOldestOutput();
   }
 
+  /** The download's machine may have had the current generation, or one that it has replaced. */
+  void recordDownload(RecordDownload download) {
+    long generation = download.getGeneration();
+    outputsByPathHash.replaceAll((_, output) ->
+        output.getGeneration() == generation
+                || output.getReplacedGenerationsList().stream()
+                    .anyMatch(replaced -> replaced.getGeneration() == generation)
+            ? output.toBuilder()
+                .setDownloadMillis(Math.max(output.getDownloadMillis(), download.getExportMillis()))
+                .build()
+            : output);
+  }
+
   /** Tells the workers to revert or clean up the attempts of the job {@code jobId}. */
   void recordJobEnd(String jobId, long version) {
     for (PublishedOutput output : List.copyOf(outputsByPathHash.values())) {
@@ -288,7 +302,17 @@ public final class OutputTable {
   void addMissedPublications(StageAssignment.Builder assignment, WorkerTable workers) {
     if (assignment.getAbsentHostsCount() > 0) {
       PublicationHosts hosts = new PublicationHosts(workers);
-      outputsByPathHash.values().forEach(output -> hosts.addIfMissed(output, assignment));
+      outputsByPathHash
+          .values()
+          .forEach(output -> {
+            hosts.addIfMissed(output, assignment);
+            if (assignment.getSpec().getListingOnly()
+                && output.getDownloadMillis() > output.getSubmitMillis()) {
+              assignment.addReplacingDownloads(
+                  PublicationHosts.describePublication(output)
+                      .setSubmitMillis(output.getDownloadMillis()));
+            }
+          });
     }
   }
 

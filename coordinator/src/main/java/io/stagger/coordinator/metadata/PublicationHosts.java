@@ -54,13 +54,17 @@ final class PublicationHosts {
         assignment.getSpec().getListingOnly()
             && staleMembers.cardinality() == assignment.getMembersCount();
     assignment.addMissedPublications(
-        MissedPublication.newBuilder()
-            .setPathHash(output.getPathHash())
-            .setLocation(output.getLocation())
-            .setGeneration(output.getGeneration())
-            .setSubmitMillis(output.getSubmitMillis())
+        describePublication(output)
             .setJobJson(needsJobJson ? output.getJobJson() : "")
             .setStaleMembers(ByteString.copyFrom(staleMembers.toByteArray()))
             .addAllPossibleHolders(possibleHolders));
+  }
+
+  static MissedPublication.Builder describePublication(PublishedOutput output) {
+    return MissedPublication.newBuilder()
+        .setPathHash(output.getPathHash())
+        .setLocation(output.getLocation())
+        .setGeneration(output.getGeneration())
+        .setSubmitMillis(output.getSubmitMillis());
   }
 }
