@@ -117,11 +117,11 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A repeated multipart completion fails on MinIO | Fixed: [s3-multipart-heap](s3-multipart-heap.md) |
 | An S3 upload has no timeout | Fixed: [s3-attempt-timeout](s3-attempt-timeout.md) |
 | `--init` with a glob reads a replaced generation while the current one is down | Fixed: [init-glob-reads-replaced](init-glob-reads-replaced.md) |
-| A complete keyed k-means cannot be repeated while the current generation of its `--init` is down | Untried since it was seen |
+| A complete keyed k-means cannot be repeated while the current generation of its `--init` is down | Present, by reading: the centroids are part of the request that the key must match. `job result` exports the job. |
 | A copy of a replaced table still waits for absent machines, and their removal gives `DATA_LOST` | Deliberate, by reading. Its list of parts cannot show that an absent machine has no newer copy or added file at that path, which the job would read. A `_MANIFEST` states that. |
 | A wrong client clock misorders a `--local` output and an export on the workers at one path | Fixed if the local output replaces one of the export's directories. Otherwise only the clocks order them: [client-clock-orders-download](client-clock-orders-download.md) |
 | A table that is moved and linked back, or deleted beside a stray part, has no check of its parts | Fixed, unless the stray file has a part's name and size: [linked-table-lacks-parts](linked-table-lacks-parts.md) |
-| A warm start is refused if `ranks` links to a hidden name, or with `--rounds` if only some machines link it | Untried since it was seen |
+| A warm start is refused if `ranks` links to a hidden name, or with `--rounds` if only some machines link it | Fixed: [linked-ranks-fail-warm-start](linked-ranks-fail-warm-start.md) |
 | An unrelated large or compressed file with the stem of a missing part counts as that part | Fixed: [sibling-file-hides-missing-part](sibling-file-hides-missing-part.md) |
 | `_GENERATION` decreases after a restore | Fixed: [ids-reused-after-rollback](ids-reused-after-rollback.md) |
 

@@ -667,7 +667,7 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"out/moved", "moved"})
+  @ValueSource(strings = {"out/moved", "moved", "out/.hidden"})
   void aWarmStartFollowsALinkToItsRanks(String target) throws IOException {
     exportResult();
     for (int host = 0; host < HOST_COUNT; host++) {
@@ -681,13 +681,6 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("the whole output is listed before its table is selected")
-  void aWarmStartFollowsALinkToAHiddenName() throws IOException {
-    aWarmStartFollowsALinkToItsRanks("out/.hidden");
-  }
-
-  @Test
-  @ExpectedToFail("the whole output is listed before its table is selected")
   void aWarmStartWithRoundsFollowsALinkThatOnlyOneHostHas() throws IOException {
     exportResult();
     moveOutput(1, "out/ranks", "out/moved");

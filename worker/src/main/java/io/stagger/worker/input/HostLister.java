@@ -26,6 +26,7 @@ import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.stage.ClockStep;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,9 @@ import java.util.zip.CRC32C;
 
 /** Lists the inputs as one host sees them. The root also lists S3 and uploaded files, for all. */
 final class HostLister {
+  /** Unlike the table's path, a glob keeps the location as the root of the listing. */
+  private static final String RANK_TABLE_GLOB = "/rank[s]";
+
   private final EventLoop loop;
   private final TaskExecutor executor;
   private final List<InputSpec> specs;
@@ -102,7 +106,7 @@ final class HostLister {
         ListedInput.Builder section = listed.toBuilder();
         if (ListingRules.hasDoubtfulManifest(merged.getInputs(index))
             && section.getManifestChecksumsCount() > 0) {
-          addManifest(files.listLocation(specs.get(index).getLocation()), section);
+          addManifest(listLocation(specs.get(index), _ -> {}), section);
         }
         for (ListedFile.Builder file : section.getFilesBuilderList()) {
           if (names.contains(file.getName())) {
@@ -163,20 +167,17 @@ final class HostLister {
               .map(UploadedContent::toFile)
               .toList();
     } else if (files.isVisible(spec.getLocation())) {
-      LocationListing listing = files.listLocation(spec.getLocation(), onDirectory);
+      LocationListing listing = listLocation(spec, onDirectory);
       found = new ArrayList<>(listing.getFiles());
       checksumDirectories.removeJobFiles(found);
       if (rules.assignment().getSpec().getVertexValuesMap().containsValue(spec)) {
-        input.setIsJobOutput(StagedOutput.removeJobFile(found));
-      }
-      if (input.getIsJobOutput()) {
-        removeFilesOutsideRanks(spec, listing, found);
+        input.setIsJobOutput(StagedOutput.removeJobFile(found) || namesRankOutput(spec));
       }
       describeManifests(listing, input);
       if (isLocalPath(spec)) {
         input
             .setRealRoot(Path.of(listing.getRoot()).toRealPath().toString())
-            .setGlob(listing.getGlob())
+            .setGlob(namesRankOutput(spec) ? "" : listing.getGlob())
             .putAllAliasSizes(listing.getAliasSizes());
       }
     } else {
@@ -219,25 +220,19 @@ final class HostLister {
   }
 
   /** A client that cannot see a PageRank output names its directory, which may have added files. */
-  private void removeFilesOutsideRanks(
-      InputSpec spec, LocationListing listing, List<InputFile> found) throws IOException {
+  private boolean namesRankOutput(InputSpec spec) {
     JobSpec job = rules.assignment().getSpec();
-    if (job.getAlgorithm().equals("pagerank")
+    return job.getAlgorithm().equals("pagerank")
         && job.containsVertexValues(InputListing.WARM_START)
         && spec.equals(job.getVertexValuesOrThrow(InputListing.WARM_START))
         && isLocalPath(spec)
-        && listing.getGlob().isEmpty()) {
-      Path table = Path.of(listing.getRoot() + RankTables.TABLE_SUFFIX);
-      if (files.isVisible(table.toString())) {
-        // If the table is a link within the output, the listing has only the names of its target.
-        Path root = Path.of(listing.getRoot());
-        Path target = root.resolve(root.toRealPath().relativize(table.toRealPath())).normalize();
-        found.removeIf(file -> {
-          Path path = Path.of(file.name()).normalize();
-          return !path.startsWith(table.normalize()) && !path.startsWith(target);
-        });
-      }
-    }
+        && Files.isRegularFile(Path.of(spec.getLocation(), StagedOutput.JOB_FILE))
+        && files.isVisible(spec.getLocation() + RankTables.TABLE_SUFFIX);
+  }
+
+  private LocationListing listLocation(InputSpec spec, Consumer<Path> onDirectory) {
+    String glob = namesRankOutput(spec) ? RANK_TABLE_GLOB : "";
+    return files.listLocation(spec.getLocation() + glob, onDirectory);
   }
 
   private void describeManifests(LocationListing listing, ListedInput.Builder input) {

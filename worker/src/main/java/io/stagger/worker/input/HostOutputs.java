@@ -140,7 +140,8 @@ final class HostOutputs {
     input.getFilesList().forEach(file -> sizesByName.put(file.getName(), file.getSize()));
     var parts = new OutputParts(root.getKey(), input.getGlob(), sizesByName);
     for (Map.Entry<Path, Path> directory : realDirectories.entrySet()) {
-      Optional<Output> output = findOutput(directory.getValue(), PART_DEPTH - 1);
+      Path target = resolveTablePath(directory.getKey(), directory.getValue());
+      Optional<Output> output = findOutput(target, PART_DEPTH - 1);
       if (output.isPresent()) {
         Path realPath = output.get().realPath();
         Path name =
@@ -148,17 +149,25 @@ final class HostOutputs {
                 ? root.getKey().resolve(root.getValue().relativize(realPath))
                 : directory.getKey();
         ListedOutput.Builder listed = addOutput(output.get(), name.toString(), emptySection);
-        String table = realPath.relativize(directory.getValue()).toString();
+        String table = realPath.relativize(target).toString();
         // A host without the root is among ListedInput.missing_hosts.
         if (!table.isEmpty() && !directory.equals(root)) {
           listed.putHostsByTable(table, hostSet);
         }
-        var comparison = parts.compareDirectory(directory.getKey(), directory.getValue());
+        var comparison = parts.compareDirectory(directory.getKey(), target);
         listed.putAllHostsByMissingPart(comparison.hostsByMissingPart());
         listed.addAllFoundParts(comparison.foundParts());
         listed.getFoundPartsList().forEach(listed::removeHostsByMissingPart);
       }
     }
+  }
+
+  /** A table that is a link on some hosts keeps its name in the output. */
+  private Path resolveTablePath(Path directory, Path realPath) throws IOException {
+    Path parent = directory.getParent() == null ? null : realDirectories.get(directory.getParent());
+    return parent != null && findOutput(parent, 0).isPresent()
+        ? parent.resolve(directory.getFileName())
+        : realPath;
   }
 
   private Optional<ListedInput.Builder> findSection(String fileName, ListedInput emptySection)
