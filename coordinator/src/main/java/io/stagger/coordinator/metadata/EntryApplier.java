@@ -38,7 +38,6 @@ public final class EntryApplier {
                 .recordNewDisk(entry.getRegisterWorker().getWorker(), state.getWorkers(), entry);
           }
           workers.registerWorker(entry);
-          LossDating.recordRegistration(state, entry);
           state
               .getOutputs()
               .recordUnpublishedAttempts(

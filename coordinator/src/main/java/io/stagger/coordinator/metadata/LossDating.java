@@ -2,7 +2,6 @@ package io.stagger.coordinator.metadata;
 
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.Snapshot;
-import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.HistoryPositions;
 import io.stagger.transport.proto.DiskChange;
 import io.stagger.transport.proto.HistoryPosition;
@@ -67,15 +66,6 @@ final class LossDating {
           .putMillisByHost(change.getHost(), change.getHostMillis());
     }
     return disk;
-  }
-
-  /** Notes that the disk that {@code entry} has registered is in use in this history. */
-  static void recordRegistration(ClusterState state, LogEntry entry) {
-    WorkerTable workers = state.getWorkers();
-    WorkerRecord worker = workers.findWorker(entry.getRegisterWorker().getWorker().getNodeId());
-    if (worker != null) {
-      workers.putWorker(worker.toBuilder().setRegistrationScope(state.getNextScope()).build());
-    }
   }
 
   void recordReport(DiskChange change) {
