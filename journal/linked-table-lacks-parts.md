@@ -14,4 +14,4 @@ A deleted table beside an exact copy of one of its parts is the same on disk as 
 
 **Cost.** One `lstat` for each listed directory, and two `stat` calls for each table of an output. Not timed.
 
-**Test.** In `PartialOutputsTest`, `aTableThatIsMovedAndLinkedBackNeedsItsParts`, `anUnrelatedFileWithTheNameOfAPartDoesNotHideADeletedTable` and `aHostWithoutAPartMayRenameItsEmptyTable` failed before.
+**Test.** `LinkedTableScenarioTest` failed before. In `PartialOutputsTest`, `aTableThatIsMovedAndLinkedBackNeedsItsParts`, `anUnrelatedFileWithTheNameOfAPartDoesNotHideADeletedTable` and `aHostWithoutAPartMayRenameItsEmptyTable` failed before.

@@ -53,7 +53,7 @@ final class HostOutputs {
   /** Reads the generation of {@code directory}. Call it before the directory is listed. */
   void visitDirectory(Path directory) {
     try {
-      Path realPath = directory.toRealPath();
+      Path realPath = OutputParts.resolveDirectory(directory);
       realDirectories.put(directory, realPath);
       findOutput(realPath, PART_DEPTH - 1);
     } catch (IOException e) {
