@@ -2,6 +2,7 @@ package io.stagger.storage.replication;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.storage.PartialSuccessException;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.Cancellable;
 import java.util.ArrayList;
@@ -156,7 +157,9 @@ abstract class HedgedOperation<R> implements Cancellable, Transfer.Listener<R> {
                       requiredCount,
                       candidates.size(),
                       String.join("; ", failures)),
-              allocationError));
+              succeededWorkers.isEmpty()
+                  ? allocationError
+                  : new PartialSuccessException(succeededWorkers, allocationError)));
     }
   }
 

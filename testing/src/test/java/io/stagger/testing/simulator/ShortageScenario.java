@@ -1,9 +1,11 @@
 package io.stagger.testing.simulator;
 
+import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
+import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.JobSpec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +28,13 @@ abstract class ShortageScenario extends CoordinatorScenario {
 
   static JobSpec.Builder createStoredSpec(Workload source) {
     return source.createSpec().clearInput().setDatasetName("stored");
+  }
+
+  JobSpec.Builder attachCentroids(JobSpec.Builder spec) {
+    long leaseId = client.call(ClusterService::openUpload);
+    BlockRef centroids =
+        client.call(service -> service.uploadBlock(leaseId, kMeans.encodeInitialCentroids()));
+    return spec.putAttachments("init", centroids);
   }
 
   JobView getJob(String jobId) {

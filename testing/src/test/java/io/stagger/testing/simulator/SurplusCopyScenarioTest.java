@@ -2,7 +2,6 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.simulation.SimulatedProcess;
@@ -15,7 +14,6 @@ import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
 import io.stagger.transport.proto.BlockId;
-import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.LeaderMessage;
@@ -351,13 +349,6 @@ class SurplusCopyScenarioTest extends ShortageScenario {
       simulator.runFor(Duration.ofSeconds(5));
     }
     assertThat(datasetBlocks).allMatch(block -> countFiles(block) == 3);
-  }
-
-  private JobSpec.Builder attachCentroids(JobSpec.Builder spec) {
-    long leaseId = client.call(ClusterService::openUpload);
-    BlockRef centroids =
-        client.call(service -> service.uploadBlock(leaseId, kMeans.encodeInitialCentroids()));
-    return spec.putAttachments("init", centroids);
   }
 
   private String blockAcceptedJob() {

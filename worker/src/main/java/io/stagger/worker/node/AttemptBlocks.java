@@ -3,6 +3,7 @@ package io.stagger.worker.node;
 import io.stagger.storage.BlockClient;
 import io.stagger.storage.BlockContent;
 import io.stagger.storage.BlockStore;
+import io.stagger.storage.PartialSuccessException;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.WorkerInfo;
@@ -198,11 +199,19 @@ final class AttemptBlocks implements StageBlocks {
             cause -> {
               verifyContent(content, () -> {});
               recordWriteFailure(content.getSegment().byteSize());
+              int[] nextWorkers = appendHolders(preferredWorkers, cause);
               retryLater(
                   operation,
                   cause,
-                  () -> tryWrite(method, operation, id, content, preferredWorkers, onDurable));
+                  () -> tryWrite(method, operation, id, content, nextWorkers, onDurable));
             }));
+  }
+
+  /** A retry draws other spares, each of which would otherwise get one more copy. */
+  private int[] appendHolders(int[] preferredWorkers, Throwable failure) {
+    IntStream holders =
+        PartialSuccessException.listHolders(failure).stream().mapToInt(workers::indexOf);
+    return IntStream.concat(Arrays.stream(preferredWorkers), holders).distinct().toArray();
   }
 
   private IntStream streamOwnDomainWorkers(int firstOrdinal) {
