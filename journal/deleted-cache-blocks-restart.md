@@ -8,6 +8,6 @@
 
 **Fix.** Each launch uses the cache only if its option file exists.
 
-**Failed attempt.** The first version also required `vector.jar` beside that file. The training run keeps them in different directories, so no cache could be created. The tester's script showed that.
+**Failed attempt.** The first version also required `vector.jar` beside that file. The training run keeps them in different directories, so no cache could be created. The tester's script showed that, and `bin/check-package` now requires the caches.
 
 **Test.** `NodeRestartTest.aWorkerStartsAfterItsCacheWasDeleted` failed before.
