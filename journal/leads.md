@@ -39,6 +39,13 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | An S3 side input is not protected from `--overwrite` | Fixed: [overwrite-deleted-input](overwrite-deleted-input.md) |
 | A warm start from an empty directory fails over HTTP and in Python | True, and promised only of the command line. The job fails before acceptance, and names the directory. |
 | A dataset or algorithm name has no length limit | Fixed: [submission-fields-unchecked](submission-fields-unchecked.md) |
+| A keyed HTTP export gets `CONFLICT` when it is repeated after its result has expired (two testers) | Untried |
+| More than 20 concurrent output lookups expire a lookup's centroids before its client opens the lease | Untried |
+| Python fingerprints the input at submission, so files that land while the job is queued give its retry `CONFLICT` | Untried |
+| After `job delete` of a failed `KEY`, Python's `_find_attempt` submits `KEY` beside a running `KEY/2` | Untried |
+| `job result --round latest` of a cancelled job says "has no committed round", and the manual does not say there that a job's end deletes it | Untried since it was seen once |
+| Python found no leader for 8 s after a leader's kill, with Airflow, SeaweedFS and seven nodes on three cores | Untried since it was seen once. The tester suspects CPU starvation. |
+| A custom job whose intermediate models have no result parts gives a `--round latest` output with only `job.json` | Untried |
 
 ## Input
 
@@ -103,6 +110,8 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A resumed job deadlocks with four running ones | Fixed: [suspended-job-deadlock](suspended-job-deadlock.md) |
 | A job on a stored dataset has no disk check | Fixed: [no-disk-space-for-the-result](no-disk-space-for-the-result.md) |
 | Added workers stay idle, a small one prolongs a suspension, and a nearly full heap stalls without an error | Fixed once workers are added: [new-workers-got-no-partitions](new-workers-got-no-partitions.md) |
+| A submission whose key is owned skips the domain probe and the disk check, even if that job is deleted before the entry applies | Untried |
+| Jobs that are suspended for disk space or memory stay `RUNNING`, so more than 4 are listed as running | Untried |
 
 ## Outputs
 
@@ -124,6 +133,8 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A warm start is refused if `ranks` links to a hidden name, or with `--rounds` if only some machines link it | Fixed: [linked-ranks-fail-warm-start](linked-ranks-fail-warm-start.md) |
 | An unrelated large or compressed file with the stem of a missing part counts as that part | Fixed: [sibling-file-hides-missing-part](sibling-file-hides-missing-part.md) |
 | `_GENERATION` decreases after a restore | Fixed: [ids-reused-after-rollback](ids-reused-after-rollback.md) |
+| An upgrade from 83cadd4 during exports on the workers leaves `.stagger-staging-JOB-ATTEMPT-deleted`, which may stay or make its parent unusable as an input | Untried since it was seen once. All 36 outputs were right. |
+| An S3 output with a backslash in its name fails on SeaweedFS with "rejected every conditional write" | Untried since it was seen once. The tester suspects the server. |
 
 ## Storage and coordinators
 
@@ -149,6 +160,10 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A worker whose disk stalls only on reads stays `UP` | Fixed for file systems with direct I/O: [stalled-reads-stay-up](stalled-reads-stay-up.md) |
 | Eight stalled uploads hold all permits for 120 s | Fixed: [stalled-upload-holds-permits](stalled-upload-holds-permits.md) |
 | A follower waits 100 s for a paused leader after an election | Fixed: [follower-waits-for-paused-leader](follower-waits-for-paused-leader.md) |
+| An accepted job still requires its uploaded input files, which also keep their disk space | Untried |
+| `ChunkServer` keeps a damaged mapping, and reports nothing, while requests arrive less than 2 s apart | Untried |
+| Hedged and retried writes leave copies that the leader and `worker_block_bytes` do not count, until the worker registers again | Untried |
+| A stop between a rollback and the registration loses the report of forgotten machines in `KnownHosts` | Untried |
 
 ## Operation
 
@@ -169,6 +184,15 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Clients with an old `client.json` find no leader while a moved coordinator leads | Untried. The manual says to distribute the change. |
 | An import may erase the record of a replaced machine's lost shards, if that machine still runs undrained | Fixed: [old-worker-hides-lost-shards](old-worker-hides-lost-shards.md) |
 | Allowed roots that contain the cluster directory expose other nodes' files | Within the promise, which names a worker's own directories |
+| Copying the template over a directory that has formed a second cluster keeps `host=127.0.0.1` in `machine.properties` | Untried |
+| docs/security.md does not replace the template's credentials, and under another supervisor nothing updates `client.json` | Untried |
+| A signal during the first start leaves `cds/work.PID`, and no later start retries, because `create_caches` writes its stamp first | Untried |
+| `cluster stop` misses a coordinator once `cluster.properties` names another host for it, and extra workers once `workers` is deleted from `machine.properties` | Untried |
+| A machine that starts once without its data disk keeps a lost-disk record, so its older shards are refused | Untried |
+| `cluster remove A B` that fails at B cannot be repeated, because A gives `NOT_FOUND` | Untried |
+| `sudo stagger cluster start --workers N` leaves files that the service's user cannot use | Untried |
+| A drain before step 5 of a restore does not copy retained blocks, which another backup may name | Untried |
+| `job delete` moves `stagger_last_completion_timestamp_seconds` back, and a retry of an unaccepted job lowers `stagger_jobs{state="FAILED"}` | Untried |
 
 ## Dashboard
 
@@ -177,3 +201,6 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Work that others do for a paused k-means worker has no marks | Refuted, by reading: backups change no owner. The manual now says so. |
 | Paused time counts as computing | Fixed: [pause-counted-as-computing](pause-counted-as-computing.md) |
 | "Under-replicated" stays 0 while repair runs, and a dead worker shows 0 B free | The 0 is right, by a run: results have three copies, and it counts blocks with fewer than two. The 0 B is fixed: [down-worker-has-no-free-disk](down-worker-has-no-free-disk.md) |
+| A dashboard whose own coordinator is paused shows it as `UP` and leader, because `api.js` waits 30 s | Untried since it was seen once |
+| Stragglers are listed as 1.1x and 1.6x slow, although the threshold is 1.8 | Untried since it was seen once |
+| `JobActivity.recordSummary` never lowers the live `rounds` or `errorBound` after a restart from an earlier checkpoint | Untried |
