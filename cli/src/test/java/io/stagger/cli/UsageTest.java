@@ -39,6 +39,7 @@ class UsageTest {
         "kmeans --local --input @in --output @out | --k",
         "submit --local --jar @none.jar --input @in --output @out | not a readable jar",
         "submit --local --algorithm kmeans --undirected --input @in --output @out | only to a graph",
+        "submit --local --attachment a=x --attachment a=y --input @in | one value for each name",
         "job list --cluster @c | not a cluster directory",
         "cluster start --cluster @c --coordinators 2 | 1, 3 or 5",
         "cluster start --cluster @c --workers 1 | --workers",
@@ -58,6 +59,8 @@ class UsageTest {
         "local = true | no job table",
         "local = true;[pagerank | line 2",
         "[pagerank];tolerence = 1 | tolerence",
+        "[submit];vertex-values = { teleport = ['a', 'b'] } | one value for each name",
+        "[submit];parameter = { sizes = [1, 2] } | both 'sizes=1' and 'sizes=2'",
         "[pagerank];detach = true | detach",
         "[ranks];input = 1 | command"
       })

@@ -13,10 +13,14 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Parses arguments, runs a command, and turns its failure into a message and an exit code. */
@@ -35,10 +39,35 @@ public final class CommandRunner {
         .registerConverter(LocalDate.class, LocalDate::parse);
   }
 
+  /**
+   * Rejects two values for one name in a {@code NAME=VALUE} option: picocli keeps only the last.
+   */
+  public static ParseResult checkUniqueNames(ParseResult result) {
+    for (OptionSpec option : result.matchedOptionsSet()) {
+      if (!option.typeInfo().isMap()) {
+        continue;
+      }
+      Map<String, String> entriesByName = new HashMap<>();
+      for (String entry : option.originalStringValues()) {
+        String earlier = entriesByName.put(entry.split("=", 2)[0], entry);
+        if (earlier != null && !earlier.equals(entry)) {
+          throw new ParameterException(
+              result.commandSpec().commandLine(),
+              "%s takes one value for each name, but has both '%s' and '%s'"
+                  .formatted(option.longestName(), earlier, entry));
+        }
+      }
+    }
+    result.subcommands().forEach(CommandRunner::checkUniqueNames);
+    return result;
+  }
+
   public static int runCommand(CommandLine parser, String... arguments) {
     boolean json = Arrays.asList(arguments).contains("--json");
     int exitCode =
         configureParser(parser)
+            .setExecutionStrategy(
+                result -> new CommandLine.RunLast().execute(checkUniqueNames(result)))
             .setParameterExceptionHandler((exception, _) -> reportError(exception, json))
             .setExecutionExceptionHandler((exception, command, _) ->
                 reportError(

@@ -212,8 +212,9 @@ public final class RunCommand extends JobHostCommand {
 
   private ParseResult parseArguments(Object command, String section, List<String> arguments) {
     try {
-      return CommandRunner.configureParser(new CommandLine(command))
-          .parseArgs(arguments.toArray(String[]::new));
+      return CommandRunner.checkUniqueNames(
+          CommandRunner.configureParser(new CommandLine(command))
+              .parseArgs(arguments.toArray(String[]::new)));
     } catch (CommandLine.ParameterException e) {
       throw StaggerException.invalidInput("%s, %s: %s".formatted(file, section, e.getMessage()));
     }
