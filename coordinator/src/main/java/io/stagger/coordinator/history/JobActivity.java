@@ -20,7 +20,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** What the workers have reported about one job: statistics, progress and trace spans. */
 public final class JobActivity {
@@ -138,12 +137,8 @@ public final class JobActivity {
   }
 
   public StageStatistics sumStatistics(StageKind kind) {
-    Stream<AttemptReport> reports =
-        attempts.values().stream()
-            .filter(attempt -> attempt.kind() == kind)
-            .flatMap(attempt -> attempt.reports().values().stream());
-    return reports
-        .map(AttemptReport::getStatistics)
+    return workers.values().stream()
+        .flatMap(worker -> worker.streamStatistics(kind))
         .reduce(StageStatistics.getDefaultInstance(), JobActivity::addStatistics);
   }
 

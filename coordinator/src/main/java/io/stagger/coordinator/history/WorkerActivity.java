@@ -1,5 +1,6 @@
 package io.stagger.coordinator.history;
 
+import io.stagger.coordinator.proto.AttemptStatistics;
 import io.stagger.coordinator.proto.WorkerTimeline;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.StageKind;
@@ -7,8 +8,9 @@ import io.stagger.transport.proto.StageStatistics;
 import io.stagger.transport.proto.TraceSpan;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/** One worker's trace and iteration statistics in one job. */
+/** One worker's trace and statistics in one job. */
 final class WorkerActivity {
   private static final int MAX_JOB_SPANS = 400_000;
   private static final int MAX_STORED_JOB_SPANS = 24_000;
@@ -20,11 +22,13 @@ final class WorkerActivity {
   private final SpanHistory storedSpans = new SpanHistory();
 
   private final Map<Long, StageStatistics> statisticsByAttempt = new TreeMap<>();
+  private final Map<Long, AttemptStatistics> otherStatisticsByAttempt = new TreeMap<>();
 
   void restoreTimeline(WorkerTimeline stored) {
     spans.restoreSpans(stored);
     storedSpans.restoreSpans(stored);
     statisticsByAttempt.putAll(stored.getAttemptStatisticsMap());
+    otherStatisticsByAttempt.putAll(stored.getOtherAttemptStatisticsMap());
   }
 
   void recordReport(StageKind kind, AttemptReport report, int workerCount) {
@@ -36,7 +40,23 @@ final class WorkerActivity {
     }
     if (kind == StageKind.STAGE_KIND_ITERATE) {
       statisticsByAttempt.put(report.getAttemptId(), report.getStatistics());
+    } else {
+      otherStatisticsByAttempt.put(
+          report.getAttemptId(),
+          AttemptStatistics.newBuilder()
+              .setKind(kind)
+              .setStatistics(report.getStatistics())
+              .build());
     }
+  }
+
+  /** Returns the last statistics of each attempt, including those that an earlier leader stored. */
+  Stream<StageStatistics> streamStatistics(StageKind kind) {
+    return kind == StageKind.STAGE_KIND_ITERATE
+        ? statisticsByAttempt.values().stream()
+        : otherStatisticsByAttempt.values().stream()
+            .filter(attempt -> attempt.getKind() == kind)
+            .map(AttemptStatistics::getStatistics);
   }
 
   WorkerTimeline.Builder buildTimeline() {
@@ -44,6 +64,9 @@ final class WorkerActivity {
   }
 
   WorkerTimeline.Builder buildStoredTimeline() {
-    return storedSpans.buildTimeline().putAllAttemptStatistics(statisticsByAttempt);
+    return storedSpans
+        .buildTimeline()
+        .putAllAttemptStatistics(statisticsByAttempt)
+        .putAllOtherAttemptStatistics(otherStatisticsByAttempt);
   }
 }

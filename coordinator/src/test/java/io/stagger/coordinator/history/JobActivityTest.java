@@ -92,6 +92,30 @@ class JobActivityTest {
         .isBetween(28_000_000L, 35_000_000L);
   }
 
+  @Test
+  void newLeaderKeepsTheStatisticsOfEndedAttemptsAndDeadWorkers() {
+    startJob(2);
+    JobRecord.Builder importing = job.toBuilder();
+    importing.getStagesBuilder(0).getViewBuilder().setKind(StageKind.STAGE_KIND_IMPORT);
+    importing.getStagesBuilder(0).getAttemptBuilder().getAssignmentBuilder().setAttemptId(7);
+    activity.addAttempt(JobStage.getLastStage(importing.build()));
+    AttemptReport.Builder importReport = AttemptReport.newBuilder().setAttemptId(7);
+    importReport.getStatisticsBuilder().setBlockBytes(1000);
+    activity.recordReport("w0", importReport.build(), nowMillis);
+    runSeconds(2, _ -> new Load(1, 1));
+
+    for (int electionCount = 0; electionCount < 2; electionCount++) {
+      JobHistory stored = activity.buildHistory().build();
+      activity =
+          new JobActivity(job.toBuilder().setTimeline(stored.getTimeline()).build(), nowMillis);
+      runSeconds(1, index -> index == 0 ? null : new Load(1, 1));
+    }
+
+    assertThat(activity.sumStatistics(StageKind.STAGE_KIND_IMPORT).getBlockBytes()).isEqualTo(1000);
+    assertThat(activity.sumStatistics(StageKind.STAGE_KIND_ITERATE).getComputeNanos())
+        .isEqualTo(6_000_000_000L);
+  }
+
   private List<Straggler> listStragglers() {
     return activity.getDetector().listStragglers();
   }
