@@ -50,7 +50,10 @@ final class PeerRequests {
       return Optional.empty();
     }
     String query = target.getRawQuery() == null ? "" : "?" + target.getRawQuery();
-    byte[] content = request.readBody(UploadedBlock.MAX_BYTES);
+    // The leader closes the connection on a body above its limit, and its response is then lost.
+    byte[] content =
+        request.readBody(
+            path.startsWith("/v1/leases/") ? UploadedBlock.MAX_BYTES : Request.MAX_JSON_BYTES);
     byte[] body =
         runWhileLeading(
             leaderUrl, () -> peers.forwardRequest(leaderUrl, method, path + query, content));

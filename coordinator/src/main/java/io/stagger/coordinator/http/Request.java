@@ -18,7 +18,7 @@ import java.util.Optional;
  * @param pathParameters the decoded path segments that the route's wildcards matched
  */
 record Request(URI target, long declaredLength, InputStream content, List<String> pathParameters) {
-  private static final int MAX_JSON_BYTES = 8 << 20;
+  static final int MAX_JSON_BYTES = 8 << 20;
 
   /** The body exceeds the limit of its route. */
   static final class BodyTooLargeException extends IOException {

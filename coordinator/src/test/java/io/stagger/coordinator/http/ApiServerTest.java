@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ApiServerTest {
@@ -125,6 +126,31 @@ class ApiServerTest {
       socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
       assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 413");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/v1/jobs, 8388609", "/v1/leases/1/blocks, 67108865"})
+  void followerRefusesABodyAboveTheLimitOfItsRoute(String path, int length) throws Exception {
+    try (Socket socket =
+        http.sslContext()
+            .getSocketFactory()
+            .createSocket(InetAddress.getLoopbackAddress(), api.followerUrl.getPort())) {
+      socket.setSoTimeout(10_000);
+      String head =
+          "POST %s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+              .formatted(path, api.config.token(), length);
+      socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 413");
+    }
+  }
+
+  @Test
+  void followerForwardsABlockAboveTheLimitOfJson() throws Exception {
+    HttpResponse<String> response =
+        sendRequest(
+            createRequest(api.followerUrl, "/v1/leases/1/blocks")
+                .POST(HttpRequest.BodyPublishers.ofByteArray(new byte[9 << 20])));
+    assertThat(response.statusCode()).isEqualTo(200);
   }
 
   @Test
