@@ -32,10 +32,6 @@ final class JobSubmitter {
 
   private static final Pattern PROCESS_PATH = Pattern.compile("/dev/(fd/|stdin$)|/proc/self/");
 
-  /** The codes which promise that the submission is never accepted. */
-  private static final Set<ErrorCode> NOT_ACCEPTED_CODES =
-      Set.of(ErrorCode.REFUSED, ErrorCode.UNAVAILABLE, ErrorCode.UNAUTHENTICATED);
-
   private final LeaderConnection leader;
   private final JobWatcher watcher;
   private final JobRequest request;
@@ -66,7 +62,7 @@ final class JobSubmitter {
   }
 
   private void checkRefusalIsFinal(StaggerException failure) {
-    if (hasUnresolvedAttempt && NOT_ACCEPTED_CODES.contains(failure.getCode())) {
+    if (hasUnresolvedAttempt && JobWatcher.NOT_ACCEPTED_CODES.contains(failure.getCode())) {
       throw JobWatcher.describeUnknownOutcome(
           "an earlier attempt of the submission", request.getIdempotencyKey(), failure);
     }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Follows a job that is known to exist, through elections and outages. */
@@ -21,6 +22,10 @@ final class JobWatcher {
 
   /** A refused attempt may have committed a job, so it is repeated less often than a request. */
   private static final int REFUSAL_RETRY_MILLIS = 500;
+
+  /** The codes which promise that the submission is never accepted. */
+  static final Set<ErrorCode> NOT_ACCEPTED_CODES =
+      Set.of(ErrorCode.REFUSED, ErrorCode.UNAVAILABLE, ErrorCode.UNAUTHENTICATED);
 
   private final LeaderConnection leader;
   private final Duration outageTimeout;
@@ -58,12 +63,17 @@ final class JobWatcher {
     return pollJob(job, job, condition, onProgress);
   }
 
+  /** Waits for a listing or a lookup. No error names its key, which the caller cannot use. */
+  JobStatus waitForLookup(JobStatus lookup) {
+    return waitForUnlistedJob(null, lookup, _ -> false);
+  }
+
   /**
    * Like {@link #waitUntil} for an export or a listing, whose wait reasons go to the listener. An
-   * error names {@code reportedJob} and its key.
+   * error names {@code reportedJob} and its key, unless it is null.
    */
   JobStatus waitForUnlistedJob(
-      JobStatus reportedJob, JobStatus job, Predicate<JobStatus> condition) {
+      @Nullable JobStatus reportedJob, JobStatus job, Predicate<JobStatus> condition) {
     Set<String> reasons = new HashSet<>();
     return pollJob(
         reportedJob,
@@ -84,20 +94,27 @@ final class JobWatcher {
   }
 
   private JobStatus pollJob(
-      JobStatus reportedJob,
+      @Nullable JobStatus reportedJob,
       JobStatus job,
       Predicate<JobStatus> condition,
       Consumer<JobStatus> onProgress) {
     ApiRequest poll =
         ApiRequest.of("GET", "/v1/jobs/%s?waitMillis=%s", job.id(), PROGRESS_INTERVAL_MILLIS);
+    Supplier<JobStatus> request = () -> leader.sendRequest(poll, JobStatus.class);
     JobStatus current = job;
     onProgress.accept(current);
     while (!current.state().hasEnded() && !condition.test(current)) {
       if (Thread.interrupted()) {
-        throw describeUnknownOutcome(
-            "job " + reportedJob.id(), reportedJob.idempotencyKey(), Backoff.convertInterrupt());
+        StaggerException interrupt = Backoff.convertInterrupt();
+        throw reportedJob == null
+            ? interrupt
+            : describeUnknownOutcome(
+                "job " + reportedJob.id(), reportedJob.idempotencyKey(), interrupt);
       }
-      current = retryThroughOutage(reportedJob, () -> leader.sendRequest(poll, JobStatus.class));
+      current =
+          reportedJob == null
+              ? retryLookupRequest(job, request)
+              : retryThroughOutage(reportedJob, request);
       onProgress.accept(current);
     }
     return current;
@@ -105,18 +122,46 @@ final class JobWatcher {
 
   /**
    * Repeats {@code operation} while the cluster is unreachable. The job exists, so the final
-   * failure is {@code OUTCOME_UNKNOWN} and never {@code UNAVAILABLE}.
+   * failure is {@code OUTCOME_UNKNOWN} and never {@code UNAVAILABLE} or {@code UNAUTHENTICATED}.
    */
   <T> T retryThroughOutage(JobStatus job, Supplier<T> operation) {
     return retryThroughOutage(job.id(), job.idempotencyKey(), operation);
   }
 
   <T> T retryThroughOutage(String jobId, String idempotencyKey, Supplier<T> operation) {
+    return retryOperation(
+        jobId,
+        operation,
+        failure -> describeUnknownOutcome("job " + jobId, idempotencyKey, failure));
+  }
+
+  /** Like {@link #retryThroughOutage} for a job without an effect, so the failure is unchanged. */
+  <T> T retryLookupRequest(JobStatus lookup, Supplier<T> operation) {
+    return retryOperation(lookup.id(), operation, failure -> failure);
+  }
+
+  /** Runs {@code operation}, no failure of which may state that {@code job} was not accepted. */
+  static <T> T guardExistingJob(JobStatus job, Supplier<T> operation) {
+    try {
+      return operation.get();
+    } catch (StaggerException e) {
+      throw NOT_ACCEPTED_CODES.contains(e.getCode())
+          ? describeUnknownOutcome("job " + job.id(), job.idempotencyKey(), e)
+          : e;
+    }
+  }
+
+  private <T> T retryOperation(
+      String jobId, Supplier<T> operation, UnaryOperator<StaggerException> describeLostContact) {
     var backoff = new Backoff();
     for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
       try {
         return operation.get();
       } catch (StaggerException e) {
+        // No retry helps, since the token is read only once.
+        if (e.getCode() == ErrorCode.UNAUTHENTICATED) {
+          throw describeLostContact.apply(e);
+        }
         if (!LeaderConnection.isContactFailure(e)) {
           throw e;
         }
@@ -127,7 +172,7 @@ final class JobWatcher {
                   .formatted(jobId, outageTimeout.toSeconds(), e.getMessage()));
         }
         if (!backoff.waitBeforeRetry(outageTimeout)) {
-          throw describeUnknownOutcome("job " + jobId, idempotencyKey, e);
+          throw describeLostContact.apply(e);
         }
       }
     }

@@ -26,7 +26,7 @@ record OutputLookupClient(LeaderConnection leader, JobWatcher watcher) {
     JobStatus submitted =
         leader.sendRequest(
             ApiRequest.of("POST", "/v1/output-lookups").withJson(body), JobStatus.class);
-    JobStatus job = watcher.waitForUnlistedJob(submitted, submitted, _ -> false);
+    JobStatus job = watcher.waitForLookup(submitted);
     if (job.state() != JobState.COMPLETE) {
       ErrorDetail error = job.error();
       throw error == null
@@ -47,7 +47,7 @@ record OutputLookupClient(LeaderConnection leader, JobWatcher watcher) {
               Long.parseLong(
                   job.getStringMap("schemas").getOrDefault(OutputLookup.EXPORT_MILLIS, "0")),
               readsCentroids && hasHolder
-                  ? watcher.retryThroughOutage(job, () -> downloadFiles(job))
+                  ? watcher.retryLookupRequest(job, () -> downloadFiles(job))
                   : List.of(),
               // A repeated run exports again if no copy of its output can be confirmed.
               hasHolder ? job.getStringMap("schemas").get(OutputLookup.JOB_JSON) : null));

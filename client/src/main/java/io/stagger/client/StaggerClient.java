@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -200,7 +201,7 @@ public final class StaggerClient {
                 new ListingSubmission(
                     resolved, hosts, directories, JobSubmitter.hasLocalCopy(resolved)));
     JobStatus submitted = leader.sendRequest(request, JobStatus.class);
-    JobStatus listing = watcher.waitForUnlistedJob(submitted, submitted, _ -> false);
+    JobStatus listing = watcher.waitForLookup(submitted);
     ErrorDetail error = listing.error();
     if (error == null) {
       return Optional.of(listing);
@@ -240,14 +241,20 @@ public final class StaggerClient {
    * at all, and a failure leaves an earlier output intact.
    */
   public JobStatus exportResult(String jobId, JobOutput output) {
-    checkOutput(output);
-    return new ResultExporter(leader, watcher, getKnownJob(jobId), output).exportResult();
+    return runExport(jobId, output, ResultExporter::exportResult);
   }
 
   /** Like {@link #exportResult}, for the last committed global round of a job in any state. */
   public JobStatus exportLatestRound(String jobId, JobOutput output) {
+    return runExport(jobId, output, ResultExporter::exportLatestRound);
+  }
+
+  private JobStatus runExport(
+      String jobId, JobOutput output, Function<ResultExporter, JobStatus> export) {
     checkOutput(output);
-    return new ResultExporter(leader, watcher, getKnownJob(jobId), output).exportLatestRound();
+    JobStatus job = getKnownJob(jobId);
+    return JobWatcher.guardExistingJob(
+        job, () -> export.apply(new ResultExporter(leader, watcher, job, output)));
   }
 
   /** Returns the job's trace as JSON that Perfetto opens. */
