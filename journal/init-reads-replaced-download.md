@@ -14,9 +14,7 @@ Both clients ask about every local output. The lookup applies the same order to 
 **Cost.** One lookup job for each k-means start from a download or a shared output, in which every worker reads its `job.json`. Not timed.
 
 **Limits.** The order relies on the leader's clock. For an output of an earlier release it uses the job's `endTime`.
-A download on a machine without a worker that is up is recorded only there, so other machines still use the older export. That is open.
-A record on the coordinators was not built: they cannot tell whether a client's path is meant to be the workers' path.
+A download on a machine without a worker that is up has [its own fix](download-on-absent-host.md).
 
 **Tests.** `test_warm_start_reads_the_later_of_a_download_and_an_export` runs both clients, and failed before, as did `OutputLookupScenarioTest.selectsTheLaterOfADownloadAndAGeneration`.
 The download of `WarmStartsTest.doesNotReadADownloadThatAnExportOnTheWorkersHasReplaced` now has a `job.json`, like every real one.
-`OutputLookupScenarioTest.skipsAGenerationThatADownloadOnAnAbsentHostHasReplaced` is expected to fail.

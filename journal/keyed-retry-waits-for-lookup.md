@@ -13,12 +13,16 @@ including the digest of the centroids.
 
 **Test.** `python/tests/test_refused_lookup.py`.
 
-**The limit is open.** With one of two machines stopped, the repeat of a complete run exited with 3, and a keyed k-means command on a third machine was still waiting after 20 s.
+**One failure domain, found later.** With one of two machines stopped, the repeat of a complete run exited with 3.
+An independent tester (model), membership, found that Python's `Client.find_latest_output` raised `REFUSED`, so a retry of the manual's night never reached its accepted job.
 Attaching without the listing or lookup was rejected, since it returns the old result for a changed shard or replaced centroids.
-Running them with one domain was not attempted: they are jobs, and a lookup returns its centroids as a result, which needs two copies.
-`SingleDomainScenarioTest.aListingCompletesWhileOneFailureDomainIsUp` is expected to fail.
 
-**Python has the same limit**, found by an independent tester (model), membership. With one failure domain up, `Client.find_latest_output` raises `REFUSED`,
-so a retry of the manual's night never reaches its accepted job. `stagger.find_latest_output` warns instead, and the retry attaches.
-That fallback was rejected for the method: it has no key, so a new job could start from an older output once the second domain is back.
-`test_latest_output_is_found_with_one_failure_domain` is expected to fail.
+**Fix.** A listing, and a lookup without centroids, store no block, so they run in one domain (`FailureDomainProbe.getMinDomainCount`).
+That is safe since [a lookup reports the outputs of absent hosts](deleted-generation-hides-night.md). A listing that needs an absent host is still refused within 10 s.
+
+**Cost, not measured.** A new `run` in one domain is refused after its listing instead of before it.
+
+**Tests.** `SingleDomainScenarioTest.aListingCompletesWhileOneFailureDomainIsUp` and `test_latest_output_is_found_with_one_failure_domain` failed before.
+
+**Open.** A lookup returns centroids as blocks, and the writer, the commit rule and the completion each require two copies. An exception to those was not attempted, since they guard every result.
+So a repeated k-means without local centroids, and a `run` with a k-means warm start, still need two domains. `aLookupOfCentroidsCompletesWhileOneFailureDomainIsUp` is expected to fail.

@@ -11,9 +11,6 @@ from conftest import wait_until
 import stagger
 
 
-@pytest.mark.xfail(
-    strict=True, raises=stagger.StaggerError, reason="a lookup needs two failure domains"
-)
 def test_latest_output_is_found_with_one_failure_domain(cluster, tmp_path):
     cluster = replace(cluster, directory=tmp_path / "cluster")
     try:

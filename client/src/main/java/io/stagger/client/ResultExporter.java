@@ -10,14 +10,18 @@ import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
 import io.stagger.client.model.OpenResult;
+import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.ExportTimes;
 import io.stagger.formats.output.InputProtection;
 import io.stagger.formats.output.OutputFormat;
+import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.formats.output.StagedOutput;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -195,6 +199,26 @@ final class ResultExporter {
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1e3);
   }
 
+  /** The other machines keep the generation, and must not use it while this one is down. */
+  private void recordDownload(Instant submitTime) {
+    if (FileAccess.isS3Location(output.location())) {
+      return;
+    }
+    try {
+      OutputGenerations.findGeneration(Path.of(output.location()))
+          .filter(generation -> !generation.isCopy())
+          .map(generation ->
+              ApiRequest.of(
+                  "POST",
+                  "/v1/generations/%s/downloads/%s",
+                  generation.number(),
+                  submitTime.toEpochMilli()))
+          .ifPresent(request -> watcher.retryThroughOutage(job, () -> leader.sendRequest(request)));
+    } catch (IOException e) {
+      throw InputFile.createReadError(output.location(), e);
+    }
+  }
+
   private JobStatus publishOutput(
       StagedOutput staged, JobStatus exportedRound, Instant submitTime) {
     JobStatus status = addExportTime(exportedRound);
@@ -202,6 +226,7 @@ final class ResultExporter {
         ExportTimes.setSubmitTime(
             Json.formatIndented(status) + "\n",
             ExportTimes.orderAfterReplaced(output.location(), submitTime));
+    recordDownload(submitTime);
     staged.publish(jobJson.getBytes(UTF_8));
     if (status.state() == JobState.COMPLETE) {
       // If this request is lost, the cluster keeps the result until its job is deleted.

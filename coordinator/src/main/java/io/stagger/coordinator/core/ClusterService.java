@@ -4,6 +4,7 @@ import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.DatasetView;
 import io.stagger.coordinator.proto.JobTimeline;
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.coordinator.proto.ResultLease;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.JobSpec;
@@ -35,6 +36,9 @@ public interface ClusterService {
 
   /** Marks the result of a complete job as exported, so that it may expire. */
   CompletableFuture<Void> confirmExport(String jobId);
+
+  /** Records that a download replaces a generation. An unknown generation has no effect. */
+  CompletableFuture<Void> recordDownload(RecordDownload download);
 
   CompletableFuture<JobTimeline> getTimeline(String jobId);
 

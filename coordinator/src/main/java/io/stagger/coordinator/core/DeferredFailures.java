@@ -84,6 +84,10 @@ final class DeferredFailures {
     return deferred != null && deferred.absentHosts().isEmpty();
   }
 
+  boolean hasFailure(String jobId) {
+    return deferredByJob.containsKey(jobId);
+  }
+
   void retainJobs(Collection<String> jobIds) {
     deferredByJob.keySet().retainAll(jobIds);
   }

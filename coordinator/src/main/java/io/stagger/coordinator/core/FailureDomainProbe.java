@@ -3,7 +3,9 @@ package io.stagger.coordinator.core;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.coordinator.metadata.WorkerTable;
+import io.stagger.formats.output.OutputLookup;
 import io.stagger.storage.BlockClient;
+import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -36,10 +38,21 @@ final class FailureDomainProbe {
         .formatted(BlockClient.DURABLE_COPY_COUNT, domainCount);
   }
 
+  /** A listing stores no block, unless it is a lookup that returns centroids. */
+  static int getMinDomainCount(JobSpec spec) {
+    return spec.getListingOnly()
+            && OutputLookup.parseOptions(spec.getInput().getOptionsMap())
+                .filter(OutputLookup::readsCentroids)
+                .isEmpty()
+        ? 1
+        : BlockClient.DURABLE_COPY_COUNT;
+  }
+
   /**
-   * Runs {@code onAnswered} once enough failure domains have answered a message sent from now on.
+   * Runs {@code onAnswered} once {@code minDomainCount} failure domains have answered a message
+   * sent from now on.
    */
-  void probeFailureDomains(Runnable onAnswered, Consumer<Throwable> onRefused) {
+  void probeFailureDomains(int minDomainCount, Runnable onAnswered, Consumer<Throwable> onRefused) {
     WorkerTable workers = term.getState().getWorkers();
     long probe = sessions.startProbe();
     Map<String, WorkerInfo> workersByDomain = new LinkedHashMap<>();
@@ -55,11 +68,11 @@ final class FailureDomainProbe {
                     .filter(worker -> sessions.hasAnswered(worker, probe))
                     .toList());
     waiters.waitUntil(
-        () -> countAnswers.getAsInt() >= BlockClient.DURABLE_COPY_COUNT,
+        () -> countAnswers.getAsInt() >= minDomainCount,
         PROBE_TIMEOUT,
         () -> {
           int domainCount = countAnswers.getAsInt();
-          if (domainCount >= BlockClient.DURABLE_COPY_COUNT) {
+          if (domainCount >= minDomainCount) {
             onAnswered.run();
           } else {
             onRefused.accept(

@@ -129,7 +129,12 @@ final class JobScheduler {
     JobTimers timers = getTimers(job);
     long nowNanos = term.getLoop().nanoTime();
     int domainCount = WorkerTable.countFailureDomains(responsive);
-    if (domainCount >= BlockClient.DURABLE_COPY_COUNT) {
+    // A listing that needs absent workers is refused like the job that would follow it (P5).
+    int minDomainCount =
+        deferredFailures.hasFailure(job.getId())
+            ? BlockClient.DURABLE_COPY_COUNT
+            : FailureDomainProbe.getMinDomainCount(job.getSpec());
+    if (domainCount >= minDomainCount) {
       timers.lastEnoughDomainsNanos = nowNanos;
     }
     long deadlineMillis = job.getSpec().getDeadlineMillis();
@@ -141,7 +146,7 @@ final class JobScheduler {
           "the job did not finish within its deadline of " + deadlineMillis / 1000.0 + " s");
     } else if (JobStage.getLastStage(job).isFinished()) {
       confirmer.confirmResult(job);
-    } else if (domainCount < BlockClient.DURABLE_COPY_COUNT) {
+    } else if (domainCount < minDomainCount) {
       monitor.setWaitReason(job.getId(), FailureDomainProbe.describeDomainShortage(domainCount));
       if (!job.getAccepted() && nowNanos - timers.lastEnoughDomainsNanos > REFUSAL_DELAY_NANOS) {
         aborter.failJob(
@@ -239,7 +244,9 @@ final class JobScheduler {
             .setMaxPartitionsPerWorker(
                 outOfMemory.computePartitionLimit(stage, List.copyOf(members)))
             .putAllAgesByLossMillis(lossTimes.estimateAges())
-            .setAllowsSingleDomain(!failingWorkers.isEmpty())
+            .setAllowsSingleDomain(
+                !failingWorkers.isEmpty()
+                    || FailureDomainProbe.getMinDomainCount(job.getSpec()) == 1)
             .setRefreshesHolders(true);
     term.getState().getWorkers().listSchedulable().stream()
         .filter(worker -> !members.contains(worker))

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.formats.output.ExportOptions;
-import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.StageKind;
@@ -93,7 +92,8 @@ final class LateWorkerPolicy {
     // A worker that misses an import also misses the job's iteration.
     Duration delay = isImport ? estimateDelay(stage, others, workers) : Duration.ZERO;
     boolean dispensable =
-        WorkerTable.countFailureDomains(others) >= BlockClient.DURABLE_COPY_COUNT
+        WorkerTable.countFailureDomains(others)
+                >= FailureDomainProbe.getMinDomainCount(stage.job().getSpec())
             && late.stream().allMatch(worker -> sessions.isLate(worker, delay))
             && (!stage.getRecord().getCheckpoint().getNeedsAllHosts()
                 || countHosts(others) == countHosts(workers))

@@ -14,8 +14,10 @@ import io.stagger.coordinator.proto.JobTimeline;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.OpenLease;
+import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.coordinator.proto.ResultLease;
 import io.stagger.coordinator.proto.WorkerState;
+import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.runtime.EventLoop;
@@ -50,10 +52,11 @@ final class LeaderService implements ClusterService {
     }
 
     /** A refusal is confirmed like a read, because workers do not answer a deposed leader. */
-    void runIfDomainsAnswer(Leader leader, Consumer<Leader> step) {
+    void runIfDomainsAnswer(Leader leader, int minDomainCount, Consumer<Leader> step) {
       leader
           .getDomainProbe()
           .probeFailureDomains(
+              minDomainCount,
               () -> runStep(() -> step.accept(currentLeader.get())),
               refusal -> runAsLeader(_ -> future.completeExceptionally(refusal)));
     }
@@ -119,7 +122,8 @@ final class LeaderService implements ClusterService {
       } else {
         Consumer<Leader> checkFit =
             current -> entry.setResultMayExceedDisk(current.getAdmission().checkDatasetFits(spec));
-        call.runIfDomainsAnswer(leader, checkFit.andThen(submit));
+        call.runIfDomainsAnswer(
+            leader, FailureDomainProbe.getMinDomainCount(spec), checkFit.andThen(submit));
       }
     });
   }
@@ -182,6 +186,11 @@ final class LeaderService implements ClusterService {
   }
 
   @Override
+  public CompletableFuture<Void> recordDownload(RecordDownload download) {
+    return runCommand(_ -> LogEntry.newBuilder().setRecordDownload(download));
+  }
+
+  @Override
   public CompletableFuture<JobTimeline> getTimeline(String jobId) {
     return runQuery(leader -> {
       JobRecord job = leader.getTerm().getState().getJobs().getJob(jobId);
@@ -233,7 +242,9 @@ final class LeaderService implements ClusterService {
     LogEntry.Builder entry = LogEntry.newBuilder().setOpenLease(OpenLease.getDefaultInstance());
     return startCall((leader, call) ->
         call.runIfDomainsAnswer(
-            leader, current -> call.proposeEntry(current, entry, EntryReply::getLeaseId)));
+            leader,
+            BlockClient.DURABLE_COPY_COUNT,
+            current -> call.proposeEntry(current, entry, EntryReply::getLeaseId)));
   }
 
   @Override

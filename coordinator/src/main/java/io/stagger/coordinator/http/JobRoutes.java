@@ -6,6 +6,7 @@ import io.stagger.client.model.ListingSubmission;
 import io.stagger.client.model.LookupSubmission;
 import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.coordinator.proto.RecordDownload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,7 @@ final class JobRoutes {
     router.addCommand("POST /v1/jobs/*/exported", service::confirmExport);
     router.addRoute("POST /v1/listings", this::submitListing);
     router.addRoute("POST /v1/output-lookups", this::submitLookup);
+    router.addRoute("POST /v1/generations/*/downloads/*", this::recordDownload);
     router.addRoute(
         "GET /v1/jobs/*/timeline",
         request ->
@@ -81,6 +83,18 @@ final class JobRoutes {
   private Response submitLookup(Request request) throws IOException {
     return respondWithJob(
         service.submitJob(JobSpecs.convertLookup(request.readJson(LookupSubmission.class))));
+  }
+
+  private Response recordDownload(Request request) {
+    RecordDownload.Builder download =
+        RecordDownload.newBuilder()
+            .setGeneration(
+                Request.parseInteger("generation", request.getPathParameter(0), 1, Long.MAX_VALUE))
+            .setExportMillis(
+                Request.parseInteger(
+                    "exportMillis", request.getPathParameter(1), 1, Long.MAX_VALUE));
+    ServiceCalls.awaitReply(service.recordDownload(download.build()));
+    return Response.ofSuccess();
   }
 
   private Response getJob(Request request) {

@@ -9,6 +9,7 @@ import io.stagger.coordinator.proto.DatasetView;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobTimeline;
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.coordinator.proto.ResultLease;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
@@ -121,6 +122,11 @@ final class FakeClusterService implements ClusterService {
   @Override
   public CompletableFuture<Void> confirmExport(String jobId) {
     return recordCommand("confirm export " + jobId);
+  }
+
+  @Override
+  public CompletableFuture<Void> recordDownload(RecordDownload download) {
+    return recordCommand("record download " + download.getGeneration());
   }
 
   @Override

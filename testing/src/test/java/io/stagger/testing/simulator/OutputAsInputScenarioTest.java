@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.output.ExportOptions;
+import io.stagger.formats.output.ExportTimes;
 import io.stagger.formats.output.OutputLookup;
 import io.stagger.formats.output.PartialOutputs;
 import io.stagger.transport.proto.ExportSpec;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -319,6 +322,38 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
         .containsEntry(OutputLookup.JOB_JSON, "{\"globalRounds\": 1}");
     assertThat(toTolerance.getFailure().getMessage()).isEmpty();
     assertThat(withRounds.hasFailure()).isTrue();
+  }
+
+  @Test
+  void aLookupSkipsAGenerationThatADownloadOnAnAbsentHostHasReplaced() throws IOException {
+    exportResult();
+    for (int host = 0; host < HOST_COUNT; host++) {
+      Files.write(getOutput(host).resolve("centroids.npy"), new byte[1]);
+    }
+    var lookup = new OutputLookup(List.of(getOutput(0).toString()), true);
+    Instant exportTime = Instant.parse("2100-01-01T00:00:00Z");
+    RecordDownload.Builder download =
+        RecordDownload.newBuilder()
+            .setGeneration(Long.parseLong(readGeneration(3)))
+            .setExportMillis(exportTime.toEpochMilli());
+    client.call(service -> service.recordDownload(download.build()).thenApply(_ -> download));
+    Files.delete(getOutput(3).resolve("_GENERATION"));
+    Files.writeString(
+        getOutput(3).resolve("job.json"), ExportTimes.setSubmitTime("{\"id\": 1}", exportTime));
+
+    startOnlyHostPair(0);
+    JobView withoutDownload = runLookup(lookup);
+    startOnlyHostPair(2);
+    JobView withDownload = runLookup(lookup);
+
+    assertThat(withoutDownload.getSummary().getSchemasMap())
+        .containsEntry(OutputLookup.GENERATION, "0");
+    assertThat(withoutDownload.getSummary().getMetricsMap())
+        .containsKey(OutputLookup.LACKS_CENTROIDS_METRIC);
+    assertThat(withDownload.getSummary().getSchemasMap())
+        .containsEntry(OutputLookup.GENERATION, "0");
+    assertThat(withDownload.getSummary().getMetricsMap())
+        .doesNotContainKey(OutputLookup.LACKS_CENTROIDS_METRIC);
   }
 
   @Test

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutputLookupScenarioTest extends CoordinatorScenario {
   private MachineLocalDirectory disks;
@@ -85,17 +84,6 @@ class OutputLookupScenarioTest extends CoordinatorScenario {
 
     writeExportTime("host-3", "2027-01-03");
     assertThat(getResult(runLookup()).getEntries(0).getBlock().getLength()).isEqualTo(3);
-  }
-
-  @Test
-  @ExpectedToFail("only the disk of its machine records a download")
-  void skipsAGenerationThatADownloadOnAnAbsentHostHasReplaced() throws IOException {
-    writeDownload("2027-01-03");
-    cluster.listWorkers().get(3).losePower();
-    cluster.listWorkers().get(7).losePower();
-
-    assertThat(runLookupToEnd().getSummary().getSchemasMap())
-        .doesNotContainEntry(OutputLookup.GENERATION, "7");
   }
 
   /** Writes 3 bytes of centroids on host-3, and dates the highest generation 2027-01-02. */

@@ -149,6 +149,13 @@ public final class OutputLookupStage extends RuntimeStage {
           copy.getReplacementBuilder()
               .setGeneration(found.getGeneration())
               .setExportMillis(found.getSubmitMillis()));
+      if (generation.isPresent() && lookup.readsCentroids()) {
+        missedPublications
+            .findReplacingDownload(output.orElseThrow(), generation.get())
+            .ifPresent(found ->
+                copy.setReplacement(
+                    OutputCopy.newBuilder().setExportMillis(found.getSubmitMillis())));
+      }
       boolean isVisible = files.isVisible(location);
       long exportMillis =
           lookup.readsCentroids() || (lookup.includesDownloads() && isVisible)
@@ -247,10 +254,15 @@ public final class OutputLookupStage extends RuntimeStage {
   /** By default, a download at a path without an output on the workers is its machine's alone. */
   private OutputCopy selectLatestExport(OutputCopy copy) {
     OutputCopy current = getCurrentExport(copy);
+    long downloadMillis = copy.getLatestDownload().getExportMillis();
+    boolean isRecordedDownload =
+        copy.hasReplacement()
+            && current.getGeneration() == 0
+            && downloadMillis == current.getExportMillis();
     return (lookup.includesDownloads()
                 || current.getGeneration() != 0
                 || current.getExportMillis() != 0)
-            && copy.getLatestDownload().getExportMillis() > current.getExportMillis()
+            && (downloadMillis > current.getExportMillis() || isRecordedDownload)
         ? copy.getLatestDownload().toBuilder()
             .clearReplacement()
             .addAllChecksumsWithoutGeneration(copy.getChecksumsWithoutGenerationList())

@@ -38,6 +38,7 @@ public final class MissedPublications {
   public Optional<MissedPublication> findReplacement(Path output, Generation generation)
       throws IOException {
     return findPublication(
+        assignment.getMissedPublicationsList(),
         output,
         publication ->
             !generation.isCopy()
@@ -45,11 +46,21 @@ public final class MissedPublications {
                 && decodeStaleMembers(publication).get(worker));
   }
 
+  /** Like {@link #findReplacement}, for a download that an absent host may have. */
+  public Optional<MissedPublication> findReplacingDownload(Path output, Generation generation)
+      throws IOException {
+    return findPublication(
+        assignment.getReplacingDownloadsList(),
+        output,
+        download -> !generation.isCopy() && download.getGeneration() >= generation.number());
+  }
+
   /** Finds the publication that is or contains {@code location}, if every member has missed it. */
   public Optional<MissedPublication> findAbsentOutput(String location) throws IOException {
     Path path = FileAccess.resolveRealPath(location);
     for (int depth = 0; depth <= OutputGenerations.PART_DEPTH && path != null; depth++) {
-      Optional<MissedPublication> found = findPublication(path, this::isMissedByAllMembers);
+      Optional<MissedPublication> found =
+          findPublication(assignment.getMissedPublicationsList(), path, this::isMissedByAllMembers);
       if (found.isPresent()) {
         return found;
       }
@@ -67,9 +78,10 @@ public final class MissedPublications {
 
   /** The hash is that of one host's real path, so this host also resolves the export's location. */
   private Optional<MissedPublication> findPublication(
-      Path realPath, Predicate<MissedPublication> filter) throws IOException {
+      List<MissedPublication> publications, Path realPath, Predicate<MissedPublication> filter)
+      throws IOException {
     List<MissedPublication> candidates =
-        assignment.getMissedPublicationsList().stream()
+        publications.stream()
             .filter(filter)
             .sorted(Comparator.comparingLong(MissedPublication::getGeneration).reversed())
             .toList();
