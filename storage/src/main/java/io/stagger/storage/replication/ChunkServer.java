@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the chunk requests of remote readers. All readers of a block share one verified mapping,
- * so queued chunks occupy no heap. Each reader verifies what it receives.
+ * so queued chunks occupy no heap. Each reader verifies what it receives. A mapping may be damaged
+ * later, so a new download replaces one that is no longer recently verified.
  */
 final class ChunkServer {
   private static final Duration MAPPING_IDLE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration VERIFICATION_MAX_AGE = Duration.ofSeconds(2);
 
   private record Request(TransferChannel channel, long offset) {}
 
@@ -38,7 +40,7 @@ final class ChunkServer {
       return;
     }
     OpenBlock openBlock = openBlocks.get(block);
-    if (openBlock == null) {
+    if (openBlock == null || (offset == 0 && openBlock.needsVerification())) {
       openBlock = new OpenBlock(block);
       openBlocks.put(block, openBlock);
       blocks.mapBlock(block, () -> {}, openBlock::handleContent, openBlock::handleReadFailure);
@@ -50,10 +52,16 @@ final class ChunkServer {
     private final BlockRef block;
     private final Set<Request> pendingRequests = new LinkedHashSet<>();
     private @Nullable MemorySegment content;
+    private long verificationNanos;
     private boolean recentlyUsed;
 
     OpenBlock(BlockRef block) {
       this.block = block;
+    }
+
+    boolean needsVerification() {
+      return content != null
+          && eventLoop.nanoTime() - verificationNanos >= VERIFICATION_MAX_AGE.toNanos();
     }
 
     void serveRequest(Request request) {
@@ -67,6 +75,7 @@ final class ChunkServer {
 
     void handleContent(BlockContent mapping) {
       content = mapping.getSegment();
+      verificationNanos = eventLoop.nanoTime();
       pendingRequests.forEach(this::serveRequest);
       pendingRequests.clear();
       closeIfIdle();
@@ -82,7 +91,7 @@ final class ChunkServer {
         recentlyUsed = false;
         eventLoop.schedule(MAPPING_IDLE_TIMEOUT, this::closeIfIdle);
       } else {
-        openBlocks.remove(block);
+        openBlocks.remove(block, this);
       }
     }
   }

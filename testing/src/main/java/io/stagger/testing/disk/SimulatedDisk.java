@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -30,6 +31,7 @@ public final class SimulatedDisk implements Disk {
   private boolean syncIgnored;
   private boolean fileSyncFailing;
   private Predicate<String> isUnopenable = _ -> false;
+  private Consumer<MemorySegment> mappingListener = _ -> {};
 
   /** Limits the total size of the files. Existing files stay, even above the limit. */
   public void setCapacityBytes(long capacityBytes) {
@@ -48,6 +50,11 @@ public final class SimulatedDisk implements Disk {
   /** Makes each access to the files that {@code isUnopenable} accepts fail as open() does. */
   public void setUnopenableFiles(Predicate<String> isUnopenable) {
     this.isUnopenable = isUnopenable;
+  }
+
+  /** Gives {@code listener} a writable view of each new mapping, which it may damage later. */
+  public void setMappingListener(Consumer<MemorySegment> listener) {
+    mappingListener = listener;
   }
 
   /** Undoes each unsynced creation and deletion at random, and truncates unsynced content. */
@@ -147,10 +154,10 @@ public final class SimulatedDisk implements Disk {
   @Override
   public MemorySegment mapFile(String name) throws IOException {
     MemorySegment content = MemorySegment.ofArray(getInode(name).content);
-    return Arena.ofAuto()
-        .allocate(content.byteSize(), MAPPING_ALIGNMENT)
-        .copyFrom(content)
-        .asReadOnly();
+    MemorySegment mapping =
+        Arena.ofAuto().allocate(content.byteSize(), MAPPING_ALIGNMENT).copyFrom(content);
+    mappingListener.accept(mapping);
+    return mapping.asReadOnly();
   }
 
   @Override

@@ -3,10 +3,12 @@ package io.stagger.testing.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.storage.local.BlockFormat;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -67,6 +69,38 @@ class ReplicaEvidenceTest {
     repairBlock(id, 0, 1);
 
     assertThat(cluster.verifyRead(id, 0)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriedReadsDoNotKeepADamagedMapping(boolean isFileDamaged) {
+    // The scrubber spends the next minute on these blocks.
+    Stream.generate(this::writeBlock).limit(30).forEach(_ -> {});
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    BlockId id = writeBlock();
+    cluster.getNode(1).process.kill();
+    SimulatedDisk disk = cluster.getNode(0).disk;
+    List<MemorySegment> mappings = new ArrayList<>();
+    disk.setMappingListener(mappings::add);
+    assertThat(cluster.verifyRead(id, 4, 0)).isTrue();
+
+    mappings.getFirst().fill((byte) 0);
+    disk.listFiles().stream()
+        .filter(name -> isFileDamaged && name.startsWith(BlockFormat.formatId(id)))
+        .forEach(name -> disk.corruptFile(name, 3));
+    for (int retry = 0; retry < 10; retry++) {
+      cluster
+          .getNode(4)
+          .store
+          .read(StorageCluster.describeBlock(id), cluster.listWorkers(0), _ -> {}, _ -> {});
+      cluster.simulator.runFor(Duration.ofMillis(500));
+    }
+
+    if (isFileDamaged) {
+      assertThat(cluster.getNode(0).lostBlocks).containsExactly(id);
+    } else {
+      assertThat(cluster.verifyRead(id, 4, 0)).isTrue();
+    }
   }
 
   @Test
