@@ -9,6 +9,7 @@ import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.StageRecord;
 import io.stagger.coordinator.proto.StageView;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.RankTables;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.storage.local.BlockFormat;
@@ -191,7 +192,8 @@ public final class JobSubmission {
                 spec.getParametersMap(),
                 spec.getDatasetName(),
                 spec.getVertexValuesMap().keySet(),
-                spec.getExport()));
+                // job.json is the source job's status at each submission, which expiry changes.
+                spec.getExport().toBuilder().removeOptions(ExportOptions.JOB_JSON).build()));
     // Each release reads an earlier output with other options, which a run to convergence ignores.
     JobSpec.Builder comparable = spec.toBuilder();
     if (spec.containsVertexValues("warm-start") && !spec.containsParameters("rounds")) {
