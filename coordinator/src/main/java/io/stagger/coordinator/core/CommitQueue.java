@@ -55,6 +55,7 @@ final class CommitQueue {
                 .setIncarnation(sender.incarnation())
                 .setRequest(message)
                 .setKeepsLostDisks(true)
+                .setReleasesUploads(true)
                 .build());
     requests.put(request.getId(), request);
     processRequest(request);

@@ -118,6 +118,9 @@ public final class CommitRule {
     if (manifest.hasEstimate() && stage.getKind() == StageKind.STAGE_KIND_IMPORT) {
       job.setReservation(manifest.getEstimate());
     }
+    if (commit.getReleasesUploads()) {
+      job.setUploads(JobStage.collectRequiredUploads(job));
+    }
     if (manifest.hasOutputPathHash()) {
       state.getOutputs().recordCommit(stage, request, state.getVersion());
     }
@@ -158,17 +161,14 @@ public final class CommitRule {
 
   private void updateAcceptance(JobRecord.Builder job) {
     boolean isAcceptable =
-        !job.getAwaitsModel()
-            && !job.getResultMayExceedDisk()
-            && job.getStagesList().stream().noneMatch(CommitRule::needsInputFiles);
+        !job.getAwaitsModel() && !job.getResultMayExceedDisk() && !needsInputFiles(job);
     state.getJobs().putJob(job.setAccepted(job.getAccepted() || isAcceptable));
   }
 
   /** A job is accepted once all of its input is durable in the cluster (P5). */
-  private static boolean needsInputFiles(StageRecord stage) {
-    StageKind kind = stage.getView().getKind();
-    return (kind == StageKind.STAGE_KIND_IMPORT || kind == StageKind.STAGE_KIND_JOIN)
-        && !stage.hasResult();
+  private static boolean needsInputFiles(JobRecord.Builder job) {
+    return JobStage.hasUnfinishedStage(job, StageKind.STAGE_KIND_IMPORT)
+        || JobStage.hasUnfinishedStage(job, StageKind.STAGE_KIND_JOIN);
   }
 
   /** Carries the file and byte counts of an import's listing into its dataset. */

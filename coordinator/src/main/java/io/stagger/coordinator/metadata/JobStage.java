@@ -2,7 +2,9 @@ package io.stagger.coordinator.metadata;
 
 import io.stagger.coordinator.proto.AttemptRecord;
 import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.JobRecordOrBuilder;
 import io.stagger.coordinator.proto.StageRecord;
+import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
@@ -79,12 +81,34 @@ public record JobStage(JobRecord job, int index) {
 
   /** Lists the committed manifests without which the stage cannot run. */
   public List<Manifest> listRequiredInputs() {
+    // A job that an earlier release has imported still has all of its uploads.
+    Manifest uploads = collectRequiredUploads(job);
     if (!hasDurableInput()) {
-      return List.of(job.getUploads());
+      return List.of(uploads);
     }
     return followsJoin()
-        ? List.of(job.getUploads(), getSource(), job.getStages(index - 1).getResult())
-        : List.of(job.getUploads(), getSource());
+        ? List.of(uploads, getSource(), job.getStages(index - 1).getResult())
+        : List.of(uploads, getSource());
+  }
+
+  /** Returns the uploaded blocks that the unfinished stages of {@code job} read. */
+  static Manifest collectRequiredUploads(JobRecordOrBuilder job) {
+    JobSpec.Builder required = job.getSpec().toBuilder();
+    if (!hasUnfinishedStage(job, StageKind.STAGE_KIND_IMPORT)) {
+      required.clearInput().clearVertexList();
+      if (!hasUnfinishedStage(job, StageKind.STAGE_KIND_JOIN)) {
+        required.clearVertexValues();
+      }
+    }
+    Manifest.Builder uploads = Manifest.newBuilder();
+    JobSubmission.listUploadedBlocks(required.build())
+        .forEach(block -> uploads.addEntriesBuilder().setBlock(block));
+    return uploads.build();
+  }
+
+  static boolean hasUnfinishedStage(JobRecordOrBuilder job, StageKind kind) {
+    return job.getStagesList().stream()
+        .anyMatch(stage -> stage.getView().getKind() == kind && !stage.hasResult());
   }
 
   public BitSet getLiveMembers() {
