@@ -7,6 +7,7 @@ STAGGER_CLUSTER names the cluster directory, and CRAWL_ROOT a shared directory o
 import logging
 import os
 from datetime import datetime, timedelta, timezone
+from typing import Any
 
 from airflow.sdk import dag, task
 
@@ -17,6 +18,12 @@ LOG = logging.getLogger(__name__)
 
 def get_location(*names: str) -> str:
     return "/".join([os.environ["CRAWL_ROOT"], *names])
+
+
+def get_run_date(dag_run: Any) -> str:
+    """A run that was triggered manually may have no logical date. Retries keep `run_after`."""
+    time: datetime = dag_run.logical_date or dag_run.run_after
+    return time.astimezone(timezone.utc).date().isoformat()
 
 
 def run_nightly_job(request: stagger.JobRequest, name: str, date: str) -> str:
@@ -32,22 +39,24 @@ def run_nightly_job(request: stagger.JobRequest, name: str, date: str) -> str:
     return output.location
 
 
-def rank_pages(ds: str) -> str:
+def rank_pages(dag_run: Any) -> str:
+    date = get_run_date(dag_run)
     request = stagger.define_pagerank(
-        stagger.Input(get_location("links", ds), columns=["src", "dst"]),
-        warm_start=stagger.Client().find_latest_output(get_location("ranks"), before=ds),
+        stagger.Input(get_location("links", date), columns=["src", "dst"]),
+        warm_start=stagger.Client().find_latest_output(get_location("ranks"), before=date),
     )
-    return run_nightly_job(request, "ranks", ds)
+    return run_nightly_job(request, "ranks", date)
 
 
-def cluster_pages(ds: str) -> str:
+def cluster_pages(dag_run: Any) -> str:
+    date = get_run_date(dag_run)
     request = stagger.define_kmeans(
-        stagger.Input(get_location("pages", ds), columns="embedding", id_column="url_hash"),
+        stagger.Input(get_location("pages", date), columns="embedding", id_column="url_hash"),
         k=2000,
         metric="cosine",
-        warm_start=stagger.Client().find_latest_output(get_location("topics"), before=ds),
+        warm_start=stagger.Client().find_latest_output(get_location("topics"), before=date),
     )
-    return run_nightly_job(request, "topics", ds)
+    return run_nightly_job(request, "topics", date)
 
 
 @dag(
@@ -57,7 +66,7 @@ def cluster_pages(ds: str) -> str:
     default_args={"retries": 3, "retry_delay": timedelta(minutes=2)},
 )
 def stagger_nightly() -> None:
-    # Airflow passes the logical date as `ds`.
+    # Airflow passes the run as `dag_run`.
     task(rank_pages)() >> task(cluster_pages)()
 
 
