@@ -72,14 +72,14 @@ def test_wait_and_export_use_the_outage_timeout(cluster, outputs, tmp_path, monk
 
 def test_export_that_another_job_overwrites_raises(client, outputs, tmp_path, monkeypatch):
     first, second = outputs
-    wait_until = client._wait_until
+    poll_job = client._poll_job
 
     def wait_and_overwrite(*arguments):
-        job = wait_until(*arguments)
+        job = poll_job(*arguments)
         replace_output(tmp_path / "copy", second)
         return job
 
-    monkeypatch.setattr(client, "_wait_until", wait_and_overwrite)
+    monkeypatch.setattr(client, "_poll_job", wait_and_overwrite)
     with pytest.raises(stagger.StaggerError, match="CONFLICT"):
         client.export_result(first.job.id, tmp_path / "copy")
 

@@ -3,9 +3,11 @@
 import io
 import os
 import re
+import time
 import uuid
 import warnings
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, ClassVar, Literal
@@ -13,14 +15,16 @@ from urllib.parse import quote
 
 import numpy as np
 
-from stagger.connection import CONTACT_FAILURE_CODES, LeaderConnection
+from stagger.connection import LOG, NOT_ACCEPTED_CODES, LeaderConnection
 from stagger.errors import JobFailedError, StaggerError
 from stagger.fingerprints import (
     ARGUMENTS,
     VERSION_PREFIX,
+    check_arguments,
     check_fingerprints,
     compute_argument_digest,
     encode_listing,
+    has_all_input_states,
     has_same_fields,
     list_listing_requests,
 )
@@ -41,6 +45,7 @@ from stagger.recovery import JOB_FILE, find_staged_output
 from stagger.status import JobStatus
 
 POLL_INTERVAL_MILLIS = 1000
+REFUSAL_RETRY_SECONDS = 0.5
 EXPIRED_RESULT_TEXT = "was exported and has since expired"
 DELETED_INPUT_MESSAGE = re.compile(r" does not exist on any worker| is empty: it has no files")
 
@@ -102,7 +107,9 @@ class Client:
             return existing
         expired_job_ids: set[str] = set()
         while True:
-            job = self._attach_or_submit(request, key, deadline_seconds, expired_job_ids)
+            job = self._attach_or_submit(
+                request, key, deadline_seconds, expired_job_ids, on_progress
+            )
             job = self._wait_until(job, lambda status: status.has_ended, on_progress)
             try:
                 return self._export_result(job, output, output_format, overwrite)
@@ -122,10 +129,10 @@ class Client:
         on_progress: ProgressCallback | None = None,
     ) -> JobStatus:
         """Return once the job is accepted. The same idempotency `key` gives the same job."""
-        fingerprints: dict[str, str] = {}
-        if key is not None:
-            request, fingerprints = self._prepare_keyed_request(request, key)
-        job = self._submit_job(request, key, deadline_seconds, fingerprints)
+        if key is None:
+            job = self._submit_job(request, None, deadline_seconds, {})
+        else:
+            job = self._submit_keyed_job(request, key, deadline_seconds)
         return self._wait_until(job, lambda status: status.accepted, on_progress)
 
     def wait_for_job(
@@ -157,7 +164,7 @@ class Client:
             lookup = self._run_lookup(
                 {"locations": [parent], "childrenBefore": before or "", "includesDownloads": True}
             )
-            self.delete_job(lookup.id)
+            self._release_resource(_get_job_path(lookup.id))
             schemas = (lookup.model_extra or {}).get("schemas", {})
             location = schemas.get("location", "").removesuffix(f"/{JOB_FILE}")
             if not location or (own and own.location >= location):
@@ -186,10 +193,12 @@ class Client:
         self._send_request("DELETE", _get_job_path(job_id))
 
     def _get_known_job(self, job_id: str) -> JobStatus:
-        document = self._connection.send_request(
-            "GET", _get_job_path(job_id), None, timeout_seconds=self._outage_timeout_seconds
-        )
-        return JobStatus.model_validate(document)
+        return self._request_through_outage("GET", _get_job_path(job_id))
+
+    def _release_resource(self, path: str) -> None:
+        """Delete a lookup or a lease, which otherwise expires."""
+        with suppress(StaggerError):
+            self._send_request("DELETE", path)
 
     def _submit_job(
         self,
@@ -210,8 +219,7 @@ class Client:
                 if job.idempotency_key == key and job.accepted:
                     if ARGUMENTS not in job.fingerprints:
                         raise _describe_unknown_outcome(error, key) from None
-                    digest = compute_argument_digest(request)
-                    check_fingerprints(job, job.fingerprints | {ARGUMENTS: digest})
+                    check_arguments(job, request)
                     return job
             raise
 
@@ -238,7 +246,7 @@ class Client:
 
     def _run_lookup(self, body: dict[str, Any]) -> JobStatus:
         lookup = JobStatus.model_validate(self._send_request("POST", "/v1/output-lookups", body))
-        return self._wait_until(lookup, lambda status: status.has_ended, None)
+        return self._poll_job(lookup)
 
     def _refresh_centroids(self, request: JobRequest) -> JobRequest:
         """Replace `init` if the workers have a later export of the output that it is from."""
@@ -269,8 +277,8 @@ class Client:
                 np.load(io.BytesIO(self._send_request("GET", f"{lease_path}/blocks/{index}")))
                 for index in result["blockIndexes"]
             ]
-            self._send_request("DELETE", lease_path)
-        self.delete_job(lookup.id)
+            self._release_resource(lease_path)
+        self._release_resource(_get_job_path(lookup.id))
         if problem:
             raise StaggerError(
                 "INVALID_INPUT",
@@ -284,51 +292,63 @@ class Client:
         return replace(request, attachments={**request.attachments, "init": content})
 
     def _attach_or_submit(
-        self, request: JobRequest, key: str | None, deadline_seconds: float, expired_ids: set[str]
+        self,
+        request: JobRequest,
+        key: str | None,
+        deadline_seconds: float,
+        expired_ids: set[str],
+        on_progress: ProgressCallback | None,
     ) -> JobStatus:
         if key is None:
             return self._submit_job(request, None, deadline_seconds, {})
         key, job = self._find_attempt(key, expired_ids)
         if job and ARGUMENTS in job.fingerprints:
+            check_arguments(job, request)
+            # An input that was missing at the submission is comparable once the job has read it.
+            job = self._wait_until(
+                job, lambda status: has_all_input_states(status, request), on_progress
+            )
             self._check_unchanged(job, request)
             return job
         if job:
             # The cluster compares the arguments of a job without fingerprints.
-            return self._submit_job(strip_final_slashes(request), key, deadline_seconds, {})
+            with _guard_existing_job(job):
+                return self._submit_job(strip_final_slashes(request), key, deadline_seconds, {})
         return self._submit_job(request, key, deadline_seconds, self._compute_fingerprints(request))
 
     def _check_unchanged(self, job: JobStatus, request: JobRequest) -> None:
         """Raise CONFLICT for a changed request. An accepted job needs no host that is down."""
         if ARGUMENTS not in job.fingerprints:
             return
-        absent_hosts = self._list_absent_hosts() if job.accepted else set()
-        try:
-            fingerprints = self._compute_fingerprints(request, absent_hosts)
-        except JobFailedError as error:
-            if error.code != "REFUSED" or not job.accepted:
-                raise
-            # A host may have been declared down during the listing.
-            fingerprints = self._compute_fingerprints(request, self._list_absent_hosts())
-        check_fingerprints(job, fingerprints)
+        check_arguments(job, request)
+        with _guard_existing_job(job):
+            absent_hosts = self._list_absent_hosts() if job.accepted else set()
+            try:
+                fingerprints = self._compute_fingerprints(request, absent_hosts)
+            except JobFailedError as error:
+                if error.code != "REFUSED" or not job.accepted:
+                    raise
+                # A host may have been declared down during the listing.
+                fingerprints = self._compute_fingerprints(request, self._list_absent_hosts())
+        check_fingerprints(job, request, fingerprints)
 
     def _list_absent_hosts(self) -> set[str]:
         workers = self._send_request("GET", "/v1/cluster")["workers"]
         return {worker["host"] for worker in workers if worker["state"] != "UP"}
 
-    def _prepare_keyed_request(
-        self, request: JobRequest, key: str
-    ) -> tuple[JobRequest, dict[str, str]]:
-        """Return the request to submit, and its fingerprints.
-
-        Lists the inputs, which needs every host with shards, only if no job owns `key`.
-        """
+    def _submit_keyed_job(
+        self, request: JobRequest, key: str, deadline_seconds: float
+    ) -> JobStatus:
+        """Lists the inputs, which needs every host with shards, only if no job owns `key`."""
         for job in self.list_jobs():
             if job.idempotency_key == key and (job.accepted or job.state != "FAILED"):
                 if ARGUMENTS not in job.fingerprints:
                     request = strip_final_slashes(request)
                 # The cluster stores these only if `job` frees `key` before the submission.
-                return request, job.fingerprints | {ARGUMENTS: compute_argument_digest(request)}
-        return request, self._compute_fingerprints(request)
+                fingerprints = job.fingerprints | {ARGUMENTS: compute_argument_digest(request)}
+                with _guard_existing_job(job):
+                    return self._submit_job(request, key, deadline_seconds, fingerprints)
+        return self._submit_job(request, key, deadline_seconds, self._compute_fingerprints(request))
 
     def _compute_fingerprints(
         self, request: JobRequest, absent_hosts: Collection[str] = ()
@@ -338,9 +358,7 @@ class Client:
             location = body["location"]
             document = self._send_request("POST", "/v1/listings", body)
             try:
-                listing = self._wait_until(
-                    JobStatus.model_validate(document), lambda status: status.has_ended, None
-                )
+                listing = self._poll_job(JobStatus.model_validate(document))
                 fingerprints[location] = encode_listing(listing, lacks_hosts=bool(absent_hosts))
                 if versions := (listing.model_extra or {}).get("inputVersions"):
                     fingerprints[VERSION_PREFIX + location] = versions["input"]
@@ -376,47 +394,69 @@ class Client:
         for source in job.side_inputs:
             check_input_survives(source, location, is_main_input=False, overwrite=overwrite)
         body = {
-            "idempotencyKey": str(uuid.uuid4()),
             "location": location,
             "options": encode_options({"format": output_format, "overwrite": overwrite}),
         }
-        key = job.idempotency_key
-        export = self._request_through_outage(key, "POST", f"{_get_job_path(job.id)}/exports", body)
-        self._wait_until(export, lambda status: status.has_ended, None, key)
-        output = Output(location)
+        with _guard_existing_job(job):
+            self._run_export(f"{_get_job_path(job.id)}/exports", body)
+            output = Output(location)
         if output.job.id != job.id:
             message = f"job {output.job.id} has replaced the output of job {job.id} in {location}"
             raise StaggerError("CONFLICT", message)
         return output
+
+    def _run_export(self, path: str, body: dict[str, Any]) -> None:
+        """A refusal, as while only one failure domain answers, counts as an outage."""
+        deadline = None
+        while True:
+            attempt = body | {"idempotencyKey": str(uuid.uuid4())}
+            try:
+                self._poll_job(self._request_through_outage("POST", path, attempt))
+                return
+            except StaggerError as error:
+                if error.code != "REFUSED":
+                    raise
+                if deadline is None:
+                    deadline = time.monotonic() + self._outage_timeout_seconds
+                    LOG.warning(
+                        "The export is refused; retrying for %g s: %s",
+                        self._outage_timeout_seconds,
+                        error,
+                    )
+                if time.monotonic() >= deadline:
+                    raise
+                time.sleep(REFUSAL_RETRY_SECONDS)
 
     def _wait_until(
         self,
         job: JobStatus,
         condition: Callable[[JobStatus], bool],
         on_progress: ProgressCallback | None,
-        retry_key: str | None = None,
+    ) -> JobStatus:
+        """Wait for a job of the caller. A failure of the wait names that job's key."""
+        return self._poll_job(job, condition, on_progress, _guard_existing_job)
+
+    def _poll_job(
+        self,
+        job: JobStatus,
+        condition: Callable[[JobStatus], bool] = lambda status: status.has_ended,
+        on_progress: ProgressCallback | None = None,
+        guard_request: Callable[[JobStatus], AbstractContextManager[object]] = nullcontext,
     ) -> JobStatus:
         path = f"{_get_job_path(job.id)}?waitMillis={POLL_INTERVAL_MILLIS}"
         while not (job.has_ended or condition(job)):
-            job = self._request_through_outage(retry_key or job.idempotency_key, "GET", path)
+            with guard_request(job):
+                job = self._request_through_outage("GET", path)
             if on_progress:
                 on_progress(job)
         if job.has_ended and job.state != "COMPLETE":
             raise JobFailedError(job)
         return job
 
-    def _request_through_outage(
-        self, key: str, method: str, path: str, body: object = None
-    ) -> JobStatus:
-        """The job of `key` exists, so lost contact is OUTCOME_UNKNOWN and never UNAVAILABLE."""
-        try:
-            document = self._connection.send_request(
-                method, path, body, timeout_seconds=self._outage_timeout_seconds
-            )
-        except StaggerError as error:
-            if error.code in CONTACT_FAILURE_CODES:
-                raise _describe_unknown_outcome(error, key) from None
-            raise
+    def _request_through_outage(self, method: str, path: str, body: object = None) -> JobStatus:
+        document = self._connection.send_request(
+            method, path, body, timeout_seconds=self._outage_timeout_seconds
+        )
         return JobStatus.model_validate(document)
 
     def _send_request(self, method: str, path: str, body: object = None) -> Any:
@@ -471,5 +511,17 @@ def _get_job_path(job_id: str) -> str:
     return f"/v1/jobs/{quote(job_id, safe='')}"
 
 
+@contextmanager
+def _guard_existing_job(job: JobStatus) -> Iterator[None]:
+    """`job` exists, so no error may state that it was not accepted, or omit its key."""
+    try:
+        yield
+    except StaggerError as error:
+        if error.code in (*NOT_ACCEPTED_CODES, "OUTCOME_UNKNOWN"):
+            raise _describe_unknown_outcome(error, job.idempotency_key) from None
+        raise
+
+
 def _describe_unknown_outcome(cause: StaggerError, key: str) -> StaggerError:
-    return StaggerError("OUTCOME_UNKNOWN", f"{cause.message}. Retry with the key {key!r}")
+    advice = f". Retry with the key {key!r}"
+    return StaggerError("OUTCOME_UNKNOWN", cause.message.removesuffix(advice) + advice)

@@ -2,6 +2,7 @@
 
 import json
 import logging
+import re
 import ssl
 import time
 from pathlib import Path
@@ -16,6 +17,9 @@ PROBE_TIMEOUT_SECONDS = 2
 RESPONSE_TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 0.25
 CONTACT_FAILURE_CODES = ("UNAVAILABLE", "OUTCOME_UNKNOWN")
+NOT_ACCEPTED_CODES = ("REFUSED", "UNAVAILABLE", "UNAUTHENTICATED")
+# These requests create only auxiliary jobs and leases, which expire, so no outcome is unknown.
+AUXILIARY_PATH = re.compile(r"/v1/(listings|output-lookups|uploads|leases/.*|jobs/[^/]*/results)")
 
 
 class LeaderConnection:
@@ -45,6 +49,7 @@ class LeaderConnection:
     ) -> Any:
         """Send an idempotent request. `timeout_seconds` limits the retries without a leader."""
         content = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+        changes_state = method != "GET" and not AUXILIARY_PATH.fullmatch(path)
         deadline = None
         code = "UNAVAILABLE"
         while True:
@@ -53,11 +58,13 @@ class LeaderConnection:
                 document = self._send_once(method, url, content, RESPONSE_TIMEOUT_SECONDS)
                 break
             except StaggerError as error:
-                if method != "GET" and error.code == "OUTCOME_UNKNOWN":
+                if changes_state and error.code == "OUTCOME_UNKNOWN":
                     code = error.code
                 possibly_applied = code == "OUTCOME_UNKNOWN"
                 if possibly_applied and method == "DELETE" and error.code == "NOT_FOUND":
                     return {}
+                if possibly_applied and error.code == "UNAUTHENTICATED":
+                    raise StaggerError(code, error.message) from None
                 # REFUSED promises that no attempt had an effect.
                 is_ambiguous_refusal = possibly_applied and error.code == "REFUSED"
                 if error.code not in CONTACT_FAILURE_CODES and not is_ambiguous_refusal:

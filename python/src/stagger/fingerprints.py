@@ -4,7 +4,10 @@ import hashlib
 import json
 import re
 from collections.abc import Collection
+from datetime import datetime
 from typing import Any
+
+from pydantic import TypeAdapter
 
 from stagger.errors import StaggerError
 from stagger.jobs import JobRequest, encode_request
@@ -30,10 +33,8 @@ def list_listing_requests(
     request: JobRequest, absent_hosts: Collection[str]
 ) -> list[dict[str, str]]:
     """Return the body of `POST /v1/listings` for each input that determines the result."""
-    body = _encode_identity(request)
-    inputs = [body["input"], body["vertexList"], *body["vertexValues"].values()]
     listings = []
-    for source in filter(None, inputs):
+    for source in _encode_inputs(request).values():
         listing = {"location": source["location"]}
         hosts = [source["options"].get("accept-lost-shards"), *sorted(absent_hosts)]
         if any(hosts):
@@ -74,7 +75,7 @@ def _matches_version(earlier: str | None, current: str | None) -> bool:
     # A digest of the checksums of all bytes may follow that of the samples.
     if ":" in earlier_content and ":" in current_content:
         return earlier_content == current_content
-    has_same_samples = earlier_content.partition(":")[0] == current_content.partition(":")[0]
+    has_same_samples = _get_content_digest(earlier) == _get_content_digest(current)
     fewer_hosts, more_hosts = sorted([set(earlier_hosts), set(current_hosts)], key=len)
     return has_same_samples and fewer_hosts <= more_hosts
 
@@ -83,21 +84,77 @@ def _decode_listing(fingerprint: str) -> tuple[str, dict[str, str]]:
     return HOST_DIGEST.sub("", fingerprint), dict(HOST_DIGEST.findall(fingerprint))
 
 
-def check_fingerprints(job: JobStatus, fingerprints: dict[str, str]) -> None:
-    """Raise CONFLICT if one differs. A deleted input has none, and an accepted job needs none."""
-    for name, value in fingerprints.items():
-        version_name = VERSION_PREFIX + name
-        if name.startswith(VERSION_PREFIX) or _matches_version(
-            job.fingerprints.get(version_name), fingerprints.get(version_name)
-        ):
-            continue
-        if not _is_unchanged(job.fingerprints.get(name, value), value):
-            difference = "other arguments" if name == ARGUMENTS else f"an earlier state of {name}"
-            raise StaggerError(
-                "CONFLICT",
-                f"key {job.idempotency_key!r} belongs to job {job.id}, which has {difference}. "
-                "Pass a new key, and overwrite=True if the output exists",
-            )
+def has_all_input_states(job: JobStatus, request: JobRequest) -> bool:
+    """Return whether each input has a fingerprint from the submission, or has been read."""
+    return all(
+        source["location"] in job.fingerprints or name in _get_read_versions(job)
+        for name, source in _encode_inputs(request).items()
+    )
+
+
+def check_arguments(job: JobStatus, request: JobRequest) -> None:
+    """Raise CONFLICT if `job`, which has fingerprints, was submitted with other arguments."""
+    if job.fingerprints[ARGUMENTS] != compute_argument_digest(request):
+        raise _describe_conflict(job, "other arguments")
+
+
+def check_fingerprints(job: JobStatus, request: JobRequest, fingerprints: dict[str, str]) -> None:
+    """Raise CONFLICT if an input differs. A deleted input has none, and `job` needs none."""
+    for name, source in _encode_inputs(request).items():
+        location = source["location"]
+        if location in fingerprints and not _has_same_input(job, name, location, fingerprints):
+            raise _describe_conflict(job, f"an earlier state of {location}")
+    name = f"dataset {request.dataset}"
+    if name in fingerprints and not _has_same_dataset(job, name, fingerprints[name]):
+        raise _describe_conflict(job, f"an earlier state of {name}")
+
+
+def _has_same_dataset(job: JobStatus, name: str, create_time: str) -> bool:
+    if name in job.fingerprints:
+        return job.fingerprints[name] == create_time
+    # The import has ended between the client's request for the datasets and the submission.
+    return TypeAdapter(datetime).validate_python(create_time) <= job.submit_time
+
+
+def _has_same_input(job: JobStatus, name: str, location: str, fingerprints: dict[str, str]) -> bool:
+    """Compare with the submission's listing, unless `job` has read other files than it found."""
+    current, current_version = fingerprints[location], fingerprints.get(VERSION_PREFIX + location)
+    submitted_version = job.fingerprints.get(VERSION_PREFIX + location)
+    read_version = _get_read_versions(job).get(name)
+    if _matches_version(read_version, current_version):
+        return True
+    # A job skips the job.json in a side input, and a listing does not.
+    has_read_other_files = (
+        name == "input"
+        and read_version is not None
+        and submitted_version is not None
+        and _get_content_digest(read_version) != _get_content_digest(submitted_version)
+    )
+    if location in job.fingerprints and not has_read_other_files:
+        return _matches_version(submitted_version, current_version) or _is_unchanged(
+            job.fingerprints[location], current
+        )
+    if not read_version or not current_version or not HOST_DIGEST.search(current):
+        return False
+    # The listing may lack the shards of a host that is down.
+    current_hosts = set(current_version.split()[1:])
+    return bool(current_hosts) and current_hosts < set(read_version.split()[1:])
+
+
+def _get_content_digest(version: str) -> str:
+    return version.split()[0].partition(":")[0]
+
+
+def _get_read_versions(job: JobStatus) -> dict[str, str]:
+    return dict((job.model_extra or {}).get("inputVersions", {}))
+
+
+def _describe_conflict(job: JobStatus, difference: str) -> StaggerError:
+    return StaggerError(
+        "CONFLICT",
+        f"key {job.idempotency_key!r} belongs to job {job.id}, which has {difference}. "
+        "Pass a new key, and overwrite=True if the output exists",
+    )
 
 
 def has_same_fields(job: JobStatus, request: JobRequest) -> bool:
@@ -109,6 +166,13 @@ def has_same_fields(job: JobStatus, request: JobRequest) -> bool:
     return all(getattr(job, name) == body[name] for name in names) and (
         not schema_names or ("teleport" in schema_names) == ("teleport" in body["vertexValues"])
     )
+
+
+def _encode_inputs(request: JobRequest) -> dict[str, dict[str, Any]]:
+    """Return each input that determines the result, by its name in `inputVersions`."""
+    body = _encode_identity(request)
+    inputs = {"input": body["input"], "vertices": body["vertexList"], **body["vertexValues"]}
+    return {name: source for name, source in inputs.items() if source}
 
 
 def _encode_identity(request: JobRequest) -> dict[str, Any]:

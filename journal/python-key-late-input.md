@@ -1,0 +1,29 @@
+# Python's key ignored an input that appeared while its job was queued
+
+## Symptom
+
+An independent tester (model), clients, started a keyed `run_job` before its input existed. The job was queued, and read the first file. After a second
+file had landed, the repeated call returned the ranks of 8,000 of 28,000 edges, and not `CONFLICT`.
+
+## Cause
+
+The client compared the input only with its own listing from before the submission. A missing input has no fingerprint, which matched every later state.
+The same mistake hid a file that landed after that listing, was read, and was deleted again, and a dataset whose import ended just before the submission.
+
+## Fix
+
+The job's `inputVersions` state what it read. An input that matches them is unchanged. The submission's listing counts only if it exists and, for the main
+input, has the content that the job read. A repeated call waits until the job has read an input without a fingerprint. A dataset without one must be older
+than the job.
+
+Two simpler designs were rejected by reading. A fingerprint "missing" makes every retry of a valid job a `CONFLICT`. `inputVersions` alone do not match the
+listing of a side input that is a job's output, because the job skips its `job.json`.
+
+## Cost
+
+A side input that is a job's output and was missing at the submission makes a repeated call raise `CONFLICT`. A file of a side input that exists only while
+the job reads it is still not detected.
+
+## Test
+
+`python/tests/test_late_inputs.py`.
