@@ -10,7 +10,7 @@ A job on those complete shards fails with `DATA_LOST`. A `_MANIFEST` or `--accep
 **Rejected designs.** The new disk's creation time is too early if a spare disk was prepared while the old one still received shards.
 Its first registration is too early if the machine went back to the old disk in between. Both would hide a real loss.
 
-**Fix.** Directives carry the position and time of the latest recorded loss in the cluster, the *disk change*. Each worker stores it with its own host and time, and reports it when it registers. A replacement that the lost history had recorded is no later than that history's last change. `LossDating` uses that date if all of these hold:
+**Failed attempt, in d0055a00.** Directives carry the position and time of the latest recorded loss in the cluster, the *disk change*. Each worker stores it with its own host and time, and reports it when it registers. A replacement that the lost history had recorded is no later than that history's last change. `LossDating` uses that date if all of these hold:
 
 - The metadata lacks the reported position, and the disk saw it as a member on this host.
 - No worker of the host has registered since, as the old disks may have after the restore.
@@ -18,9 +18,7 @@ Its first registration is too early if the machine went back to the old disk in 
 
 Storing every `LostDisk` on the workers was the earlier design. It needs the same three conditions, and files with content.
 
-**Cost.** Not measured. One empty file on each worker, and about 25 bytes in each directive. A later change on any other machine dates the replacement to that change, or to the restore if the replacement missed it.
+**Why it was undone.** The old disks return, receive shards and are replaced again while the workers of all other machines are down, and the metadata is restored before any of those starts. The first replacement then dated the loss, which gave a wrong answer where there was a refusal. Every remaining disk is as it would be without that return, so only a refusal of both cases avoids it.
 
-**Limit.** The old disks return, receive shards and are replaced again while the workers of all other machines are down, and the metadata is restored before any of those starts. The first replacement then dates the loss, which is a wrong answer where there was a refusal. Every remaining disk is as it would be without that return, so only a refusal of both cases avoids it. `aRestoreDoesNotHideAChangeThatNoOtherHostSaw` is expected to fail.
-
-**Tests.** In `RestoredDiskLossScenarioTest`, `shardsThatAreNewerThanAReplacementStayUsableAfterARestore` was expected to fail. `aRestoreDoesNotHideAChangeThatTheSpareDisksMissed` guards the last two conditions, and failed without the second.
-`aRestoreDoesNotHideASecondChangeToTheSameDisks` passes, and covers the loss that the rejected designs would hide.
+**Tests.** In `RestoredDiskLossScenarioTest`, `shardsThatAreNewerThanAReplacementStayUsableAfterARestore` is expected to fail. `aRestoreDoesNotHideAChangeThatNoOtherHostSaw` failed with the attempt.
+`aRestoreDoesNotHideAChangeThatTheSpareDisksMissed` and `aRestoreDoesNotHideASecondChangeToTheSameDisks` cover the losses that the other designs would hide.

@@ -154,7 +154,6 @@ final class DirectiveSender {
         createDirective()
             .setNextScope(state.getNextScope())
             .setHistoryVerified(heartbeat.getSequence() > 0)
-            .setDiskChange(state.getShards().getLastDiskChange())
             .addAllActiveJobIds(runningJobIds)
             .addAllPublishedOutputs(
                 heartbeat.getSequence() == 0

@@ -27,7 +27,7 @@ public final class ClusterState {
   private final Map<Long, LeaseRecord> leases = new TreeMap<>();
   private final OutputTable outputs = new OutputTable();
   private final ScopeAllocator scopes = new ScopeAllocator();
-  private final ShardHistory shards = new ShardHistory(new LossDating(scopes));
+  private final ShardHistory shards = new ShardHistory(scopes);
   private long entryMillis;
 
   public static ClusterState fromSnapshot(Snapshot snapshot) {

@@ -31,7 +31,6 @@ public final class EntryApplier {
     try {
       switch (entry.getCommandCase()) {
         case REGISTER_WORKER -> {
-          state.getShards().recordReportedChange(entry);
           if (entry.getRecordsNewDisk()) {
             state
                 .getShards()

@@ -3,7 +3,7 @@ package io.stagger.coordinator.metadata;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.Snapshot;
 import io.stagger.transport.LostDisks;
-import io.stagger.transport.proto.DiskChange;
+import io.stagger.transport.proto.HistoryPosition;
 import io.stagger.transport.proto.LostDisk;
 import io.stagger.transport.proto.ShardListing;
 import io.stagger.transport.proto.StageAssignment;
@@ -43,27 +43,28 @@ public final class ShardHistory {
   private final List<LostDisk> lostDisks = new ArrayList<>();
   private final SequencedMap<ListingKey, ShardListing> listingsByLocation = new LinkedHashMap<>();
   private final Set<Long> clonedDiskIds = new TreeSet<>();
-  private final LossDating dating;
+  private final ScopeAllocator scopes;
   private long listingBytes;
 
-  ShardHistory(LossDating dating) {
-    this.dating = dating;
-  }
-
-  public DiskChange getLastDiskChange() {
-    return dating.getLastChange();
-  }
-
-  /** Must precede the other effects of the registration in {@code entry}. */
-  void recordReportedChange(LogEntry entry) {
-    dating.recordReport(entry.getRegisterWorker().getDiskChange());
-    lostDisks.replaceAll(
-        disk -> dating.isOutdated(disk) ? dating.dateLoss(disk.toBuilder(), entry).build() : disk);
+  ShardHistory(ScopeAllocator scopes) {
+    this.scopes = scopes;
   }
 
   void recordLostDisk(WorkerInfo worker, WorkerTable workers, LogEntry entry) {
     LostDisk.Builder disk = createLostDisk(worker, workers).addHostDiskIds(worker.getDiskId());
-    addLostDisk(dating.dateReplacement(disk, workers, entry));
+    addLostDisk(dateLoss(disk, entry));
+  }
+
+  private LostDisk.Builder dateLoss(LostDisk.Builder disk, LogEntry entry) {
+    disk.setLossMillis(entry.getTimeMillis()).putAllMillisByHost(entry.getMillisByHostMap());
+    // The entries of earlier releases have no host times.
+    if (entry.getMillisByHostCount() > 0) {
+      disk.setPosition(
+          HistoryPosition.newBuilder()
+              .setNextScope(scopes.getNextScope())
+              .setStateVersion(scopes.getVersion()));
+    }
+    return disk;
   }
 
   private void addLostDisk(LostDisk.Builder disk) {
@@ -94,7 +95,7 @@ public final class ShardHistory {
                   .map(WorkerInfo::getDiskId),
               lostDisks.stream().flatMap(disk -> disk.getHostDiskIdsList().stream()));
       if (recordedDiskIds.noneMatch(known.getHostDiskIdsList()::contains)) {
-        addLostDisk(dating.dateLoss(known.toBuilder(), entry));
+        addLostDisk(dateLoss(known.toBuilder(), entry));
       }
     }
   }
@@ -116,7 +117,7 @@ public final class ShardHistory {
     if (workers.findWorker(worker.getNodeId()) == null) {
       LostDisk.Builder disk = createLostDisk(worker, workers);
       if (disk.getHostDiskIdsCount() > 0) {
-        lostDisks.add(buildLostDisk(dating.dateReplacement(disk, workers, entry)));
+        lostDisks.add(buildLostDisk(dateLoss(disk, entry)));
       }
     }
   }
@@ -250,15 +251,13 @@ public final class ShardHistory {
   }
 
   Snapshot.Builder createSnapshot() {
-    return dating
-        .createSnapshot()
+    return Snapshot.newBuilder()
         .addAllLostDisks(lostDisks)
         .addAllClonedDiskIds(clonedDiskIds)
         .addAllShardListings(listingsByLocation.values());
   }
 
   void restoreSnapshot(Snapshot snapshot) {
-    dating.restoreSnapshot(snapshot);
     lostDisks.addAll(snapshot.getLostDisksList());
     clonedDiskIds.addAll(snapshot.getClonedDiskIdsList());
     snapshot.getShardListingsList().forEach(this::recordListing);

@@ -44,11 +44,7 @@ final class WorkerTransitions {
       return;
     }
     WorkerRecord.Builder worker =
-        previous.toBuilder()
-            .setInfo(info)
-            .setUp(true)
-            .setRegistrationScope(state.getNextScope())
-            .clearHasOutdatedInventory();
+        previous.toBuilder().setInfo(info).setUp(true).clearHasOutdatedInventory();
     if (found != null && previousIncarnation != info.getIncarnation()) {
       markDown(List.of(previousIncarnation));
       worker.clearRetiredIncarnations().addRetiredIncarnations(previousIncarnation);

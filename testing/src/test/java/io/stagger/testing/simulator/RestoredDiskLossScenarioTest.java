@@ -108,6 +108,7 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  @ExpectedToFail("The restore dates the loss, since an earlier date could hide lost shards.")
   void shardsThatAreNewerThanAReplacementStayUsableAfterARestore() throws IOException {
     backup = cluster.getConsensus().takeBackup();
     replaceDisks(addedWorkers);
@@ -165,7 +166,6 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("No remaining disk has seen the return of the original disks.")
   void aRestoreDoesNotHideAChangeThatNoOtherHostSaw() throws IOException {
     backup = cluster.getConsensus().takeBackup();
     List<SimulatedDisk> originalDisks = copyDisks();

@@ -32,7 +32,6 @@ public final class ObservedHistory {
   private final TaskPool diskPool;
   private final KnownHosts knownHosts;
   private final ClockHistory clock;
-  private final ObservedDiskChange diskChange;
   private final UnpublishedAttemptStore unpublishedAttempts;
   private HistoryPosition position = HistoryPosition.getDefaultInstance();
   private HistoryPosition savedPosition = position;
@@ -50,7 +49,6 @@ public final class ObservedHistory {
     this.diskPool = diskPool;
     knownHosts = new KnownHosts(disk, diskPool);
     clock = new ClockHistory(disk, diskPool);
-    diskChange = new ObservedDiskChange(disk, diskPool);
     unpublishedAttempts = new UnpublishedAttemptStore(disk);
   }
 
@@ -60,10 +58,6 @@ public final class ObservedHistory {
 
   ClockHistory getClock() {
     return clock;
-  }
-
-  ObservedDiskChange getDiskChange() {
-    return diskChange;
   }
 
   void recordClocks(long monotonicNanos, long wallMillis) {
@@ -86,7 +80,6 @@ public final class ObservedHistory {
           names.forEach(this::loadFileName);
           knownHosts.loadFileNames(names);
           clock.loadFileNames(names, position);
-          diskChange.loadFileNames(names);
           savedPosition = position;
           savedRetentionScope = firstCollectableScope;
           // A block proves that its scope was allocated, even on a disk without a position.

@@ -212,14 +212,6 @@ public final class WorkerNode {
     }
     directive = received;
     history.recordDirective(received);
-    if (received.getHistoryVerified()) {
-      history
-          .getDiskChange()
-          .recordChange(
-              received.getDiskChange(),
-              environment.network().getLocalPeer().host(),
-              environment.loop().currentTimeMillis());
-    }
     leader.recordContact(sender, received.getTerm());
     switch (received.getMembership()) {
       case MEMBERSHIP_REGISTERED -> {
@@ -271,7 +263,6 @@ public final class WorkerNode {
         Registration.newBuilder()
             .setWorker(worker)
             .setPreviousIncarnation(previousIncarnation)
-            .setDiskChange(history.getDiskChange().getLatest())
             .addAllUnpublishedAttempts(history.getUnpublishedAttempts().listAttempts())
             .addAllInventory(environment.store().listBlocks());
     if (hasUnreportedRollback) {
