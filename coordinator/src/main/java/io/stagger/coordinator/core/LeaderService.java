@@ -116,9 +116,10 @@ final class LeaderService implements ClusterService {
         throw StaggerException.invalidInput(
             "a block handle has another length or checksum than its upload returned");
       }
-      JobRecord existing = state.getJobs().findByKey(spec.getIdempotencyKey());
-      if (existing != null && JobTable.ownsKey(existing)) {
-        submit.accept(leader);
+      // A repeat is a read. Its entry could create an unchecked job after a concurrent deletion.
+      String repeatedJobId = new JobSubmission(state).findRepeatedJob(entry);
+      if (repeatedJobId != null) {
+        call.future.complete(leader.getViews().describeJob(repeatedJobId));
       } else {
         Consumer<Leader> checkFit =
             current -> entry.setResultMayExceedDisk(current.getAdmission().checkDatasetFits(spec));

@@ -6,6 +6,7 @@ import io.stagger.coordinator.proto.DatasetRecord;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.LogEntryOrBuilder;
 import io.stagger.coordinator.proto.StageRecord;
 import io.stagger.coordinator.proto.StageView;
 import io.stagger.formats.ReadOptions;
@@ -24,6 +25,7 @@ import io.stagger.transport.proto.StageKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a specification into a job record, once for each idempotency key. */
 public final class JobSubmission {
@@ -32,12 +34,16 @@ public final class JobSubmission {
   private final ClusterState state;
   private final JobTable jobs;
 
-  JobSubmission(ClusterState state) {
+  public JobSubmission(ClusterState state) {
     this.state = state;
     jobs = state.getJobs();
   }
 
-  String submitJob(LogEntry entry) {
+  /**
+   * Returns the id of the job that the submission in {@code entry} repeats, or null if its key is
+   * free. Throws {@code CONFLICT} if that job has other inputs or parameters. Changes no state.
+   */
+  public @Nullable String findRepeatedJob(LogEntryOrBuilder entry) {
     JobSpec spec = entry.getSubmitJob();
     JobRecord existing = jobs.findByKey(spec.getIdempotencyKey());
     if (existing != null
@@ -54,6 +60,15 @@ public final class JobSubmission {
       }
       return existing.getId();
     }
+    return null;
+  }
+
+  String submitJob(LogEntry entry) {
+    String repeatedJobId = findRepeatedJob(entry);
+    if (repeatedJobId != null) {
+      return repeatedJobId;
+    }
+    JobSpec spec = entry.getSubmitJob();
     if (jobs.listActiveJobs().size() >= MAX_ACTIVE_JOBS) {
       throw new StaggerException(
           ErrorCode.REFUSED, "the queue is at its limit of " + MAX_ACTIVE_JOBS + " jobs");
@@ -77,6 +92,7 @@ public final class JobSubmission {
     if (entry.getResultMayExceedDisk()) {
       job.setResultMayExceedDisk(true).setAccepted(false);
     }
+    JobRecord existing = jobs.findByKey(spec.getIdempotencyKey());
     if (existing != null) {
       jobs.removeEndedJob(existing);
     }
