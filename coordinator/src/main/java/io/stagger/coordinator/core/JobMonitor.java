@@ -152,7 +152,8 @@ final class JobMonitor {
             .setJobId(job.getId())
             .setState(state)
             .setSeparatesAuxiliaryRecords(true)
-            .setOmitsUploadedFiles(true);
+            .setOmitsUploadedFiles(true)
+            .setKeepsRecentLookups(true);
     JobActivity activity = getActivity(job.getId());
     JobStage.listStages(job)
         .forEach(stage -> command.addStatistics(activity.sumStatistics(stage.getKind())));

@@ -13,6 +13,7 @@ import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -26,6 +27,9 @@ public final class JobTermination {
    * Of listed jobs without a result, and again of auxiliary ones. A record keeps its key in use.
    */
   private static final int RETAINED_RECORD_COUNT = 1_000;
+
+  /** A client has this long to open the result of its lookup, however many others complete. */
+  private static final Duration MIN_LOOKUP_RETENTION = Duration.ofMinutes(10);
 
   private final ClusterState state;
   private final JobTable jobs;
@@ -85,7 +89,7 @@ public final class JobTermination {
       state.getOutputs().recordJobEnd(job.getId(), state.getVersion());
     }
     jobs.putJob(ended);
-    applyRetention(command.getSeparatesAuxiliaryRecords());
+    applyRetention(command);
   }
 
   /** A holder may have been lost between the leader's confirmation and this entry (P1). */
@@ -156,7 +160,12 @@ public final class JobTermination {
             .anyMatch(job -> job.getSpec().getExport().getSourceJobId().equals(jobId));
   }
 
-  private void applyRetention(boolean separatesAuxiliaryRecords) {
+  private boolean isRecentLookup(JobRecord job) {
+    return job.getSpec().getListingOnly()
+        && state.getEntryMillis() - job.getEndMillis() < MIN_LOOKUP_RETENTION.toMillis();
+  }
+
+  private void applyRetention(EndJob command) {
     List<JobRecord> ended =
         jobs.listJobs().stream().filter(job -> !JobTable.isActive(job)).toList();
     ended.stream()
@@ -167,13 +176,14 @@ public final class JobTermination {
         .stream()
         .flatMap(results -> results.stream().skip(RETAINED_RESULT_COUNT))
         .filter(job -> !isBeingExported(job.getId()))
+        .filter(job -> !(command.getKeepsRecentLookups() && isRecentLookup(job)))
         .forEach(job -> jobs.putJob(job.toBuilder().clearLastRound()));
     ended.stream()
         .filter(job -> !job.hasLastRound())
         .sorted(Comparator.comparingLong(JobRecord::getEndMillis).reversed())
         .collect(
             Collectors.partitioningBy(
-                job -> separatesAuxiliaryRecords && JobTable.isAuxiliary(job)))
+                job -> command.getSeparatesAuxiliaryRecords() && JobTable.isAuxiliary(job)))
         .values()
         .forEach(
             records -> records.stream().skip(RETAINED_RECORD_COUNT).forEach(jobs::removeEndedJob));

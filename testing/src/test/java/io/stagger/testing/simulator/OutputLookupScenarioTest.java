@@ -11,6 +11,7 @@ import io.stagger.transport.proto.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -122,6 +123,12 @@ class OutputLookupScenarioTest extends CoordinatorScenario {
     for (int index = 0; index < 20; index++) {
       runLookup();
     }
+    assertThat(getResult(first).getEntriesList()).as("its client may still open it").isNotEmpty();
+
+    cluster
+        .listCoordinators()
+        .forEach(node -> node.getProcess().setClockOffset(Duration.ofMinutes(10)));
+    runLookup();
 
     assertThat(getResult(first).getEntriesList()).isEmpty();
   }
