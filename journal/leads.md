@@ -39,8 +39,8 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | An S3 side input is not protected from `--overwrite` | Fixed: [overwrite-deleted-input](overwrite-deleted-input.md) |
 | A warm start from an empty directory fails over HTTP and in Python | True, and promised only of the command line. The job fails before acceptance, and names the directory. |
 | A dataset or algorithm name has no length limit | Fixed: [submission-fields-unchecked](submission-fields-unchecked.md) |
-| A keyed HTTP export gets `CONFLICT` when it is repeated after its result has expired (two testers) | Untried |
-| More than 20 concurrent output lookups expire a lookup's centroids before its client opens the lease | Untried |
+| A keyed HTTP export gets `CONFLICT` when it is repeated after its result has expired (two testers) | Fixed: [export-key-after-expiry](export-key-after-expiry.md) |
+| More than 20 concurrent output lookups expire a lookup's centroids before its client opens the lease | Fixed: [lookup-expired-before-download](lookup-expired-before-download.md) |
 | Python fingerprints the input at submission, so files that land while the job is queued give its retry `CONFLICT` | Untried |
 | After `job delete` of a failed `KEY`, Python's `_find_attempt` submits `KEY` beside a running `KEY/2` | Untried |
 | `job result --round latest` of a cancelled job says "has no committed round", and the manual does not say there that a job's end deletes it | Untried since it was seen once |
@@ -110,7 +110,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A resumed job deadlocks with four running ones | Fixed: [suspended-job-deadlock](suspended-job-deadlock.md) |
 | A job on a stored dataset has no disk check | Fixed: [no-disk-space-for-the-result](no-disk-space-for-the-result.md) |
 | Added workers stay idle, a small one prolongs a suspension, and a nearly full heap stalls without an error | Fixed once workers are added: [new-workers-got-no-partitions](new-workers-got-no-partitions.md) |
-| A submission whose key is owned skips the domain probe and the disk check, even if that job is deleted before the entry applies | Untried |
+| A submission whose key is owned skips the domain probe and the disk check, even if that job is deleted before the entry applies | Fixed: [repeated-key-skipped-probe](repeated-key-skipped-probe.md) |
 | Jobs that are suspended for disk space or memory stay `RUNNING`, so more than 4 are listed as running | Untried |
 
 ## Outputs
@@ -160,8 +160,8 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A worker whose disk stalls only on reads stays `UP` | Fixed for file systems with direct I/O: [stalled-reads-stay-up](stalled-reads-stay-up.md) |
 | Eight stalled uploads hold all permits for 120 s | Fixed: [stalled-upload-holds-permits](stalled-upload-holds-permits.md) |
 | A follower waits 100 s for a paused leader after an election | Fixed: [follower-waits-for-paused-leader](follower-waits-for-paused-leader.md) |
-| An accepted job still requires its uploaded input files, which also keep their disk space | Untried |
-| `ChunkServer` keeps a damaged mapping, and reports nothing, while requests arrive less than 2 s apart | Untried |
+| An accepted job still requires its uploaded input files, which also keep their disk space | Fixed: [accepted-job-required-uploads](accepted-job-required-uploads.md) |
+| `ChunkServer` keeps a damaged mapping, and reports nothing, while requests arrive less than 2 s apart | Fixed: [served-mapping-stays-damaged](served-mapping-stays-damaged.md) |
 | Hedged and retried writes leave copies that the leader and `worker_block_bytes` do not count, until the worker registers again | Untried |
 | A stop between a rollback and the registration loses the report of forgotten machines in `KnownHosts` | Untried |
 
