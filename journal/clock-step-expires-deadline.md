@@ -10,8 +10,8 @@
 
 **Cost.** None measured.
 
-**Open.** A new leader must count the time without a leader, and has only wall clocks for that. If its own is ahead, the deadline ends early.
-The workers' clocks could outvote it, but it would have to wait for their heartbeats; that was not tried.
-`DeadlineScenarioTest.aNewLeaderWhoseClockIsAheadDoesNotEndAJob` is expected to fail.
+**A new leader** must count the time without a leader, and has only wall clocks for that. If its own was ahead, the deadline ended early.
+A job with a deadline now stores the time of its submission on up to 8 hosts. `DeadlineTracker` takes the lower median of their ages and its own, once most of them have answered, or after 2 minutes. Until then the job's age counts from the election.
+The cost is 8 host names in such a job's record, and a deadline that ends up to 2 minutes late after an election at which most of those hosts are down. Jobs of earlier releases still have only the leader's clock.
 
-**Tests.** The other two tests of `DeadlineScenarioTest` failed before.
+**Tests.** In `DeadlineScenarioTest`, the two tests of steps failed before the first fix, and `aNewLeaderWhoseClockIsAheadDoesNotEndAJob` before the second.

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when the stages of each job start, wait or restart. */
@@ -35,11 +34,7 @@ final class JobScheduler {
     private long earliestStartNanos;
     private final Map<Long, Long> startNanosByAttempt = new HashMap<>();
 
-    /** The submission on this leader's monotonic clock, which no step of the wall clock moves. */
-    private final long submitNanos;
-
-    JobTimers(long nowNanos, long ageMillis) {
-      submitNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(Math.max(0, ageMillis));
+    JobTimers(long nowNanos) {
       lastEnoughDomainsNanos = nowNanos;
       earliestStartNanos = nowNanos;
     }
@@ -59,6 +54,7 @@ final class JobScheduler {
   private final FailingHostPolicy failingHosts;
   private final DeferredFailures deferredFailures;
   private final LossTimeRecorder lossTimes;
+  private final DeadlineTracker deadlines;
   private final int maxRunningJobs;
   private final Map<String, JobTimers> timersByJob = new HashMap<>();
 
@@ -86,6 +82,7 @@ final class JobScheduler {
     lateWorkers = new LateWorkerPolicy(sessions, admission);
     brokenLinks = new BrokenLinkPolicy(term, sessions, admission);
     failingHosts = new FailingHostPolicy(term.getState(), sessions);
+    deadlines = new DeadlineTracker(term, sessions);
     jobs = term.getState().getJobs();
   }
 
@@ -97,6 +94,7 @@ final class JobScheduler {
     List<JobRecord> activeJobs = jobs.listActiveJobs();
     List<String> activeIds = activeJobs.stream().map(JobRecord::getId).toList();
     timersByJob.keySet().retainAll(activeIds);
+    deadlines.retainJobs(activeIds);
     deferredFailures.retainJobs(activeIds);
     confirmer.retainJobs(activeIds);
     admission.retainJobs(activeIds);
@@ -138,8 +136,7 @@ final class JobScheduler {
       timers.lastEnoughDomainsNanos = nowNanos;
     }
     long deadlineMillis = job.getSpec().getDeadlineMillis();
-    if (deadlineMillis > 0
-        && TimeUnit.NANOSECONDS.toMillis(nowNanos - timers.submitNanos) > deadlineMillis) {
+    if (deadlines.hasExpired(job)) {
       aborter.failJob(
           job,
           FailureKind.FAILURE_KIND_DEADLINE_EXCEEDED,
@@ -318,11 +315,6 @@ final class JobScheduler {
   }
 
   private JobTimers getTimers(JobRecord job) {
-    return timersByJob.computeIfAbsent(
-        job.getId(),
-        _ ->
-            new JobTimers(
-                term.getLoop().nanoTime(),
-                term.getLoop().currentTimeMillis() - job.getSubmitMillis()));
+    return timersByJob.computeIfAbsent(job.getId(), _ -> new JobTimers(term.getLoop().nanoTime()));
   }
 }

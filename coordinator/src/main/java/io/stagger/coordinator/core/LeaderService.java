@@ -107,9 +107,13 @@ final class LeaderService implements ClusterService {
               .setNormalizesWarmStart(true)
               .setReservesGenerations(true);
       Consumer<Leader> submit =
-          current ->
-              call.proposeEntry(
-                  current, entry, reply -> current.getViews().describeJob(reply.getJobId()));
+          current -> {
+            if (spec.getDeadlineMillis() > 0) {
+              entry.putAllMillisByHost(DeadlineTracker.sampleHostClocks(current.getSessions()));
+            }
+            call.proposeEntry(
+                current, entry, reply -> current.getViews().describeJob(reply.getJobId()));
+          };
       ClusterState state = leader.getTerm().getState();
       if (JobSubmission.listUploadedBlocks(spec).stream()
           .anyMatch(state.getBlocks()::differsFromManifest)) {

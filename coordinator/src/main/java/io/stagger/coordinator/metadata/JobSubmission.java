@@ -80,6 +80,7 @@ public final class JobSubmission {
         JobRecord.newBuilder()
             .setSpec(spec)
             .setSubmitMillis(state.getEntryMillis())
+            .putAllSubmitMillisByHost(entry.getMillisByHostMap())
             .setSubmitCapacityBytes(
                 WorkerTable.computeMemoryCapacity(state.getWorkers().listSchedulable()))
             .setUploads(collectUploads(spec));

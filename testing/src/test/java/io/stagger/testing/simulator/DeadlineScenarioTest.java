@@ -6,7 +6,6 @@ import io.stagger.coordinator.proto.JobState;
 import io.stagger.transport.proto.FailureKind;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deadlines while the coordinators' wall clocks are wrong. */
 class DeadlineScenarioTest extends CoordinatorScenario {
@@ -26,7 +25,6 @@ class DeadlineScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("To a new leader, a clock that is ahead equals an outage of that length.")
   void aNewLeaderWhoseClockIsAheadDoesNotEndAJob() {
     String jobId = submitBeforeClockStep(Duration.ofHours(2), Duration.ofHours(3));
     var leader = cluster.findLeader();
@@ -34,6 +32,20 @@ class DeadlineScenarioTest extends CoordinatorScenario {
     leader.startIfStopped();
 
     assertCompletes(jobId);
+  }
+
+  @Test
+  void anOutageCountsAlthoughTheNewLeadersClockIsBehind() {
+    String jobId = submitBeforeClockStep(Duration.ofSeconds(60), Duration.ZERO);
+    cluster.listNodes().forEach(SimulatedCluster.NodeSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(70));
+    cluster.listNodes().forEach(SimulatedCluster.NodeSlot::startIfStopped);
+    cluster
+        .listCoordinators()
+        .forEach(node -> node.getProcess().setClockOffset(Duration.ofHours(-3)));
+
+    assertThat(awaitEnd(jobId).getFailure().getKind())
+        .isEqualTo(FailureKind.FAILURE_KIND_DEADLINE_EXCEEDED);
   }
 
   private String submitBeforeClockStep(Duration deadline, Duration step) {
