@@ -178,6 +178,48 @@ class DroppedRowTest {
     assertThat(readText(header + "\n# generated today\n5\t6\n", Map.of())).containsExactly("6|5");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# Sorted by: dst, src\n",
+        "# sorted by dst, src\n",
+        "# Index: dst src\n",
+        "# Primary key: dst, src\n",
+        "# sort=dst,src\n",
+        "# Sort columns: dst, src\n"
+      })
+  void takesNoNamesFromACommentAboutTheOrderOfRows(String note) {
+    for (String other : List.of("", "# page\tlink\n", "# Crawled on Monday\n", "# src dst\n")) {
+      assertThat(readText(note + other + "5\t6\n", Map.of())).containsExactly("5|6");
+      assertThat(readText(other + note + "5\t6\n", Map.of())).containsExactly("5|6");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# Joined on: dst, src\n# Crawled on Monday\n",
+        "# Edges: dst src\n# page link\n",
+        "# dst src\n# page\tlink\n"
+      })
+  void rejectsAnUncertainCommentThatWouldReverseEdges(String comments) {
+    String text = comments + "5\t6\n6\t7\n";
+
+    assertThatThrownBy(() -> readText(text, Map.of()))
+        .hasMessageContaining("may name the columns [dst, src] or be a note");
+    assertThat(readText(text, Map.of("columns", "1,2"))).containsExactly("5|6", "6|7");
+    assertThat(readText(text, Map.of("columns", "src,dst"))).containsExactly("6|5", "7|6");
+    assertThat(readText(text, Map.of("header", "false"))).containsExactly("5|6", "6|7");
+    assertThat(readText(comments + "a\tb\n5\t6\n6\t7\n7\t5\n", Map.of())).startsWith("5|6");
+  }
+
+  @Test
+  void acceptsALabelledCommentThatIsCertainOrKeepsTheOrder() {
+    assertThat(readText("# Columns: dst, src\n# generated today\n5\t6\n", Map.of()))
+        .containsExactly("6|5");
+    assertThat(readText("# Edges: src dst\n# page\tlink\n5\t6\n", Map.of())).containsExactly("5|6");
+  }
+
   @Test
   void selectsColumnsByTheNamesOfAnyLeadingComment() {
     Map<String, String> columns = Map.of("columns", "child,parent");

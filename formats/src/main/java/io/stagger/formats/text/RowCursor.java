@@ -158,7 +158,7 @@ final class RowCursor {
 
   /** Rejects the header of a concatenated file whose columns have another order. */
   private void checkColumnOrder(String comment) {
-    List<String> words = TextLayout.splitComment(dialect, comment, names.size());
+    List<String> words = CommentHeader.splitComment(dialect, comment, names.size());
     if (words.containsAll(names) && !words.equals(names)) {
       throw createError(
           "the comment changes the order of the columns to %s; move the rows below it to another file"
@@ -205,7 +205,7 @@ final class RowCursor {
         || (fields.getTrimmedCount() > 1
             && !leadingComments.contains(comment)
             && (names.isEmpty()
-                || !TextLayout.splitComment(dialect, comment, names.size()).equals(names)));
+                || !CommentHeader.splitComment(dialect, comment, names.size()).equals(names)));
   }
 
   private boolean endsInNumbers() {

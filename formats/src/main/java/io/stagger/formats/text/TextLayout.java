@@ -1,8 +1,6 @@
 package io.stagger.formats.text;
 
 import io.stagger.formats.Column;
-import io.stagger.formats.ColumnNames;
-import io.stagger.formats.Delimiter;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
@@ -183,6 +181,9 @@ final class TextLayout {
     List<String> defaultNames =
         commentNames.containsAll(options.columnNames()) ? commentNames : options.columnNames();
     boolean hasHeaderNames = verdict == Verdict.HEADER && !startsWithCounts(columnCount);
+    if (shape != null && !hasHeaderNames) {
+      createCommentHeader(columnCount).checkOrderIsCertain(file, shape);
+    }
     List<String> names = hasHeaderNames ? listHeaderNames(dataRows, columnCount) : defaultNames;
     List<Column> columns = new ArrayList<>();
     for (int index = 0; index < (names.isEmpty() ? columnCount : names.size()); index++) {
@@ -250,48 +251,16 @@ final class TextLayout {
     return names;
   }
 
-  /**
-   * NumPy's savetxt and the SNAP collection write the header as the last comment. An earlier
-   * comment is the header only if its names cannot be prose.
-   */
+  /** Returns the names of a commented header, or an empty list. */
   List<String> listCommentNames(int columnCount) {
-    List<String> comments =
-        sample.listLeadingComments().stream()
-            .filter(comment -> comment.chars().anyMatch(Character::isLetterOrDigit))
-            .toList();
-    if (comments.isEmpty()
-        || comments.contains(NO_HEADER_COMMENT)
-        || Boolean.FALSE.equals(options.hasHeader())) {
-      return List.of();
-    }
-    return comments.reversed().stream()
-        .map(comment -> splitComment(dialect, comment, columnCount))
-        .filter(names -> ColumnNames.areRecognizedNames(names) || hasSelectedName(names))
-        .findFirst()
-        .orElseGet(() -> splitComment(dialect, comments.getLast(), columnCount));
+    return createCommentHeader(columnCount).listNames();
   }
 
-  private boolean hasSelectedName(List<String> names) {
-    return names.stream().anyMatch(name -> HeaderDetector.isNamedByOption(name, options));
-  }
-
-  /** Returns {@code columnCount} names, which may follow a label such as "Columns:", or none. */
-  static List<String> splitComment(Dialect dialect, String comment, int columnCount) {
-    String words = comment.replaceFirst("^[#%]+([\\w ]+: )?", "");
-    boolean isPythonList = words.matches("\\s*[\\[(]'.*'[\\])]\\s*");
-    String text = isPythonList ? words.replaceAll("^\\s*.|.\\s*$|'", "") : words;
-    // Spaces come last, since they also split "x, y" into as many words.
-    return Stream.concat(
-            Stream.of(dialect.delimiter()).filter(delimiter -> delimiter != Delimiter.SPACE),
-            Stream.of(Delimiter.COMMA, Delimiter.SEMICOLON, Delimiter.PIPE, Delimiter.SPACE))
-        .map(delimiter -> Fields.splitText(new Dialect(delimiter, dialect.quoting(), false), text))
-        .filter(row ->
-            columnCount > 0
-                && row.getTrimmedCount() == columnCount
-                && FirstRowEvidence.parseNumbers(row).length == 0)
-        .map(Fields::listTexts)
-        .findFirst()
-        .orElse(List.of());
+  private CommentHeader createCommentHeader(int columnCount) {
+    List<String> comments = sample.listLeadingComments();
+    boolean hasNoHeader =
+        comments.contains(NO_HEADER_COMMENT) || Boolean.FALSE.equals(options.hasHeader());
+    return new CommentHeader(hasNoHeader ? List.of() : comments, dialect, columnCount, options);
   }
 
   private Column describeColumn(List<Fields> dataRows, int index, List<String> names) {
