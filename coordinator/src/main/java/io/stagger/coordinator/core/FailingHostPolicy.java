@@ -3,6 +3,8 @@ package io.stagger.coordinator.core;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.WorkerRecord;
+import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,13 +15,18 @@ import java.util.Set;
 
 /**
  * Completes an export on the workers without the hosts on which it fails, if a host that may have
- * published it is down. That host cannot revert, so a failure would leave the highest generation
- * incomplete. A new leader learns of the failing hosts by running the stage.
+ * published it is down or cannot write. That host cannot revert, so a failure would leave the
+ * highest generation incomplete. A new leader learns of the failing hosts by running the stage.
  */
 final class FailingHostPolicy {
   private final ClusterState state;
   private final WorkerSessions sessions;
   private final Map<String, Set<String>> failingHostsByJob = new HashMap<>();
+
+  /**
+   * The failing hosts whose error, unlike a refusal to replace a directory, may prevent a revert.
+   */
+  private final Map<String, Set<String>> unwritableHostsByJob = new HashMap<>();
 
   FailingHostPolicy(ClusterState state, WorkerSessions sessions) {
     this.state = state;
@@ -27,7 +34,10 @@ final class FailingHostPolicy {
   }
 
   /** Returns false if the failure of the running attempt of {@code stage} on a host is final. */
-  boolean tryExcludeHost(JobStage stage, String host) {
+  boolean tryExcludeHost(JobStage stage, String host, Failure failure) {
+    if (failure.getKind() == FailureKind.FAILURE_KIND_JOB_ERROR) {
+      unwritableHostsByJob.computeIfAbsent(stage.job().getId(), _ -> new HashSet<>()).add(host);
+    }
     if (!needsCompletion(stage)) {
       return false;
     }
@@ -48,6 +58,7 @@ final class FailingHostPolicy {
 
   void retainJobs(Collection<String> jobIds) {
     failingHostsByJob.keySet().retainAll(jobIds);
+    unwritableHostsByJob.keySet().retainAll(jobIds);
   }
 
   /** An output without a generation cannot be replaced on only some hosts. */
@@ -57,6 +68,7 @@ final class FailingHostPolicy {
         .filter(worker -> worker.getUp() && sessions.isResponsive(worker.getInfo()))
         .map(WorkerRecord::getInfo)
         .forEach(worker -> downHosts.remove(worker.getHost()));
+    downHosts.addAll(unwritableHostsByJob.getOrDefault(stage.job().getId(), Set.of()));
     return !stage.getRecord().getCheckpoint().getNeedsAllHosts()
         && state.getOutputs().hasUnconfirmedAttempt(stage, downHosts);
   }

@@ -282,7 +282,8 @@ final class JobScheduler {
         restartAttempt(stage, report.getFailure().getMessage());
       } else if (report.getOutOfMemory() && outOfMemory.tryDeferError(stage)) {
         restartAttempt(stage, report.getFailure().getMessage());
-      } else if (report.hasFailure() && failingHosts.tryExcludeHost(stage, worker.getHost())) {
+      } else if (report.hasFailure()
+          && failingHosts.tryExcludeHost(stage, worker.getHost(), report.getFailure())) {
         restartAttempt(stage, worker.getHost() + ": " + report.getFailure().getMessage());
       } else if (report.hasFailure()) {
         aborter.failAttempt(stage, report.getFailure(), report.getNeedsAbsentHosts());

@@ -190,6 +190,47 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     assertOnlyOutput("first");
   }
 
+  /**
+   * An added file prevents the revert as a read-only disk does, and no worker restarts after it.
+   */
+  @Test
+  void aMachineThatCannotRevertRestoresTheEarlierOutputOnceItCan() throws IOException {
+    String exportId = overwriteUntilCheckpoint();
+    cluster.listWorkers().get(3).losePower();
+    simulator.runUntil(() -> countNewOutputs() == 3, Duration.ofSeconds(5));
+    Files.createFile(mountHost(0).resolve("out/report.csv"));
+    cancelAfterCrash(exportId);
+    assertThat(hasNewOutput(0)).isTrue();
+
+    Files.delete(mountHost(0).resolve("out/report.csv"));
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertOnlyOutput("first");
+  }
+
+  /** A file in place of the parent directory fails every write, as a read-only disk does. */
+  @Test
+  void anExportGoesOnWithoutAMachineThatHasPublishedAndCannotWrite() throws IOException {
+    Path parent = disks.getPath().resolve("data");
+    awaitEnd(submitExport("data/out", true, "first"));
+    String exportId = submitExport("data/out", true, "second");
+    simulator.runUntil(
+        () -> contentOf(mountHost(1).resolve("data/out/job.json").toFile()).contains("second"),
+        Duration.ofSeconds(5));
+    Path archive = Files.move(parent, root.resolve("archive"));
+    Files.createFile(parent);
+    cluster.listWorkers().get(3).losePower();
+    restartStoppedWorkers();
+
+    assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+
+    assertWholeOutput("data/out", List.of(0, 2, 3));
+    Files.delete(mountHost(1).resolve("data"));
+    Files.move(archive, parent);
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(mountHost(1).resolve("data")).isEmptyDirectory();
+  }
+
   /** With two failing hosts, a single worker remains. */
   @ParameterizedTest
   @CsvSource({"1, 1", "0, 0", "0, 1"})

@@ -12,10 +12,13 @@ import io.stagger.transport.proto.ReplacedGeneration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,9 @@ public final class StaleOutputs {
   /** The generation of the last applied publication of each path, oldest first. */
   private final SequencedMap<Long, Long> generationsByPathHash = new LinkedHashMap<>();
 
+  /** The last publication of each path, if it could not be applied. */
+  private final Map<Long, PublishedOutput> failedByPathHash = new ConcurrentHashMap<>();
+
   private boolean isLoaded;
 
   /** {@code stateFile} stores the applied publications; null if the worker has no directory. */
@@ -52,14 +58,31 @@ public final class StaleOutputs {
     for (PublishedOutput output : outputs) {
       try {
         hasChanged |= applyPublication(output);
+        failedByPathHash.remove(output.getPathHash());
       } catch (IOException | UncheckedIOException | StaggerException e) {
-        LOG.warn("cannot revert or delete the stale output {}", findLocation(output), e);
+        if (!output.equals(failedByPathHash.put(output.getPathHash(), output))) {
+          LOG.warn(
+              "cannot revert or delete the stale output {}; retrying", findLocation(output), e);
+        }
       }
     }
     if (hasChanged) {
       saveState();
     }
     return hasChanged;
+  }
+
+  /** Returns whether {@link #retryFailedPublications} has work. Does not block. */
+  public boolean hasFailedPublications() {
+    return !failedByPathHash.isEmpty();
+  }
+
+  /** Like {@link #applyPublications}, for those that have failed, as on a read-only disk. */
+  public synchronized boolean retryFailedPublications() throws IOException {
+    return applyPublications(
+        failedByPathHash.values().stream()
+            .sorted(Comparator.comparingLong(PublishedOutput::getVersion))
+            .toList());
   }
 
   private static String findLocation(PublishedOutput output) {

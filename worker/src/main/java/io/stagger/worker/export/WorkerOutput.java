@@ -159,11 +159,11 @@ final class WorkerOutput implements AutoCloseable {
   }
 
   /**
-   * Returns whether a host that has published an earlier attempt may be absent. The leader then
-   * needs each failure from the host that has it, to go on without that host. Does not block.
+   * Returns whether a host may have published an earlier attempt. The leader then needs each
+   * failure from the host that has it, to go on without that host. Does not block.
    */
   boolean reportsFailuresLocally() {
-    return assignment.hasCheckpoint() && assignment.getAbsentHostsCount() > 0;
+    return assignment.hasCheckpoint();
   }
 
   /** The parts that the job itself has published are not its input, even if a glob reaches them. */

@@ -34,6 +34,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class WorkerNode {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
   private static final long HEARTBEAT_INTERVAL_MILLIS = 500;
   private static final long FIRST_HEARTBEAT_INTERVAL_MILLIS = 20;
+  private static final Duration OUTPUT_RETRY_INTERVAL = Duration.ofSeconds(5);
   private static final Comparator<Directive> DIRECTIVE_ORDER =
       Comparator.comparingLong(Directive::getTerm)
           .thenComparingLong(Directive::getStateVersion)
@@ -62,6 +64,7 @@ public final class WorkerNode {
   private Directive directive = Directive.getDefaultInstance();
   private long heartbeatCount;
   private long outputVersion;
+  private boolean isOutputRetryScheduled;
   private boolean hasUnreportedRollback;
   private @Nullable HaltReport previousHalt;
 
@@ -236,12 +239,33 @@ public final class WorkerNode {
         outputs.stream().filter(output -> output.getVersion() > outputVersion).toList();
     if (!unseen.isEmpty()) {
       outputVersion = unseen.getLast().getVersion();
+      submitOutputTask(() -> staleOutputs.applyPublications(unseen));
+    }
+  }
+
+  private void submitOutputTask(Callable<Boolean> task) {
+    environment
+        .blockingPool()
+        .submit(
+            task,
+            _ -> scheduleOutputRetry(),
+            cause -> {
+              LOG.warn("cannot record the published outputs", cause);
+              scheduleOutputRetry();
+            });
+  }
+
+  private void scheduleOutputRetry() {
+    if (staleOutputs.hasFailedPublications() && !isOutputRetryScheduled) {
+      isOutputRetryScheduled = true;
       environment
-          .blockingPool()
-          .submit(
-              () -> staleOutputs.applyPublications(unseen),
-              _ -> {},
-              cause -> LOG.warn("cannot record the published outputs", cause));
+          .loop()
+          .schedule(
+              OUTPUT_RETRY_INTERVAL,
+              () -> {
+                isOutputRetryScheduled = false;
+                submitOutputTask(staleOutputs::retryFailedPublications);
+              });
     }
   }
 
