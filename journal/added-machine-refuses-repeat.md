@@ -13,5 +13,13 @@
 **Test.** `ListingRulesTest.aListingJobAcceptsADirectoryThatAnAddedHostLacks` failed before.
 
 **The limit is open.** A recomputation on three machines, of which two had computed the night, exits with 2.
-Accepting the missing directory if an earlier attempt listed the same files was rejected: a shard that was added on the new machine, whose disk is then unmounted, gives the same listing, and the job would complete without it.
 `ListingRulesTest.aRecomputationAcceptsADirectoryThatAnAddedHostLacks` is expected to fail.
+
+**Attempt.** Accepting the missing directory if an earlier job with the same key listed the same files makes that test pass. It was reverted, because no safe rule can pass it:
+
+1. A job lists the shards of A and B. C joins, and the night is recomputed. The job must complete.
+2. The same, but a late shard is first written to C, whose disk is then unmounted. The job must be refused.
+
+No job runs between the write and the unmount, so the metadata and all three listings are equal in both histories. A rule that accepts the first completes the second on partial input.
+Evidence from C's parent directory does not separate them: a mount point need not be empty, and a directory that was renamed or deleted leaves the same siblings as one that never existed.
+Only the user knows. An empty directory, a `_MANIFEST` or `--accept-lost-shards` states it.

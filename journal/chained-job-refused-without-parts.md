@@ -9,6 +9,6 @@
 **Fix.** Every machine of an export gets each directory. A job ignores a missing directory on a host that is not in [`_GENERATION_HOSTS`](job-reads-stale-generation.md), if all of those have the generation.
 Exempting every machine that has `_GENERATION` would have hidden a deleted table.
 
-**Cost.** Empty directories. An output of an earlier release is refused as before, with the advice to create the directory.
+**Cost.** Empty directories. An output of an earlier release [needs another proof](released-table-refused-as-input.md).
 
 **Test.** `OutputAsInputScenarioTest.aJobReadsATableOfWhichAMachineHasNoPart` and `aJobSkipsAMachineThatMissedTheExport` failed before. `aJobRefusesAnOutputThatAMachineHasLost` covers the opposite case.

@@ -10,7 +10,6 @@
 
 **Cost.** Python reports missing centroids at the submission instead of in `define_kmeans`.
 
-**Open.** As an input, such a table still needs an empty directory on a machine without a part. Exempting that machine would [hide a deleted table](chained-job-refused-without-parts.md).
-Comparing the rows with the count in `job.json` is untried. `OutputAsInputScenarioTest.aJobReadsAnEarlierReleasesTableOfWhichAMachineHasNoPart` is expected to fail.
+As an input, such a table is [proved complete by its row count](released-table-refused-as-input.md).
 
 **Tests.** `OutputLookupScenarioTest.readsTheLatestOutputOfAReleaseWithoutGenerations` failed before. `test_warm_start_takes_missing_centroids_from_the_workers` covers Python.

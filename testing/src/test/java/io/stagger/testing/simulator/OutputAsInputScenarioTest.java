@@ -33,7 +33,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job reads a table of an output on the workers. */
 class OutputAsInputScenarioTest extends CoordinatorScenario {
@@ -740,7 +739,6 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("an earlier release does not record which hosts have parts")
   void aJobReadsAnEarlierReleasesTableOfWhichAMachineHasNoPart() throws IOException {
     for (int host = 0; host < HOST_COUNT; host++) {
       Files.writeString(

@@ -94,8 +94,8 @@ final class HostLister {
   }
 
   /**
-   * Adds to {@code own} the checksums of its files that have other copies in {@code merged}, and
-   * the manifests that must be compared. Blocks.
+   * Adds to {@code own} the checksums of its files that have other copies in {@code merged}, the
+   * manifests that must be compared, and the requested row counts. Blocks.
    */
   Listing addChecksums(Listing own, Listing merged) {
     Set<String> names = rules.listDoubtfulCopies(merged);
@@ -118,7 +118,12 @@ final class HostLister {
         }
         sections.add(section.build());
       }
-      listing.setInputs(index, InputGenerations.replaceSections(own.getInputs(index), sections));
+      ListedInput input = InputGenerations.replaceSections(own.getInputs(index), sections);
+      if (merged.getInputs(index).getNeedsRowCounts()) {
+        String host = hosts.getFirstName(hosts.getHostSet(worker));
+        input = TableRowCounts.addRowCounts(input, files, specs.get(index).getLocation(), host);
+      }
+      listing.setInputs(index, input);
     }
     return listing.build();
   }

@@ -127,10 +127,19 @@ record InputCompleteness(
 
   /** Lists the hosts that may have held shards of this input on a disk that is gone. */
   Set<String> listLostHosts() {
-    Set<String> lostHosts = new TreeSet<>();
     if (!hasLocalShards() || wasListedBySameJob()) {
-      return lostHosts;
+      return Set.of();
     }
+    Set<String> lostHosts = listHostsWithLostDisks();
+    // The input may be on another disk than the worker's blocks.
+    lostHosts.addAll(findLostFiles().keySet());
+    lostHosts.addAll(listEmptiedHosts());
+    return lostHosts;
+  }
+
+  /** Lists the hosts that were removed or replaced after a file of this input may have existed. */
+  Set<String> listHostsWithLostDisks() {
+    Set<String> lostHosts = new TreeSet<>();
     for (LostDisk disk : assignment.getLostDisksList()) {
       if (mayPrecedeLoss(disk)
           && assignment.getMembersList().stream()
@@ -138,9 +147,6 @@ record InputCompleteness(
         lostHosts.add(disk.getHost());
       }
     }
-    // The input may be on another disk than the worker's blocks.
-    lostHosts.addAll(findLostFiles().keySet());
-    lostHosts.addAll(listEmptiedHosts());
     return lostHosts;
   }
 
@@ -345,22 +351,28 @@ record InputCompleteness(
       throw new AbsentHostsException(
           location + " is on the machines' own disks, and shards may be missing", assignment);
     }
-    // A worker without partitions writes no ranks. A listing may identify a job that has completed
-    // before the host joined; any new job is checked.
-    for (String host : InputGenerations.listMissingHosts(input, listExemptHosts())) {
-      if (!isHint()
-          && !isSingleFile()
-          && !listAcceptedHosts().contains(host)
-          && !assignment.getSpec().getListingOnly()) {
-        throw StaggerException.invalidInput(
-            ("%s does not exist on host %s, so shards may be missing; mount it there, create it empty if"
-                    + " that host has no shard, or pass --upload always")
-                .formatted(location, host));
-      }
+    Optional<String> missingHost = findMissingHost();
+    if (missingHost.isPresent() && !TableRowCounts.hasAllRows(input)) {
+      throw StaggerException.invalidInput(
+          ("%s does not exist on host %s, so shards may be missing; mount it there, create it empty if"
+                  + " that host has no shard, or pass --upload always")
+              .formatted(location, missingHost.get()));
     }
     if (!isHint() && hasLocalShards() && !assignment.getSpec().getListingOnly()) {
       InputGenerations.checkWhole(location, input, listAcceptedHosts());
     }
+  }
+
+  /** Returns a host that lacks the location, and may have shards that the job needs. */
+  Optional<String> findMissingHost() {
+    // A worker without partitions writes no ranks. A listing may identify a job that has completed
+    // before the host joined; any new job is checked.
+    if (isHint() || isSingleFile() || assignment.getSpec().getListingOnly()) {
+      return Optional.empty();
+    }
+    return InputGenerations.listMissingHosts(input, listExemptHosts()).stream()
+        .filter(host -> !listAcceptedHosts().contains(host))
+        .findFirst();
   }
 
   /** Returns whether this input is a warm start whose missing rows cost only time. */

@@ -59,17 +59,31 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
             mergeSections(specs.get(index), InputGenerations.listSections(input)).toBuilder()
                 .addAllOutputs(InputGenerations.summarizeOutputs(input, hosts)));
       }
-      boolean needsAllChecksums = mayLackReplicas(merged.getInputs(index));
-      merged.getInputsBuilder(index).setNeedsAllChecksums(needsAllChecksums);
+      var completeness =
+          new InputCompleteness(
+              assignment, hosts, specs.get(index), merged.getInputs(index), ByteString.EMPTY);
+      merged
+          .getInputsBuilder(index)
+          .setNeedsAllChecksums(mayLackReplicas(completeness))
+          .setNeedsRowCounts(needsRowCounts(completeness));
     }
     return merged.build();
   }
 
-  /** A later listing may reach only the absent copies of a file, which have other times. */
-  private boolean mayLackReplicas(ListedInput input) {
-    return assignment.getAbsentHostsCount() > 0
-        && input.getHasSeparateDirectories()
+  private boolean needsRowCounts(InputCompleteness completeness) {
+    return !assignment.hasCheckpoint()
+        && completeness.input().getFilesCount() > 0
+        && completeness.input().getManifestChecksumsCount() == 0
+        && completeness.findMissingHost().isPresent();
+  }
+
+  /** Another listing may reach only the absent or lost copies of a file, which have other times. */
+  private boolean mayLackReplicas(InputCompleteness completeness) {
+    ListedInput input = completeness.input();
+    return input.getHasSeparateDirectories()
         && input.getManifestChecksumsCount() > 0
+        && (assignment.getAbsentHostsCount() > 0
+            || !completeness.listHostsWithLostDisks().isEmpty())
         // The refusal of an incomplete input must not wait for checksums.
         && input.getManifest().lines().count()
             <= (long) input.getFilesCount() + input.getAliasSizesCount();
@@ -230,7 +244,8 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
 
   boolean needsSecondPass(Listing merged) {
     return !listDoubtfulCopies(merged).isEmpty()
-        || merged.getInputsList().stream().anyMatch(ListingRules::hasDoubtfulManifest);
+        || merged.getInputsList().stream()
+            .anyMatch(input -> hasDoubtfulManifest(input) || input.getNeedsRowCounts());
   }
 
   /** Returns the fields of {@code file} that do not depend on the hosts that have listed it. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.formats.location.InputVersion;
 import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.LostDisk;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
@@ -131,11 +132,28 @@ class ListingRulesTest {
   }
 
   @Test
-  @ExpectedToFail("a listing without an absent host has no checksums")
   void aVersionMatchesAfterTheHostOfItsCopyIsRemoved() throws Exception {
-    InputVersion afterRemoval = computeVersionFromHost(createRules(), 1, 2, 7);
+    InputVersion afterRemoval = computeVersionFromHost(createRulesAfterRemoval(0), 1, 2, 7);
 
     assertThat(computeVersionFromHost(0, 1, 7).matchesVersion(afterRemoval)).isTrue();
+    assertThat(computeVersionFromHost(0, 1, 8).matchesVersion(afterRemoval)).isFalse();
+  }
+
+  @Test
+  void filesThatWereWrittenAfterARemovalNeedNoChecksums() throws Exception {
+    assertThat(computeVersionFromHost(createRulesAfterRemoval(1), 1, 2, 7).checksumDigest())
+        .isEmpty();
+  }
+
+  /** The listed files have the age 0. */
+  private static ListingRules createRulesAfterRemoval(long removalAgeMillis) {
+    ListingRules rules = createRules();
+    StageAssignment assignment =
+        rules.assignment().toBuilder()
+            .setStartMillis(removalAgeMillis)
+            .addLostDisks(LostDisk.newBuilder().setHost("removed").addHostDiskIds(1))
+            .build();
+    return new ListingRules(assignment, rules.specs(), rules.hosts());
   }
 
   private static InputVersion computeVersionFromHost(int host, long modifiedNanos, int checksum)
