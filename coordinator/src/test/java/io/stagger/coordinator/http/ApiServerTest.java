@@ -115,27 +115,19 @@ class ApiServerTest {
 
   @Test
   void refusesAnOversizedBodyWithoutReadingIt() throws Exception {
-    try (Socket socket =
-        http.sslContext()
-            .getSocketFactory()
-            .createSocket(InetAddress.getLoopbackAddress(), api.leaderUrl.getPort())) {
-      socket.setSoTimeout(30_000);
-      String head =
-          "POST /v1/jobs HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: 9000000000\r\n\r\n"
-              .formatted(api.config.token());
-      socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
-      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 413");
-    }
+    assertBodyIsTooLarge(api.leaderUrl.getPort(), "/v1/jobs", 9_000_000_000L);
   }
 
   @ParameterizedTest
   @CsvSource({"/v1/jobs, 8388609", "/v1/leases/1/blocks, 67108865"})
   void followerRefusesABodyAboveTheLimitOfItsRoute(String path, int length) throws Exception {
+    assertBodyIsTooLarge(api.followerUrl.getPort(), path, length);
+  }
+
+  private void assertBodyIsTooLarge(int port, String path, long length) throws Exception {
     try (Socket socket =
-        http.sslContext()
-            .getSocketFactory()
-            .createSocket(InetAddress.getLoopbackAddress(), api.followerUrl.getPort())) {
-      socket.setSoTimeout(10_000);
+        http.sslContext().getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port)) {
+      socket.setSoTimeout(30_000);
       String head =
           "POST %s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
               .formatted(path, api.config.token(), length);
