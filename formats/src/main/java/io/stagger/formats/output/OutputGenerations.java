@@ -136,7 +136,7 @@ public final class OutputGenerations {
 
   /** Identifies the real path of the local {@code location}. */
   public static long computePathHash(String location) throws IOException {
-    return UUID.nameUUIDFromBytes(new File(location).getCanonicalPath().getBytes(UTF_8))
+    return UUID.nameUUIDFromBytes(FileAccess.resolveRealPath(location).toString().getBytes(UTF_8))
         .getLeastSignificantBits();
   }
 
