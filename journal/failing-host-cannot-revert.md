@@ -14,7 +14,10 @@ A worker retries a failed revert or deletion every 5 s, with the latest record o
 
 **Rejected.** Counting every failing machine would complete exports that a user's directory on one machine must fail, although all machines can revert.
 
+**Wrong guess.** The first version took every such error for a broken disk. So did the rule for a machine that is down. But the refusal to replace a later output after a restore was one too,
+and the other machines then published the older result under a higher generation. That refusal now has its own kind of failure, and always ends the export.
+
 **Cost.** After a crash during a publication, a write error on one machine no longer fails the export: the other machines get its parts.
 While a machine cannot write after an export has ended, it is in the state of a machine that is down, which is a known issue.
 
-**Tests.** In `OverlappingExportScenarioTest`, `anExportGoesOnWithoutAMachineThatHasPublishedAndCannotWrite` and `aMachineThatCannotRevertRestoresTheEarlierOutputOnceItCan` failed before.
+**Tests.** In `OverlappingExportScenarioTest`, `aResumedExportDoesNotGoOnWithoutAMachineThatHasALaterOutput`, `anExportGoesOnWithoutAMachineThatHasPublishedAndCannotWrite` and `aMachineThatCannotRevertRestoresTheEarlierOutputOnceItCan` failed before.

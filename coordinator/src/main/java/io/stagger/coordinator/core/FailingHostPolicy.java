@@ -3,7 +3,7 @@ package io.stagger.coordinator.core;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.WorkerRecord;
-import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.Collection;
@@ -34,8 +34,13 @@ final class FailingHostPolicy {
   }
 
   /** Returns false if the failure of the running attempt of {@code stage} on a host is final. */
-  boolean tryExcludeHost(JobStage stage, String host, Failure failure) {
-    if (failure.getKind() == FailureKind.FAILURE_KIND_JOB_ERROR) {
+  boolean tryExcludeHost(JobStage stage, String host, AttemptReport report) {
+    FailureKind kind = report.getFailure().getKind();
+    // The host has a later output, which the other hosts must not supersede.
+    if (kind == FailureKind.FAILURE_KIND_REFUSED && !report.getOutOfMemory()) {
+      return false;
+    }
+    if (kind == FailureKind.FAILURE_KIND_JOB_ERROR) {
       unwritableHostsByJob.computeIfAbsent(stage.job().getId(), _ -> new HashSet<>()).add(host);
     }
     if (!needsCompletion(stage)) {

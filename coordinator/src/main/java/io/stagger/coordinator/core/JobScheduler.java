@@ -283,7 +283,7 @@ final class JobScheduler {
       } else if (report.getOutOfMemory() && outOfMemory.tryDeferError(stage)) {
         restartAttempt(stage, report.getFailure().getMessage());
       } else if (report.hasFailure()
-          && failingHosts.tryExcludeHost(stage, worker.getHost(), report.getFailure())) {
+          && failingHosts.tryExcludeHost(stage, worker.getHost(), report)) {
         restartAttempt(stage, worker.getHost() + ": " + report.getFailure().getMessage());
       } else if (report.hasFailure()) {
         aborter.failAttempt(stage, report.getFailure(), report.getNeedsAbsentHosts());

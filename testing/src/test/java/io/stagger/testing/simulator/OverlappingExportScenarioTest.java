@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.formats.output.ExportOptions;
+import io.stagger.formats.output.ExportTimes;
 import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -421,6 +423,26 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
 
     assertThat(awaitEnd(exportId).hasFailure()).isFalse();
     assertOnlyOutput("second");
+  }
+
+  /** Completing without host-1 would give the older result the highest generation. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResumedExportDoesNotGoOnWithoutAMachineThatHasALaterOutput(boolean isHostDown)
+      throws IOException {
+    String exportId = overwriteUntilCheckpoint();
+    simulator.runUntil(() -> hasNewOutput(1), Duration.ofSeconds(5));
+    Path jobFile = mountHost(1).resolve("out/job.json");
+    Instant laterTime =
+        ExportTimes.findSubmitTime(Files.readString(jobFile)).orElseThrow().plusSeconds(1);
+    Files.writeString(jobFile, ExportTimes.setSubmitTime("{\"globalRounds\": 1}", laterTime));
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(2));
+
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+    cluster.listWorkers().subList(0, isHostDown ? 3 : 4).forEach(WorkerSlot::startIfStopped);
+
+    assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("newer than this export");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.stagger.worker.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ExportOptions;
@@ -274,9 +275,11 @@ final class WorkerOutput implements AutoCloseable {
     if (submitTime.isPresent()
         && submitTime.get().isAfter(Instant.ofEpochMilli(assignment.getSubmitMillis()))
         && submitTime.get().isBefore(Instant.ofEpochMilli(assignment.getStartMillis()))) {
-      throw new IOException(
-          "its output from %s is newer than this export; check it, and export again to replace it"
-              .formatted(submitTime.get()));
+      // A refusal ends the export, whereas the leader may go on without a host that cannot write.
+      throw new StaggerException(
+          ErrorCode.REFUSED,
+          "cannot write to %s: its output from %s is newer than this export; check it, and export again to replace it"
+              .formatted(location, submitTime.get()));
     }
   }
 
