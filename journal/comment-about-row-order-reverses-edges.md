@@ -9,6 +9,7 @@ It is a regression of [the search for a header above other comments](commented-h
 
 **Fix.** A comment about the order of rows (`Sorted by`, `Index:`, `Primary key:`, `sort=`) names no columns, in any position.
 Another comment above the last one is an error if it would reorder the columns, and either has an unknown label or precedes a comment with the delimiter and the field count of a row. `--columns` resolves it.
+The comment with the most names that options select is the header, since `# link graph` below `# page link` hid it from `--columns page,link`.
 
 | Rejected option | Why |
 |---|---|

@@ -225,6 +225,7 @@ class DroppedRowTest {
     Map<String, String> columns = Map.of("columns", "child,parent");
 
     assertThat(readText("# src dst\n# parent child\n5\t6\n", columns)).containsExactly("6|5");
+    assertThat(readText("# parent child\n# child graph\n5\t6\n", columns)).containsExactly("6|5");
     assertThat(readText("# parent child\n# generated today\n5\t6\n", columns))
         .containsExactly("6|5");
   }

@@ -7,7 +7,6 @@ import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -37,26 +36,31 @@ final class CommentHeader {
 
   CommentHeader(
       List<String> leadingComments, Dialect dialect, int columnCount, ReadOptions options) {
-    List<String> candidates =
+    comments =
         leadingComments.stream()
             .filter(comment -> comment.chars().anyMatch(Character::isLetterOrDigit))
             .filter(comment -> !ROW_ORDER.matcher(comment).lookingAt())
             .toList();
-    comments = candidates;
     this.dialect = dialect;
     this.columnCount = columnCount;
     this.options = options;
-    headerIndex =
-        IntStream.range(0, candidates.size())
-            .filter(index ->
-                areKnownNames(splitComment(dialect, candidates.get(index), columnCount), options))
-            .max()
-            .orElse(candidates.size() - 1);
+    int bestIndex = -1;
+    long bestScore = 0;
+    for (int index = 0; index < comments.size(); index++) {
+      long score = scoreNames(splitComment(dialect, comments.get(index), columnCount), options);
+      if (score >= bestScore) {
+        bestIndex = index;
+        bestScore = score;
+      }
+    }
+    headerIndex = bestIndex;
   }
 
-  private static boolean areKnownNames(List<String> names, ReadOptions options) {
-    return ColumnNames.areRecognizedNames(names)
-        || names.stream().anyMatch(name -> HeaderDetector.isNamedByOption(name, options));
+  /** Returns the number of {@code names} that options select, and at least 1 if recognized. */
+  private static long scoreNames(List<String> names, ReadOptions options) {
+    return Math.max(
+        ColumnNames.areRecognizedNames(names) ? 1 : 0,
+        names.stream().filter(name -> HeaderDetector.isNamedByOption(name, options)).count());
   }
 
   List<String> listNames() {
