@@ -81,6 +81,29 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void readsTheTableOfAnOutputWithItsOwnQuotes() throws IOException {
+    Files.writeString(directory.resolve("quoted.tsv"), "src\tdst\na\"b\tc\nc\ta\"b\nc\td\n");
+    String input = " --input @quoted.tsv --quotes none";
+    runOnCluster("pagerank --output @quoted" + input).requireSuccess();
+    Files.createSymbolicLink(directory.resolve("quoted-link"), directory.resolve("quoted/ranks"));
+    String options =
+        input
+            + " --teleport @quoted-link --vertices @quoted/ranks/part-*"
+            + " --file-option vertices.columns=1 --output @requoted";
+
+    for (String upload : List.of("never", "always")) {
+      JsonNode job =
+          runOnCluster(
+                  "pagerank --overwrite --warm-start @quoted/ranks --upload " + upload + options)
+              .requireSuccess();
+
+      assertThat(job.get("warm-start.matchedCount").asInt()).isEqualTo(3);
+      assertThat(job.get("vertexCount").asInt()).isEqualTo(3);
+    }
+    runCommand("verify pagerank" + options).requireSuccess();
+  }
+
+  @Test
   void matchesInitialCentroidsByColumnName() throws IOException {
     Files.writeString(directory.resolve("named.csv"), "x,y\n0.5,90.5\n90.5,0.5\n");
     Files.writeString(directory.resolve("init.csv"), "Y,X\n80.5,1.5\n1.5,80.5\n");

@@ -166,6 +166,10 @@ public final class JobRequest {
     return vertexValues.containsValue(values);
   }
 
+  Map<String, String> getInputOptions() {
+    return input == null ? Map.of() : input.options();
+  }
+
   UploadMode getUploadMode() {
     return uploadMode;
   }

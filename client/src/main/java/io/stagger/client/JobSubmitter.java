@@ -10,6 +10,7 @@ import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.location.ShardNames;
 import io.stagger.formats.output.PartialOutputs;
+import io.stagger.formats.output.ResultParts;
 import io.stagger.formats.output.StagedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -189,7 +190,9 @@ final class JobSubmitter {
     }
     List<InputFile> files =
         new ArrayList<>(FileAccess.createUnrestricted().listCompleteInput(location));
-    if (request.hasVertexValues(input) && StagedOutput.removeJobFile(files)) {
+    if ((request.hasVertexValues(input) && StagedOutput.removeJobFile(files))
+        || ResultParts.needsResultOptions(
+            FileAccess.createUnrestricted(), files, options, request.getInputOptions())) {
       ReadOptions.RESULT_TABLE_OPTIONS.forEach(options::putIfAbsent);
     }
     // An input without uploaded files would name the workers' own files at that path.

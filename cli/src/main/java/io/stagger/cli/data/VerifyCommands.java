@@ -10,6 +10,7 @@ import io.stagger.cli.job.SideInputOptions;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.output.ResultParts;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointMatrix;
 import io.stagger.reference.kmeans.KMeansVerifier;
@@ -155,13 +156,23 @@ public final class VerifyCommands {
               listFiles(vertexList),
               teleportFiles,
               getParameter(damping, "damping", 0.85),
-              name -> parseSideOptions(name, isTeleportJobOutput && name.equals("teleport")))
+              name ->
+                  name.equals("teleport")
+                      ? parseSideOptions(name, teleportFiles, isTeleportJobOutput)
+                      : parseSideOptions(name, listFiles(vertexList), false))
           .computeRanks();
     }
 
-    private ReadOptions parseSideOptions(String name, boolean isJobOutput) {
+    private ReadOptions parseSideOptions(String name, List<InputFile> files, boolean isJobOutput) {
+      boolean isResultTable =
+          isJobOutput
+              || ResultParts.needsResultOptions(
+                  FileAccess.createUnrestricted(),
+                  files,
+                  sideOptions.getOptions(name),
+                  formatOptions.toMap());
       Map<String, String> options =
-          new HashMap<>(isJobOutput ? ReadOptions.RESULT_TABLE_OPTIONS : Map.of());
+          new HashMap<>(isResultTable ? ReadOptions.RESULT_TABLE_OPTIONS : Map.of());
       options.putAll(sideOptions.getOptions(name));
       return ReadOptions.parseSideInput(name, options, formatOptions.toMap());
     }

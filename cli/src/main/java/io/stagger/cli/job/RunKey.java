@@ -270,7 +270,7 @@ final class RunKey {
     List<Object> parts = new ArrayList<>();
     if (files.isVisible(location)) {
       List<InputFile> listed = new ArrayList<>(files.listFiles(location));
-      checksumDirectories.removeJobFiles(listed);
+      checksumDirectories.removeJobFiles(location, listed);
       for (InputFile file : listed) {
         parts.addAll(List.of(file.name(), file.size(), file.fingerprint()));
         checksumDirectories

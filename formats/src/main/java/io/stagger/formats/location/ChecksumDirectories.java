@@ -48,13 +48,15 @@ public final class ChecksumDirectories {
   }
 
   /**
-   * Removes the {@code job.json} of the directories from {@code files}, unless it is the only file.
-   * Each export writes another time into it, and no job reads it beside the data.
+   * Removes the {@code job.json} of the directories from the {@code files} of {@code location},
+   * unless that names the file itself. Each export writes another time into it, and no job reads it
+   * beside the data.
    */
-  public void removeJobFiles(List<InputFile> files) {
-    if (!realPaths.isEmpty() && files.size() > 1) {
+  public void removeJobFiles(String location, List<InputFile> files) {
+    if (!realPaths.isEmpty()) {
       files.removeIf(file ->
           file.name().endsWith("/" + StagingArea.MARKER_NAME)
+              && !file.name().equals(location)
               && !FileAccess.isS3Location(file.name())
               && realPaths.contains(resolveRealPath(file.name()).getParent()));
     }

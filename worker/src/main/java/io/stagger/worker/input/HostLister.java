@@ -12,6 +12,7 @@ import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.location.LocationListing;
 import io.stagger.formats.output.ExportTimes;
 import io.stagger.formats.output.RankTables;
+import io.stagger.formats.output.ResultParts;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointColumns;
 import io.stagger.formats.point.PointReader;
@@ -30,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -174,9 +176,13 @@ final class HostLister {
     } else if (files.isVisible(spec.getLocation())) {
       LocationListing listing = listLocation(spec, onDirectory);
       found = new ArrayList<>(listing.getFiles());
-      checksumDirectories.removeJobFiles(found);
+      checksumDirectories.removeJobFiles(spec.getLocation(), found);
       if (rules.assignment().getSpec().getVertexValuesMap().containsValue(spec)) {
         input.setIsJobOutput(StagedOutput.removeJobFile(found) || namesRankOutput(spec));
+      }
+      Map<String, String> mainOptions = rules.assignment().getSpec().getInput().getOptionsMap();
+      if (ResultParts.needsResultOptions(files, found, spec.getOptionsMap(), mainOptions)) {
+        input.setIsJobOutput(true);
       }
       describeManifests(listing, input);
       if (isLocalPath(spec)) {

@@ -3,6 +3,7 @@ package io.stagger.worker.listing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.formats.location.ChecksumDirectories;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.JobSummary;
@@ -14,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +51,19 @@ class ListingStageTest {
 
     assertThat(computeVersion(output + "-other")).isEqualTo(sampled);
     assertThat(computeVersion(output.toString())).isNotEqualTo(original);
+  }
+
+  @Test
+  void omitsTheRewrittenJobFileOfAHostWithoutAPart() throws IOException {
+    Files.writeString(directory.resolve("job.json"), "first");
+    Files.createDirectory(directory.resolve("ranks"));
+    var checksumDirectories = new ChecksumDirectories(List.of(directory.toString()));
+    var files = new ArrayList<>(FileAccess.createUnrestricted().listFiles(directory.toString()));
+    assertThat(files).hasSize(1);
+
+    checksumDirectories.removeJobFiles(directory.toString(), files);
+
+    assertThat(files).isEmpty();
   }
 
   private double computeDigest() {
