@@ -11,7 +11,10 @@
 **Cost.** None measured.
 
 **A new leader** must count the time without a leader, and has only wall clocks for that. If its own was ahead, the deadline ended early.
-A job with a deadline now stores the time of its submission on up to 8 hosts. `DeadlineTracker` takes the lower median of their ages and its own, once most of them have answered, or after 2 minutes. Until then the job's age counts from the election.
+A job with a deadline now stores the time of its submission on up to 8 hosts. `DeadlineTracker` takes the lower median of their ages, once most of them have answered, or after 2 minutes. Until then the job's age counts from the election.
 The cost is 8 host names in such a job's record, and a deadline that ends up to 2 minutes late after an election at which most of those hosts are down. Jobs of earlier releases still have only the leader's clock.
+
+**One clock counted twice**, found by an independent tester (model), lost shards and clocks. The first version added the leader's own age to the median. On three machines with one down, the leader's clock and that of its own worker outvoted the third, and a job of under a minute missed a deadline of 30 minutes.
+The leader's age now counts only if fewer than two hosts answer. With two, a slow clock on one of them extends the deadline. `theClockOfTheNewLeadersMachineCountsOnce` failed before.
 
 **Tests.** In `DeadlineScenarioTest`, the two tests of steps failed before the first fix, and `aNewLeaderWhoseClockIsAheadDoesNotEndAJob` before the second.

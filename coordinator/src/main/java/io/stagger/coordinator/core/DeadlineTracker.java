@@ -71,9 +71,12 @@ final class DeadlineTracker {
     if (hostCount == 0
         || 2 * hostAges.length > hostCount
         || nowNanos - startNanos > HOST_TIMEOUT.toNanos()) {
-      long ownAge = term.getLoop().currentTimeMillis() - job.getSubmitMillis();
-      long[] ages =
-          LongStream.concat(LongStream.of(hostAges), LongStream.of(ownAge)).sorted().toArray();
+      // The leader's machine may be one of the hosts, and its clock must not outvote another.
+      LongStream ownAge =
+          hostAges.length < 2
+              ? LongStream.of(term.getLoop().currentTimeMillis() - job.getSubmitMillis())
+              : LongStream.empty();
+      long[] ages = LongStream.concat(LongStream.of(hostAges), ownAge).sorted().toArray();
       long ageNanos = TimeUnit.MILLISECONDS.toNanos(ages[(ages.length - 1) / 2]);
       submitNanosByJob.put(job.getId(), nowNanos - Math.max(ageNanos, nowNanos - startNanos));
     }

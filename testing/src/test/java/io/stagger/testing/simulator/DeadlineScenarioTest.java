@@ -35,6 +35,17 @@ class DeadlineScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void theClockOfTheNewLeadersMachineCountsOnce() {
+    String jobId = submitBeforeClockStep(Duration.ofHours(2), Duration.ofHours(3));
+    cluster.listWorkers().getFirst().getProcess().setClockOffset(Duration.ofHours(3));
+    var leader = cluster.findLeader();
+    leader.losePower();
+    leader.startIfStopped();
+
+    assertCompletes(jobId);
+  }
+
+  @Test
   void anOutageCountsAlthoughTheNewLeadersClockIsBehind() {
     String jobId = submitBeforeClockStep(Duration.ofSeconds(60), Duration.ZERO);
     cluster.listNodes().forEach(SimulatedCluster.NodeSlot::losePower);
