@@ -6,7 +6,7 @@
 
 **Cause.** The loss had each host's present time, which was before the modification time of its older files.
 
-**Fix**, since replaced by [a durable record](restart-forgets-clock-step.md). A worker's heartbeats report the highest time from which its clock has stepped back, and a loss stores that time if it is later than the present one. The leader keeps it by host, so it survives a restart of either the worker or the leader.
+**Fix**, since extended by [a durable record](restart-forgets-clock-step.md). A worker's heartbeats report the highest time from which its clock has stepped back, and a loss stores that time if it is later than the present one. The leader keeps it by host, so it survives a restart of either the worker or the leader.
 
 Counting a file with a future time as old was rejected. It fails once the clock has caught up, and it refuses files that were copied with a wrong date, however old the loss is.
 

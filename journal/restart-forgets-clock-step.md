@@ -6,7 +6,7 @@
 
 **Cause.** `ClockStepDetector` and `WorkerSessions.preStepMillisByHost` kept the step only in memory (see [the earlier fix](backward-clock-step-hid-lost-shard.md)).
 
-**Fix.** Each worker keeps the record of its own clock on its own disk (`ClockHistory`), and the leader keeps no step. The invariant: a file may be older than a loss if its host's clock had shown its modification time before that loss.
+**Fix.** Each worker keeps the record of its own clock on its own disk (`ClockHistory`). The leader [still stores reported steps](correction-after-boot-hid-removal.md) in each loss. The invariant: a file may be older than a loss if its host's clock had shown its modification time before that loss.
 
 - A worker stores its latest reading of the wall clock and the monotonic clock, with the boot id. Within one boot, two readings give a step exactly, even if no worker ran in between. Across a reboot, a reading below the stored one is a step.
 - A step stores the range of times that the clock had shown, and the worker's position in the replicated log. A loss stores its position too, so no clock decides which came first.
@@ -21,6 +21,6 @@
 
 **Cost.** Not measured. Each worker creates one empty file and syncs its directory every 30 s. Files whose times a clock has shown twice count as older than every loss that the worker learned of after the step, and need `--accept-lost-shards` or a manifest. That includes files written during a stop of the worker in which both a loss and a step occurred. A machine that boots with a clock a year fast makes the preceding day of that clock ambiguous, a year later.
 
-**Limits.** If a shard is written while the worker is stopped, and the machine then boots with a clock that is slow by less than the downtime, every reading equals that of a shorter downtime with a later write. No rule can tell them apart once the clock has caught up. The record is also gone if the data directory of the host's listing worker is replaced. A range starts one day before the latest boot or step, and a worker keeps its 16 largest steps. One shard with other evidence reveals the loss in each case.
+**Limits.** If a shard is written while the worker is stopped, and the machine then boots with a clock that is slow by less than the downtime, every reading equals that of a shorter downtime with a later write. No rule can tell them apart once the clock has caught up. The record is also gone if the data directory of the host's listing worker is replaced, unless the leader has kept the step. A range starts one day before the latest boot or step, and a worker keeps its 16 largest steps. One shard with other evidence reveals the loss in each case.
 
 **Tests.** `aRollingRestartAfterABackwardStepHidesNoRemoval` and `aBackwardStepWhileTheWorkersAreStoppedHidesNoRemoval` in `LostShardScenarioTest` were expected to fail. `ClockHistoryTest` covers reboots. `ClockHistoryTest.findsAStepDuringARebootThatIsShorterThanTheDowntime` and `LostShardScenarioTest.aBackwardStepBeforeTheFirstReadingsHidesNoRemoval` are expected to fail.

@@ -18,14 +18,9 @@ public final class LostDisks {
     return disk.getMillisByHostOrDefault(host, PENDING_MILLIS) != PENDING_MILLIS;
   }
 
-  /** As {@link #hasTime}, if that host's clock has also run without a step since the loss. */
-  public static boolean hasObservedTime(LostDisk disk, String host) {
-    return hasTime(disk, host) && !disk.getEstimatedHostsList().contains(host);
-  }
-
   /** Returns the fields that identify {@code disk}. */
   public static LostDisk getKey(LostDisk disk) {
-    return disk.toBuilder().clearMillisByHost().clearEstimatedHosts().clearPosition().build();
+    return disk.toBuilder().clearMillisByHost().clearPosition().build();
   }
 
   /** Returns whether {@code worker}, if it runs, shows that the host's files still exist. */

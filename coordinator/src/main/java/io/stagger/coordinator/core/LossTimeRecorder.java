@@ -11,13 +11,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
  * Measures the age of each disk loss without any leader's wall clock. For later leaders, it keeps
- * the time of the loss on the clocks of registered hosts: a host's present time minus that age. It
- * is only an estimate if the host's clock may have stepped since the loss.
+ * the time of the loss on the clocks of registered hosts: a host's present time minus that age.
  */
 final class LossTimeRecorder {
   private final Term term;
@@ -49,13 +47,8 @@ final class LossTimeRecorder {
       long ageMillis = estimateAgeMillis(disk, nowMillisByHost);
       if (!hosts.isEmpty()) {
         LostDisk.Builder update = LostDisks.getKey(disk).toBuilder();
-        for (String host : hosts) {
-          long lossMillis = nowMillisByHost.getOrDefault(host, 0L) - ageMillis;
-          update.putMillisByHost(host, lossMillis);
-          if (lossMillis < sessions.getClockStartMillis(host)) {
-            update.addEstimatedHosts(host);
-          }
-        }
+        hosts.forEach(host ->
+            update.putMillisByHost(host, nowMillisByHost.getOrDefault(host, 0L) - ageMillis));
         updates.addDisks(update);
         updatedHosts.addAll(hosts);
       }
@@ -105,21 +98,14 @@ final class LossTimeRecorder {
     long nowNanos = term.getLoop().nanoTime();
     long lossNanos = lossNanosByKey.computeIfAbsent(LostDisks.getKey(disk), _ -> nowNanos);
     long minAgeMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lossNanos);
-    long[] ages = listAges(disk, nowMillisByHost, LostDisks::hasObservedTime);
-    if (ages.length == 0) {
-      ages = listAges(disk, nowMillisByHost, LostDisks::hasTime);
-    }
+    long[] ages =
+        disk.getMillisByHostMap().keySet().stream()
+            .filter(host -> LostDisks.hasTime(disk, host) && nowMillisByHost.containsKey(host))
+            .mapToLong(
+                host -> nowMillisByHost.getOrDefault(host, 0L) - disk.getMillisByHostOrThrow(host))
+            .filter(ageMillis -> ageMillis >= 0)
+            .sorted()
+            .toArray();
     return ages.length == 0 ? minAgeMillis : Math.max(minAgeMillis, ages[(ages.length - 1) / 2]);
-  }
-
-  private static long[] listAges(
-      LostDisk disk, Map<String, Long> nowMillisByHost, BiPredicate<LostDisk, String> hasTime) {
-    return disk.getMillisByHostMap().keySet().stream()
-        .filter(host -> hasTime.test(disk, host) && nowMillisByHost.containsKey(host))
-        .mapToLong(
-            host -> nowMillisByHost.getOrDefault(host, 0L) - disk.getMillisByHostOrThrow(host))
-        .filter(ageMillis -> ageMillis >= 0)
-        .sorted()
-        .toArray();
   }
 }

@@ -67,6 +67,7 @@ final class WorkerSessions {
   private final Set<Long> deferredIncarnations = new HashSet<>();
   private final Set<WorkerInfo> exitedWorkers = new LinkedHashSet<>();
   private final Map<String, Long> downTicksByNodeId = new HashMap<>();
+  private final Map<String, Long> preStepMillisByHost = new HashMap<>();
   private long tickCount;
   private long lastRegistrationTick;
   private long overloadEndTick;
@@ -88,6 +89,11 @@ final class WorkerSessions {
     session.receiveNanos = term.getLoop().nanoTime();
     session.clockOffset.addSample(heartbeat.getSendMillis(), term.getLoop().currentTimeMillis());
     session.lastTick = tickCount;
+    WorkerRecord worker = workers.findIncarnation(incarnation);
+    if (worker != null && heartbeat.getPreStepMillis() > 0) {
+      preStepMillisByHost.merge(
+          worker.getInfo().getHost(), heartbeat.getPreStepMillis(), Math::max);
+    }
     return true;
   }
 
@@ -115,18 +121,6 @@ final class WorkerSessions {
     return millisByHost;
   }
 
-  /** Returns the least {@code Heartbeat.clock_start_millis} of the workers on {@code host}. */
-  long getClockStartMillis(String host) {
-    return workers.listWorkers().stream()
-        .map(WorkerRecord::getInfo)
-        .filter(worker -> worker.getHost().equals(host))
-        .map(worker -> sessions.get(worker.getIncarnation()))
-        .filter(session -> session != null && session.heartbeat.getSequence() > 0)
-        .mapToLong(session -> session.heartbeat.getClockStartMillis())
-        .min()
-        .orElse(Long.MAX_VALUE);
-  }
-
   /**
    * Returns {@code LostDisk.millis_by_host} for a loss now. Silent hosts fill the spare entries.
    */
@@ -140,6 +134,11 @@ final class WorkerSessions {
         .limit(LostDisks.MAX_HOST_CLOCKS)
         .forEach(
             host -> millisByHost.put(host, clocks.getOrDefault(host, LostDisks.PENDING_MILLIS)));
+    // A file from before a backward step can have a later time than the present one.
+    millisByHost.replaceAll((host, millis) ->
+        clocks.containsKey(host)
+            ? Math.max(millis, preStepMillisByHost.getOrDefault(host, millis))
+            : millis);
     return millisByHost;
   }
 

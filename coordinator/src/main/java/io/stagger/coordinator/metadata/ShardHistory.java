@@ -156,10 +156,6 @@ public final class ShardHistory {
   /** Beyond the limit, drops removed hosts and pending times first. */
   private static LostDisk mergeTimes(LostDisk disk, LostDisk update, Set<String> registeredHosts) {
     Map<String, Long> millisByHost = new TreeMap<>(disk.getMillisByHostMap());
-    Set<String> estimatedHosts = new TreeSet<>(disk.getEstimatedHostsList());
-    update.getEstimatedHostsList().stream()
-        .filter(host -> !LostDisks.hasTime(disk, host))
-        .forEach(estimatedHosts::add);
     update
         .getMillisByHostMap()
         .forEach((host, millis) -> {
@@ -175,8 +171,7 @@ public final class ShardHistory {
                     || time.getValue() == LostDisks.PENDING_MILLIS))
         .limit(LostDisks.MAX_HOST_CLOCKS)
         .forEach(time -> merged.putMillisByHost(time.getKey(), time.getValue()));
-    estimatedHosts.retainAll(merged.getMillisByHostMap().keySet());
-    return merged.clearEstimatedHosts().addAllEstimatedHosts(estimatedHosts).build();
+    return merged.build();
   }
 
   /**

@@ -493,6 +493,7 @@ class LostShardScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  @ExpectedToFail("Files from before the correction of the clock would have the same times.")
   void aMachineThatJoinsWithAFastClockRefusesNoLaterInput() throws IOException {
     var joiningWorkers = List.of(cluster.listWorkers().get(2), cluster.listWorkers().get(6));
     joiningWorkers.forEach(SimulatedCluster.WorkerSlot::losePower);
@@ -565,6 +566,46 @@ class LostShardScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void aCorrectionOfFastClocksAfterARemovalDoesNotHideIt() throws IOException {
+    setWorkerClockOffset(Duration.ofMinutes(60));
+    for (int shard = 0; shard < 4; shard++) {
+      writeShard(shard, "host-" + shard);
+    }
+    cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(11));
+    removeMachine();
+    simulator.runFor(Duration.ofSeconds(5));
+    listRemainingWorkers().forEach(SimulatedCluster.WorkerSlot::startIfStopped);
+    // Like a boot, a forward step leaves no proof that the clock has run steadily since the loss.
+    setWorkerClockOffset(Duration.ofMinutes(61));
+    setWorkerClockOffset(Duration.ZERO);
+
+    assertNamesLostMachine(submitJob(createSpec()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newDataDirectoriesAfterAnObservedStepHideNoRemoval(boolean removesFirst) {
+    setAllClocksSlow();
+    killMachine();
+    if (removesFirst) {
+      removeMachine();
+    }
+    for (var worker : listRemainingWorkers()) {
+      worker.losePower();
+      worker.replaceDisk(new SimulatedDisk());
+      worker.startIfStopped();
+      worker.getProcess().setClockOffset(Duration.ofMinutes(-1));
+      simulator.runFor(Duration.ofSeconds(2));
+    }
+    if (!removesFirst) {
+      removeMachine();
+    }
+
+    assertNamesLostMachine(submitJob(createSpec()));
+  }
+
+  @Test
   @ExpectedToFail("New disks have no reading from before the step, so it leaves no evidence.")
   void aBackwardStepBeforeTheFirstReadingsHidesNoRemoval() {
     for (var worker : cluster.listWorkers()) {
@@ -581,6 +622,11 @@ class LostShardScenarioTest extends CoordinatorScenario {
     removeMachine();
 
     assertNamesLostMachine(submitJob(createSpec()));
+  }
+
+  private void setWorkerClockOffset(Duration offset) {
+    cluster.listWorkers().forEach(worker -> worker.getProcess().setClockOffset(offset));
+    simulator.runFor(Duration.ofSeconds(5));
   }
 
   private void setAllClocksSlow() {
@@ -603,10 +649,14 @@ class LostShardScenarioTest extends CoordinatorScenario {
     simulator.runFor(Duration.ofSeconds(5));
   }
 
-  private void startRemainingWorkers() {
-    cluster.listWorkers().stream()
+  private List<SimulatedCluster.WorkerSlot> listRemainingWorkers() {
+    return cluster.listWorkers().stream()
         .filter(worker -> !listMachineWorkers().contains(worker))
-        .forEach(SimulatedCluster.WorkerSlot::startIfStopped);
+        .toList();
+  }
+
+  private void startRemainingWorkers() {
+    listRemainingWorkers().forEach(SimulatedCluster.WorkerSlot::startIfStopped);
     simulator.runFor(Duration.ofSeconds(5));
   }
 

@@ -417,10 +417,7 @@ record InputCompleteness(
   private boolean hasFileOlderThan(LostDisk disk) {
     long[] lossMillis =
         hosts.listAllNames().stream()
-            .mapToLong(host ->
-                LostDisks.hasObservedTime(disk, host)
-                    ? disk.getMillisByHostOrThrow(host)
-                    : Long.MIN_VALUE)
+            .mapToLong(host -> disk.getMillisByHostOrDefault(host, Long.MIN_VALUE))
             .toArray();
     return input.getFilesList().stream()
         .anyMatch(file ->

@@ -32,6 +32,9 @@ final class ClockHistory {
   private static final long SAVE_INTERVAL_MILLIS = 30_000;
   private static final int MAX_STEP_COUNT = 16;
 
+  /** Covers a wrong time zone. A reported step refuses input until the clock has made up for it. */
+  private static final long MAX_REPORTED_STEP_MILLIS = TimeUnit.DAYS.toMillis(1);
+
   /** How long a clock is assumed to have run before its first reading. It covers a night. */
   private static final long UNOBSERVED_MILLIS = TimeUnit.DAYS.toMillis(1);
 
@@ -53,6 +56,7 @@ final class ClockHistory {
   private final List<ClockStep> steps = new ArrayList<>();
   private @Nullable Reading latest;
   private @Nullable Reading saved;
+  private long preStepMillis;
 
   ClockHistory(Disk disk, TaskPool diskPool) {
     files = new MarkerFiles(disk, diskPool, FILE_NAME);
@@ -102,9 +106,12 @@ final class ClockHistory {
     }
   }
 
-  /** Returns {@code Heartbeat.clock_start_millis}. */
-  long getStartMillis() {
-    return latest == null ? Long.MAX_VALUE : latest.startMillis();
+  /**
+   * Returns {@code Heartbeat.pre_step_millis}. The leader stores it in each loss, where it outlasts
+   * this disk.
+   */
+  long getPreStepMillis() {
+    return preStepMillis;
   }
 
   List<ClockStep> listSteps() {
@@ -125,6 +132,10 @@ final class ClockHistory {
       long elapsedMillis = monotonicMillis - latest.monotonicMillis();
       boolean isSameBoot = bootId == latest.bootId() && elapsedMillis >= 0;
       long expectedMillis = latest.wallMillis() + (isSameBoot ? elapsedMillis : 0);
+      long decreaseMillis = latest.wallMillis() - wallMillis;
+      if (decreaseMillis > 0 && decreaseMillis <= MAX_REPORTED_STEP_MILLIS) {
+        preStepMillis = Math.max(preStepMillis, expectedMillis);
+      }
       if (wallMillis < expectedMillis - MIN_STEP_MILLIS) {
         long peakMillis = expectedMillis + (isSameBoot ? 0 : SAVE_INTERVAL_MILLIS);
         addStep(new ClockStep(latest.earliestMillis(), peakMillis, wallMillis, position));

@@ -148,7 +148,7 @@ public final class WorkerNode {
             .setProbe(directive.getProbe())
             .setSeenPosition(history.getPosition())
             .setSendMillis(nowMillis)
-            .setClockStartMillis(history.getClock().getStartMillis())
+            .setPreStepMillis(history.getClock().getPreStepMillis())
             .setOutputVersion(outputVersion)
             .setFreeDiskBytes(environment.store().getFreeBytes())
             .setFirstCollectableScope(history.getFirstCollectableScope())

@@ -78,7 +78,7 @@ class ClockHistoryTest {
     addSample(2, YEAR_MILLIS, HOUR_MILLIS);
 
     assertThat(clock.listSteps()).isEmpty();
-    assertThat(clock.getStartMillis()).isEqualTo(START_MILLIS + HOUR_MILLIS);
+    assertThat(clock.getPreStepMillis()).isZero();
     assertThat(disk.listFiles()).hasSize(1);
   }
 
