@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ import java.util.function.Consumer;
 /** Starts and stops the node processes of one machine. */
 public final class NodeLauncher {
   private static final Duration EXIT_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
   private final ClusterDirectory cluster;
@@ -189,24 +189,11 @@ public final class NodeLauncher {
         child.destroyForcibly().waitFor();
       }
     }
-    for (ProcessHandle process : processes) {
-      while (process.isAlive() && !isZombie(process)) {
-        Thread.sleep(POLL_INTERVAL);
-      }
-    }
-  }
-
-  /**
-   * Returns whether all threads of {@code process} have exited, which releases its locks and ports.
-   * In a container, no parent may ever reap it.
-   */
-  private static boolean isZombie(ProcessHandle process) {
-    try {
-      return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status"))
-          .containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
-    } catch (IOException e) {
-      // The process was reaped, or this is not Linux.
-      return process.info().commandLine().isEmpty();
+    for (ProcessHandle process : ProcessExits.waitForExits(processes, EXIT_TIMEOUT)) {
+      System.err.printf(
+          "Process %d was killed, but has not exited after %d s. Its disk may be stalled; its node"
+              + " cannot start until it has exited.%n",
+          process.pid(), EXIT_TIMEOUT.toSeconds());
     }
   }
 

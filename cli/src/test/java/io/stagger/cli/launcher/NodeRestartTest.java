@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ClearSystemProperty;
 
@@ -46,6 +47,15 @@ class NodeRestartTest {
     stopNodes();
 
     assertThat(isPortClosed(address)).isTrue();
+  }
+
+  /** This process stands for a killed one with a thread in uninterruptible I/O. */
+  @Test
+  @Timeout(30)
+  void theWaitForAProcessThatCannotExitEnds() throws InterruptedException {
+    List<ProcessHandle> processes = List.of(ProcessHandle.current());
+
+    assertThat(ProcessExits.waitForExits(processes, Duration.ofMillis(10))).isEqualTo(processes);
   }
 
   @Test
