@@ -149,7 +149,9 @@ public final class BlockTable {
    * each of its blocks is on no disk, and has left as many intact disks as make it durable.
    */
   public boolean isReleasedResult(Manifest manifest) {
-    return manifest.getEntriesList().stream().anyMatch(BlockTable::isResultEntry)
+    // A move to a machine that joined after the backup leaves the same evidence.
+    return !workers.hasForgottenHosts()
+        && manifest.getEntriesList().stream().anyMatch(BlockTable::isResultEntry)
         && manifest.getEntriesList().stream()
             .map(entry -> blocks.get(entry.getBlock().getId()))
             .allMatch(block ->

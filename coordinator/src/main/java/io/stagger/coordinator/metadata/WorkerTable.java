@@ -60,6 +60,10 @@ public final class WorkerTable {
         .toList();
   }
 
+  boolean hasForgottenHosts() {
+    return byNodeId.values().stream().anyMatch(worker -> worker.getForgottenHostsCount() > 0);
+  }
+
   /** Lists the hosts of {@code knownHosts} that have a disk of no present or removed worker. */
   List<String> listForgottenHosts(List<LostDisk> knownHosts) {
     if (knownHosts.isEmpty()) {

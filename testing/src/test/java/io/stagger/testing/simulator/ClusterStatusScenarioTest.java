@@ -13,7 +13,9 @@ import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.testing.simulator.SimulatedConsensus.Backup;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterStatusScenarioTest extends CoordinatorScenario {
   @Test
@@ -81,6 +83,52 @@ class ClusterStatusScenarioTest extends CoordinatorScenario {
         backup, cluster.listNodes().stream().filter(node -> !node.equals(deadWorker)).toList());
 
     assertThatThrownBy(() -> client.readRound(jobId, false)).hasMessageContaining("is lost");
+  }
+
+  @Test
+  void aReadOfAMovedResultWaitsForMachinesThatJoinedAfterTheBackup() {
+    assertMovedResultIsRead(/* hasNewHoldersInBackup= */ false);
+  }
+
+  @Test
+  @ExpectedToFail("A result that was released beside dead members leaves the same evidence.")
+  void aReadOfAMovedResultWaitsForMembersOfTheBackup() {
+    assertMovedResultIsRead(/* hasNewHoldersInBackup= */ true);
+  }
+
+  private void assertMovedResultIsRead(boolean hasNewHoldersInBackup) {
+    createCluster(4, 4, 1L << 32);
+    List<WorkerSlot> originalWorkers = cluster.listWorkers().subList(0, 2);
+    List<NodeSlot> originalNodes =
+        Stream.<NodeSlot>concat(cluster.listCoordinators().stream(), originalWorkers.stream())
+            .toList();
+    originalNodes.forEach(NodeSlot::startIfStopped);
+    String jobId = awaitEnd(submitJob(workload.createSpec())).getId();
+    Backup earlyBackup = cluster.getConsensus().takeBackup();
+    // A full disk gets no third copy, which the backup would name.
+    cluster
+        .listWorkers()
+        .subList(2, 4)
+        .forEach(worker -> worker.getDisk().setCapacityBytes(1 << 12));
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(5));
+    Backup backup = hasNewHoldersInBackup ? cluster.getConsensus().takeBackup() : earlyBackup;
+    cluster.listWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(1L << 40));
+    for (String nodeId : List.of("worker-0", "worker-1")) {
+      client.call(service -> service.drainWorker(nodeId).thenApply(_ -> nodeId));
+    }
+    simulator.runFor(Duration.ofSeconds(60));
+    for (WorkerSlot worker : originalWorkers) {
+      SimulatedDisk disk = worker.getDisk();
+      disk.listFiles().stream().filter(name -> name.endsWith(".block")).forEach(disk::deleteFile);
+      disk.syncDirectory();
+    }
+
+    restoreBackup(backup, originalNodes);
+    simulator.schedule(
+        Duration.ofSeconds(10), () -> cluster.listNodes().forEach(NodeSlot::startIfStopped));
+
+    workload.checkFinalResult(client.readRound(jobId, false));
   }
 
   private void restoreBackup(Backup backup, List<NodeSlot> startedNodes) {
