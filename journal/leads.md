@@ -183,6 +183,12 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `cluster wait` counts drained workers, and `/metrics` omits failed exports | The first is fixed: [wait-counts-drained-workers](wait-counts-drained-workers.md). The manual lists no gauge for exports. |
 | Clients with an old `client.json` find no leader while a moved coordinator leads | Untried. The manual says to distribute the change. |
 | An import may erase the record of a replaced machine's lost shards, if that machine still runs undrained | Fixed: [old-worker-hides-lost-shards](old-worker-hides-lost-shards.md) |
+| `CopyPlanner` tracks free space for each worker, also where workers share a disk, so a plan may overfill a small machine | Untried; two workers on a disk showed nothing |
+| An upload evicts no surplus copies | Untried |
+| On one host, a restore does not wait for workers that were added after the backup | Untried |
+| After two replacements of one coordinator, a peer with an old log may compare it with the first replacement, if that still runs | Untried |
+| A supervisor cannot restart workers if only `vector.jar` is deleted | Untried |
+| `cluster start` on an emptied directory, by hand or under another supervisor, creates a local cluster | Documented in both releases. Only the unit is guarded: [empty-disk-forms-second-cluster](empty-disk-forms-second-cluster.md) |
 | Allowed roots that contain the cluster directory expose other nodes' files | Within the promise, which names a worker's own directories |
 | Copying the template over a directory that has formed a second cluster keeps `host=127.0.0.1` in `machine.properties` | Untried |
 | docs/security.md does not replace the template's credentials, and under another supervisor nothing updates `client.json` | Untried |

@@ -70,6 +70,7 @@ final class DiskSpace {
           surplusBytesByIncarnation.getOrDefault(worker.getIncarnation(), 0L),
           Long::sum);
     }
+    freeBytesByGroup.replaceAll((_, byteCount) -> Math.max(0, byteCount));
     return freeBytesByGroup;
   }
 
@@ -166,7 +167,7 @@ final class DiskSpace {
   private static long estimatePointIdBytes(Manifest dataset, int bytesPerValue) {
     long idBytes = getCount(dataset, "encodedIdBytes");
     long valueCount = getCount(dataset, "pointCount") * getCount(dataset, "dimensionCount");
-    if (idBytes > 0 || valueCount == 0) {
+    if (dataset.getSummary().containsMetrics("encodedIdBytes") || valueCount == 0) {
       return idBytes;
     }
     long payloadBytes =

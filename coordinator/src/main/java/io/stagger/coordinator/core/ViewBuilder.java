@@ -157,9 +157,11 @@ final class ViewBuilder {
                     getWorkerState(
                         state.getWorkers().getWorker(nodeId), busyNodeIds.contains(nodeId)))
                 .setFreeDiskBytes(
-                    sessions
-                        .getLastHeartbeat(view.getInfo().getIncarnation())
-                        .getFreeDiskBytes())));
+                    Math.max(
+                        0,
+                        sessions
+                            .getLastHeartbeat(view.getInfo().getIncarnation())
+                            .getFreeDiskBytes()))));
     return cluster.build();
   }
 

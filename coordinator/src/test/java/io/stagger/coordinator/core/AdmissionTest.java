@@ -59,6 +59,19 @@ class AdmissionTest {
   }
 
   @Test
+  void aDiskInsideItsReserveTakesNoSpaceFromTheOthers() {
+    addWorkers(100, "a", "b", "c");
+    for (WorkerInfo worker : workers) {
+      long freeBytes = worker.equals(workers.getFirst()) ? -5 * MIB : 10 * MIB;
+      sessions.recordHeartbeat(
+          worker.getIncarnation(),
+          Heartbeat.newBuilder().setTerm(1).setSequence(1).setFreeDiskBytes(freeBytes).build());
+    }
+
+    assertThat(admission.measureAvailableSpace(workers).computeUsableBytes()).isEqualTo(20 * MIB);
+  }
+
+  @Test
   void aGraphMustFitWithoutTheLargestFailureDomain() {
     addWorkers(100, "a", "a", "a", "b", "c");
 

@@ -36,6 +36,16 @@ class DiskSpaceTest {
     }
   }
 
+  /** Blocks of different value widths have the total length of narrow values beside ids. */
+  @Test
+  void aRecordedAbsenceOfIdsIsCertain() {
+    Manifest.Builder dataset = createDataset(Byte.BYTES, ID_BYTES).toBuilder();
+    dataset.getSummaryBuilder().putMetrics("encodedIdBytes", 0);
+
+    assertThat(DiskSpace.estimateMaxResultBytes(SPEC, dataset.build()))
+        .isEqualTo(2L * POINT_COUNT * Integer.BYTES);
+  }
+
   @Test
   void theEstimateIsCertainWithoutIds() {
     for (int bytesPerValue : List.of(Byte.BYTES, Short.BYTES, Float.BYTES)) {

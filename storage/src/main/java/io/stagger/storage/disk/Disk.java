@@ -41,5 +41,6 @@ public interface Disk {
   /** Deletes the file if it exists. */
   void deleteFile(String name) throws IOException;
 
+  /** Negative if other files use the disk's reserve. */
   long getFreeBytes() throws IOException;
 }

@@ -80,7 +80,7 @@ public final class FileDisk implements Disk, AutoCloseable {
       if (byteCount > ALIGNMENT && pendingBytes > getFreeBytes()) {
         throw new IOException(
             "The disk is full: writes of %d bytes are pending and %d are free"
-                .formatted(pendingBytes, getFreeBytes()));
+                .formatted(pendingBytes, Math.max(0, getFreeBytes())));
       }
       writeParts(name, position, parts);
     } finally {
@@ -180,7 +180,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public long getFreeBytes() throws IOException {
     long reservedBytes = Math.min(MAX_RESERVED_BYTES, fileStore.getTotalSpace() / 20);
-    return Math.max(0, fileStore.getUsableSpace() - reservedBytes);
+    return fileStore.getUsableSpace() - reservedBytes;
   }
 
   @Override

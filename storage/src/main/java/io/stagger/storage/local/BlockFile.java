@@ -39,7 +39,7 @@ public record BlockFile(Disk disk, String name, BlockRef block) {
     if (offset == 0 && disk.getFreeBytes() < BlockFormat.getFileSize(block.getLength())) {
       throw new IOException(
           "The disk is full: the block has %d bytes and %d are free"
-              .formatted(block.getLength(), disk.getFreeBytes()));
+              .formatted(block.getLength(), Math.max(0, disk.getFreeBytes())));
     }
     var allParts = new ArrayList<>(parts);
     if (isLastWrite(offset, parts)) {

@@ -92,6 +92,18 @@ class SmallFileSystemTest {
     }
   }
 
+  /** Admission adds the space of surplus copies, whose deletion must first restore the reserve. */
+  @Test
+  void freeSpaceIsNegativeInsideTheReserve() throws IOException {
+    try (FileDisk disk = FileDisk.open(directory)) {
+      Files.write(
+          directory.resolve("filler"),
+          new byte[Math.toIntExact(disk.getFreeBytes() + CHUNK_BYTES)]);
+
+      assertThat(disk.getFreeBytes()).isEqualTo(-CHUNK_BYTES);
+    }
+  }
+
   @Test
   void fullDiskPassesTheProbe() throws IOException {
     Files.write(directory.resolve("filler"), new byte[CAPACITY_BYTES]);

@@ -85,9 +85,7 @@ record LayoutAssembler(
             ordered.stream().map(ImportedPartition::getBlock).toList())
             .toBuilder();
     long idBytes = ordered.stream().mapToLong(ImportedPartition::getEncodedIdBytes).sum();
-    if (idBytes > 0) {
-      manifest.getSummaryBuilder().putMetrics("encodedIdBytes", (double) idBytes);
-    }
+    manifest.getSummaryBuilder().putMetrics("encodedIdBytes", (double) idBytes);
     if (options.maxBadRowCount() > 0) {
       manifest.getSummaryBuilder().putMetrics("badRowCount", (double) badRowCount);
     }
