@@ -13,16 +13,17 @@ The same mistake hid a file that landed after that listing, was read, and was de
 ## Fix
 
 The job's `inputVersions` state what it read. An input that matches them is unchanged. The submission's listing counts only if it exists and, for the main
-input, has the content that the job read. A repeated call waits until the job has read an input without a fingerprint. A dataset without one must be older
+input and the vertex list, has the content that the job read. A repeated call waits until the job has read an input without a fingerprint. A dataset without one must be older
 than the job.
 
 Two simpler designs were rejected by reading. A fingerprint "missing" makes every retry of a valid job a `CONFLICT`. `inputVersions` alone do not match the
 listing of a side input that is a job's output, because the job skips its `job.json`.
 
-## Cost
+## Open
 
-A side input that is a job's output and was missing at the submission makes a repeated call raise `CONFLICT`. A file of a side input that exists only while
-the job reads it is still not detected.
+A job skips the `job.json` among vertex values, such as `teleport`, and a listing does not. So a difference between the two proves nothing there: a file that
+exists only while the job reads it is not detected, and a job's output that was missing at the submission gives a false `CONFLICT`. Both tests are expected
+to fail. A listing option that skips `job.json` is untried.
 
 ## Test
 

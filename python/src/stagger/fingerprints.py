@@ -123,9 +123,9 @@ def _has_same_input(job: JobStatus, name: str, location: str, fingerprints: dict
     read_version = _get_read_versions(job).get(name)
     if _matches_version(read_version, current_version):
         return True
-    # A job skips the job.json in a side input, and a listing does not.
+    # A job skips the job.json among vertex values, and a listing does not.
     has_read_other_files = (
-        name == "input"
+        name in ("input", "vertices")
         and read_version is not None
         and submitted_version is not None
         and _get_content_digest(read_version) != _get_content_digest(submitted_version)
