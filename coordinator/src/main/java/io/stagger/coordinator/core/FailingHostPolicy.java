@@ -2,7 +2,6 @@ package io.stagger.coordinator.core;
 
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.JobStage;
-import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.WorkerInfo;
@@ -43,7 +42,7 @@ final class FailingHostPolicy {
     if (kind == FailureKind.FAILURE_KIND_JOB_ERROR) {
       unwritableHostsByJob.computeIfAbsent(stage.job().getId(), _ -> new HashSet<>()).add(host);
     }
-    if (!needsCompletion(stage)) {
+    if (!needsCompletion(stage, stage.listLiveWorkers())) {
       return false;
     }
     Set<String> failingHosts =
@@ -58,7 +57,9 @@ final class FailingHostPolicy {
     Set<String> failingHosts = failingHostsByJob.getOrDefault(stage.job().getId(), Set.of());
     List<WorkerInfo> excluded =
         candidates.stream().filter(worker -> failingHosts.contains(worker.getHost())).toList();
-    return excluded.size() < candidates.size() && needsCompletion(stage) ? excluded : List.of();
+    return excluded.size() < candidates.size() && needsCompletion(stage, candidates)
+        ? excluded
+        : List.of();
   }
 
   void retainJobs(Collection<String> jobIds) {
@@ -66,12 +67,15 @@ final class FailingHostPolicy {
     unwritableHostsByJob.keySet().retainAll(jobIds);
   }
 
-  /** An output without a generation cannot be replaced on only some hosts. */
-  private boolean needsCompletion(JobStage stage) {
+  /**
+   * A host without one of the {@code members} counts as down, since an attempt omits a silent
+   * worker before it is unresponsive. An output without a generation cannot be replaced on only
+   * some hosts.
+   */
+  private boolean needsCompletion(JobStage stage, Collection<WorkerInfo> members) {
     Set<String> downHosts = new HashSet<>(state.getWorkers().listHosts());
-    state.getWorkers().listWorkers().stream()
-        .filter(worker -> worker.getUp() && sessions.isResponsive(worker.getInfo()))
-        .map(WorkerRecord::getInfo)
+    members.stream()
+        .filter(sessions::isResponsive)
         .forEach(worker -> downHosts.remove(worker.getHost()));
     downHosts.addAll(unwritableHostsByJob.getOrDefault(stage.job().getId(), Set.of()));
     return !stage.getRecord().getCheckpoint().getNeedsAllHosts()

@@ -261,6 +261,20 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     }
   }
 
+  /** The second attempt omits host-3, and fails before that host counts as unresponsive. */
+  @Test
+  void anExportGoesOnWithoutAFailingMachineWhileAMachineThatHasPublishedIsSilent()
+      throws IOException {
+    String exportId = overwriteUntilCheckpoint();
+    Files.delete(mountHost(1).resolve("out/job.json"));
+    simulator.runUntil(() -> hasNewOutput(3), Duration.ofSeconds(5));
+    cluster.listWorkers().get(3).getProcess().pause();
+
+    assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+
+    assertHighestGenerationIsWhole();
+  }
+
   @Test
   void anExportGoesOnWithoutAMachineThatFailsInThePublicationOfALaterAttempt() throws IOException {
     String exportId = overwriteUntilCheckpoint();
