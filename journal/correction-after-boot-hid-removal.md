@@ -10,7 +10,7 @@
 
 **Fix.** Both parts are undone. Every stored time of a loss dates its host's files, and a loss stores the highest time from which each host has reported a step. The workers' [durable steps](restart-forgets-clock-step.md) stay, since they only add refusals.
 
-Keeping the reading from before the boot was rejected: it proves nothing for a machine that joins after the loss with older shards.
+Keeping the reading from before the boot [helps elsewhere](corrected-boot-hid-removal.md), but proves nothing for a machine that joins after the loss with older shards.
 
 **Cost.** Not measured. The false refusal of [a machine that joins with a fast clock](joining-clock-redates-removal.md) is back.
 

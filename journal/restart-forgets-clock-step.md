@@ -8,7 +8,7 @@
 
 **Fix.** Each worker keeps the record of its own clock on its own disk (`ClockHistory`). The leader [still stores reported steps](correction-after-boot-hid-removal.md) in each loss. The invariant: a file may be older than a loss if its host's clock had shown its modification time before that loss.
 
-- A worker stores its latest reading of the wall clock and the monotonic clock, with the boot id. Within one boot, two readings give a step exactly, even if no worker ran in between. Across a reboot, a reading below the stored one is a step.
+- A worker stores its latest reading of the wall clock and the monotonic clock, with the boot id. Within one boot, two readings give a step exactly, even if no worker ran in between. [Each reboot](corrected-boot-hid-removal.md) counts as a step from the stored reading.
 - A step stores the range of times that the clock had shown, and the worker's position in the replicated log. A loss stores its position too, so no clock decides which came first.
 - The host that lists a file marks it with the position of a step whose range contains its time. This also covers hosts that are down at the loss or beyond its 32 times, and steps of more than a day.
 

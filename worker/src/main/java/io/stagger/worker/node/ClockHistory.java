@@ -136,13 +136,14 @@ final class ClockHistory {
       if (decreaseMillis > 0 && decreaseMillis <= MAX_REPORTED_STEP_MILLIS) {
         preStepMillis = Math.max(preStepMillis, expectedMillis);
       }
-      if (wallMillis < expectedMillis - MIN_STEP_MILLIS) {
+      // The downtime before a boot may hide a step.
+      if (!isSameBoot || wallMillis < expectedMillis - MIN_STEP_MILLIS) {
         long peakMillis = expectedMillis + (isSameBoot ? 0 : SAVE_INTERVAL_MILLIS);
         addStep(new ClockStep(latest.earliestMillis(), peakMillis, wallMillis, position));
-      } else if (isSameBoot && wallMillis <= expectedMillis + MIN_STEP_MILLIS) {
+      } else if (wallMillis <= expectedMillis + MIN_STEP_MILLIS) {
         startMillis = latest.startMillis();
         earliestMillis = latest.earliestMillis();
-      } else if (isSameBoot && wallMillis > expectedMillis + UNOBSERVED_MILLIS) {
+      } else if (wallMillis > expectedMillis + UNOBSERVED_MILLIS) {
         // The clock has skipped the preceding day, and has shown no time near it.
         earliestMillis = wallMillis - MIN_STEP_MILLIS;
       }
@@ -152,9 +153,13 @@ final class ClockHistory {
 
   private void addStep(ClockStep step) {
     steps.add(step);
-    steps.sort(Comparator.comparingLong(other -> other.toMillis() - other.peakMillis()));
+    steps.sort(
+        Comparator.comparingLong(
+                (ClockStep other) -> Math.min(0, other.toMillis() - other.peakMillis()))
+            .thenComparingLong(other -> -other.peakMillis()));
     if (steps.size() > MAX_STEP_COUNT) {
-      // The smallest step makes the fewest modification times ambiguous.
+      // The smallest step makes the fewest modification times ambiguous. Of boots, it is the
+      // oldest.
       steps.removeLast();
     }
   }

@@ -61,6 +61,21 @@ class ClockHistoryTest {
   }
 
   @Test
+  void keepsTheLastReadingOfEachRecentBoot() throws IOException {
+    addSample(0, 0, 0);
+    for (int boot = 1; boot < 20; boot++) {
+      long lastMillis = (boot - 1L) * (boot - 1) * HOUR_MILLIS;
+      restartWorker();
+      // A correction of the clock during the downtime would give the same reading.
+      addSample(boot, 0, HOUR_MILLIS * boot * boot);
+      restartWorker();
+
+      assertThat(mayPrecedeStep(lastMillis)).isTrue();
+      assertThat(mayPrecedeStep(lastMillis + 60_000)).isFalse();
+    }
+  }
+
+  @Test
   @ExpectedToFail("A shorter downtime without a step gives the same readings.")
   void findsAStepDuringARebootThatIsShorterThanTheDowntime() throws IOException {
     addSample(1, 0, 0);
@@ -77,9 +92,12 @@ class ClockHistoryTest {
     restartWorker();
     addSample(2, YEAR_MILLIS, HOUR_MILLIS);
 
-    assertThat(clock.listSteps()).isEmpty();
+    // Only the times that the first machine's clock had shown precede the move.
+    assertThat(clock.listSteps())
+        .extracting(ClockStep::peakMillis)
+        .containsExactly(START_MILLIS + 30_000);
     assertThat(clock.getPreStepMillis()).isZero();
-    assertThat(disk.listFiles()).hasSize(1);
+    assertThat(disk.listFiles()).hasSize(2);
   }
 
   @Test
