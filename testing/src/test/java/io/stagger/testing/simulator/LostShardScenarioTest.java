@@ -2,6 +2,7 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.coordinator.core.CoordinatorSettings;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -472,6 +474,28 @@ class LostShardScenarioTest extends CoordinatorScenario {
         .isEqualTo(FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE);
     assertThat(Duration.ofNanos(simulator.nanoTime() - startNanos))
         .isBetween(Duration.ofSeconds(minSeconds), Duration.ofSeconds(maxSeconds));
+  }
+
+  @Test
+  void jobsThatWaitForAnAbsentHostDelayNoOtherJob() throws IOException {
+    Path input = Files.copy(getEdgeFile(), shards.mountHost("host-3").resolve("edges"));
+    killMachine();
+    JobSpec spec =
+        createSpec()
+            .setInput(
+                InputSpec.newBuilder()
+                    .setLocation(shards.getPath().resolve(input.getFileName()).toString()))
+            .build();
+    List<String> waitingJobIds =
+        Stream.generate(() -> submitJob(spec.toBuilder()))
+            .limit(CoordinatorSettings.DEFAULT.maxRunningJobs())
+            .toList();
+
+    assertCompletesCorrectly(submitJob(workload.createSpec()));
+
+    // These jobs would have failed if the last one had waited for their timeout.
+    listMachineWorkers().forEach(SimulatedCluster.WorkerSlot::startIfStopped);
+    waitingJobIds.forEach(this::assertCompletesCorrectly);
   }
 
   @Test
