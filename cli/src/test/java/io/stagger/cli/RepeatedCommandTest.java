@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats commands after their jobs, outputs or datasets have changed. */
 class RepeatedCommandTest {
@@ -172,6 +173,22 @@ class RepeatedCommandTest {
     assertThat(report.findValue("sideInputs").get(0).asText()).isEqualTo(ranks.toString());
     assertThat(runOnCluster(command).requireSuccess().findValue("id"))
         .isEqualTo(report.findValue("id"));
+  }
+
+  @Test
+  @ExpectedToFail("The first key describes the client's file, and the second the workers' listing.")
+  void runSkipsAJobWhoseUploadedInputTheWorkersNowSee() throws IOException {
+    // The workers are other processes, in which this path does not exist.
+    Path clientOnlyPath =
+        Path.of("/proc/self/task/" + ProcessHandle.current().pid() + "/root" + directory);
+    Path link = Files.createSymbolicLink(directory.resolve("mount"), clientOnlyPath);
+    Files.writeString(
+        directory.resolve("mount.toml"), "[wcc]\ninput = 'mount/edges.csv'\noutput = 'uploaded'\n");
+    runOnCluster("run @mount.toml --run-id 1").requireSuccess();
+    Files.delete(link);
+    Files.createSymbolicLink(link, directory);
+
+    runOnCluster("run @mount.toml --run-id 1").requireSuccess();
   }
 
   @ParameterizedTest

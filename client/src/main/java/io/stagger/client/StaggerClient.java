@@ -143,7 +143,8 @@ public final class StaggerClient {
 
   /** Like {@link #computeInputDigest(String)}, without the shards of {@code acceptedLostHosts}. */
   public OptionalLong computeInputDigest(String location, List<String> acceptedLostHosts) {
-    return getInputDigest(runListing(location, acceptedLostHosts, List.of()).orElse(null));
+    return getInputDigest(
+        runListing(location, acceptedLostHosts, List.of(), UploadMode.AUTO).orElse(null));
   }
 
   /**
@@ -168,14 +169,16 @@ public final class StaggerClient {
    *
    * @param checksumDirectories local directories whose files the listing's version identifies by a
    *     checksum of all bytes instead of their modification times
+   * @param uploadMode that of the job, so that the listing waits for the same absent hosts
    */
   public Optional<JobStatus> listInput(
       String location,
       List<String> acceptedLostHosts,
       List<String> checksumDirectories,
+      UploadMode uploadMode,
       @Nullable JobStatus unfinishedJob) {
     Supplier<Optional<JobStatus>> listing =
-        () -> runListing(location, acceptedLostHosts, checksumDirectories);
+        () -> runListing(location, acceptedLostHosts, checksumDirectories, uploadMode);
     return unfinishedJob == null
         ? listing.get()
         : watcher.retryThroughRefusal(unfinishedJob, listing);
@@ -188,7 +191,10 @@ public final class StaggerClient {
   }
 
   private Optional<JobStatus> runListing(
-      String location, List<String> acceptedLostHosts, List<String> checksumDirectories) {
+      String location,
+      List<String> acceptedLostHosts,
+      List<String> checksumDirectories,
+      UploadMode uploadMode) {
     List<String> directories =
         checksumDirectories.isEmpty()
             ? null
@@ -199,7 +205,10 @@ public final class StaggerClient {
         ApiRequest.of("POST", "/v1/listings")
             .withJson(
                 new ListingSubmission(
-                    resolved, hosts, directories, JobSubmitter.hasLocalCopy(resolved)));
+                    resolved,
+                    hosts,
+                    directories,
+                    uploadMode == UploadMode.AUTO && JobSubmitter.hasLocalCopy(resolved)));
     JobStatus submitted = leader.sendRequest(request, JobStatus.class);
     JobStatus listing = watcher.waitForLookup(submitted);
     ErrorDetail error = listing.error();

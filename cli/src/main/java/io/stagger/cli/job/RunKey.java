@@ -218,7 +218,14 @@ final class RunKey {
     hosts.addAll(optionalHosts);
     return listingsByLocation
         .computeIfAbsent(
-            location, _ -> client.listInput(location, hosts, listRewrittenOutputs(), unfinishedJob))
+            location,
+            _ ->
+                client.listInput(
+                    location,
+                    hosts,
+                    listRewrittenOutputs(),
+                    step.command().submissionOptions.uploadMode,
+                    unfinishedJob))
         .orElse(null);
   }
 

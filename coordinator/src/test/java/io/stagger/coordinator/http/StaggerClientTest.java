@@ -15,6 +15,7 @@ import io.stagger.client.JobInput;
 import io.stagger.client.JobOutput;
 import io.stagger.client.JobRequest;
 import io.stagger.client.StaggerClient;
+import io.stagger.client.UploadMode;
 import io.stagger.client.model.InputKind;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
@@ -52,6 +53,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client against the real HTTP server. */
@@ -95,6 +97,16 @@ class StaggerClientTest {
 
     assertThat(api.service.submissions.getLast().getInput().getOptionsMap())
         .containsEntry("accept-lost-shards", "host-1,host-2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AUTO, 1", "NEVER, 0"})
+  void listingIsUploadableOnlyIfTheJobWouldUpload(UploadMode uploadMode, int expectedCount) {
+    api.service.inputVisibility = _ -> false;
+    client.listInput(directory.toString(), List.of(), List.of(), uploadMode, null);
+
+    assertThat(api.service.submissions.getLast().getUploadableLocationsList())
+        .hasSize(expectedCount);
   }
 
   @Test
