@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.client.model.DownloadReport;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.ExportSubmission;
 import io.stagger.client.model.JobState;
@@ -17,10 +18,13 @@ import io.stagger.formats.output.ExportTimes;
 import io.stagger.formats.output.InputProtection;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.OutputGenerations;
+import io.stagger.formats.output.OutputGenerations.Generation;
+import io.stagger.formats.output.ReplacementPolicy;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.formats.output.StagedOutput;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -205,15 +209,29 @@ final class ResultExporter {
       return;
     }
     try {
-      OutputGenerations.findGeneration(Path.of(output.location()))
-          .filter(generation -> !generation.isCopy())
-          .map(generation ->
-              ApiRequest.of(
+      Path directory = Path.of(output.location());
+      Generation generation = OutputGenerations.findGeneration(directory).orElse(null);
+      if (generation == null || generation.isCopy()) {
+        return;
+      }
+      Path jobFile = directory.resolve(StagedOutput.JOB_FILE);
+      var report =
+          new DownloadReport(
+              JobSubmitter.resolveLocation(output.location()),
+              OutputGenerations.computePathHash(output.location()),
+              job.id(),
+              Files.isRegularFile(jobFile)
+                  && ReplacementPolicy.hasJobId(
+                      new String(Files.readAllBytes(jobFile), UTF_8), job.id()),
+              generation.getOwnHost());
+      ApiRequest request =
+          ApiRequest.of(
                   "POST",
                   "/v1/generations/%s/downloads/%s",
                   generation.number(),
-                  submitTime.toEpochMilli()))
-          .ifPresent(request -> watcher.retryThroughOutage(job, () -> leader.sendRequest(request)));
+                  submitTime.toEpochMilli())
+              .withJson(report);
+      watcher.retryThroughOutage(job, () -> leader.sendRequest(request));
     } catch (IOException e) {
       throw InputFile.createReadError(output.location(), e);
     }

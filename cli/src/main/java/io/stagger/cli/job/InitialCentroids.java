@@ -17,6 +17,7 @@ import io.stagger.formats.point.PointMatrix;
 import io.stagger.formats.point.PointReader;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -172,7 +173,7 @@ public final class InitialCentroids {
       throws IOException {
     Optional<Path> output = OutputGenerations.findEnclosingOutput(location);
     long exportMillis = ExportTimes.readSubmitMillis(FileAccess.createUnrestricted(), location);
-    FoundOutput found = finder.findOutput(List.of(location), true).orElse(null);
+    FoundOutput found = findLatestExport(location, finder).orElse(null);
     if (found == null) {
       return listFiles(location);
     }
@@ -201,6 +202,28 @@ public final class InitialCentroids {
               .formatted(location));
     }
     return found.centroidFiles();
+  }
+
+  /** The other machines may lack a link in {@code location}, or have another target for it. */
+  private static Optional<FoundOutput> findLatestExport(String location, OutputFinder finder)
+      throws IOException {
+    Optional<FoundOutput> named = finder.findOutput(List.of(location), true);
+    Path path = Path.of(location);
+    Path realPath = FileAccess.resolveRealPath(location);
+    if (!Files.exists(path) || realPath.equals(path.toAbsolutePath().normalize())) {
+      return named;
+    }
+    Optional<FoundOutput> resolved = finder.findOutput(List.of(realPath.toString()), true);
+    return Stream.concat(named.stream(), resolved.stream())
+        .reduce((first, second) -> isLaterExport(second, first) ? second : first);
+  }
+
+  private static boolean isLaterExport(FoundOutput output, FoundOutput other) {
+    int order =
+        output.generation() == 0 || other.generation() == 0
+            ? Long.compare(output.exportMillis(), other.exportMillis())
+            : Long.compare(output.generation(), other.generation());
+    return order > 0 || (order == 0 && other.centroidFiles().isEmpty());
   }
 
   /** An output of an earlier release has the directory {@code centroids} on one machine. */

@@ -48,6 +48,25 @@ class WarmStartsTest {
     assertThat(InitialCentroids.listCurrentFiles(location, createFinder(5))).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"latest", "links"})
+  void looksUpTheTargetOfALinkThatOnlyTheClientHas(String name, @TempDir Path directory)
+      throws IOException {
+    Path output = Files.createDirectory(directory.resolve("out")).toRealPath();
+    Files.writeString(output.resolve("_GENERATION"), "5\n");
+    Files.createSymbolicLink(directory.resolve("latest"), output);
+    Files.createSymbolicLink(
+        Files.createDirectory(directory.resolve("links")).resolve("centroids.npy"),
+        Files.write(output.resolve("centroids.npy"), new byte[1]));
+    OutputFinder finder =
+        (locations, _) ->
+            createFinder(Path.of(locations.getFirst()).startsWith(output) ? 7 : 5)
+                .findOutput(locations, true);
+
+    assertThatThrownBy(() -> InitialCentroids.listCurrentFiles(directory + "/" + name, finder))
+        .hasMessageContaining("no worker that is up has its centroids");
+  }
+
   /** Finds {@code generation} at every location, without its centroids. */
   private static OutputFinder createFinder(long generation) {
     return (locations, _) ->

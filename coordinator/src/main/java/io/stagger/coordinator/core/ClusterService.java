@@ -37,7 +37,7 @@ public interface ClusterService {
   /** Marks the result of a complete job as exported, so that it may expire. */
   CompletableFuture<Void> confirmExport(String jobId);
 
-  /** Records that a download replaces a generation. An unknown generation has no effect. */
+  /** Records that a download replaces a generation. */
   CompletableFuture<Void> recordDownload(RecordDownload download);
 
   CompletableFuture<JobTimeline> getTimeline(String jobId);

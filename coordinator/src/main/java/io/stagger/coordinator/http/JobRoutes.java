@@ -1,5 +1,7 @@
 package io.stagger.coordinator.http;
 
+import io.stagger.api.StaggerException;
+import io.stagger.client.model.DownloadReport;
 import io.stagger.client.model.ExportSubmission;
 import io.stagger.client.model.JobSubmission;
 import io.stagger.client.model.ListingSubmission;
@@ -10,9 +12,12 @@ import io.stagger.coordinator.proto.RecordDownload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The endpoints under {@code /v1/jobs}. */
 final class JobRoutes {
+  private static final int MAX_REPORT_FIELD_LENGTH = 4_096;
+
   private static final long MAX_WAIT_MILLIS = 60_000;
 
   private final ClusterService service;
@@ -85,9 +90,15 @@ final class JobRoutes {
         service.submitJob(JobSpecs.convertLookup(request.readJson(LookupSubmission.class))));
   }
 
-  private Response recordDownload(Request request) {
+  private Response recordDownload(Request request) throws IOException {
+    DownloadReport report = request.readJson(DownloadReport.class);
     RecordDownload.Builder download =
         RecordDownload.newBuilder()
+            .setLocation(requireField("location", report.location()))
+            .setPathHash(report.pathHash())
+            .setJobId(requireField("jobId", report.jobId()))
+            .setReplacesSameJob(report.replacesSameJob())
+            .setHost(requireField("host", report.host()))
             .setGeneration(
                 Request.parseInteger("generation", request.getPathParameter(0), 1, Long.MAX_VALUE))
             .setExportMillis(
@@ -95,6 +106,14 @@ final class JobRoutes {
                     "exportMillis", request.getPathParameter(1), 1, Long.MAX_VALUE));
     ServiceCalls.awaitReply(service.recordDownload(download.build()));
     return Response.ofSuccess();
+  }
+
+  private static String requireField(String name, @Nullable String value) {
+    if (value == null || value.length() > MAX_REPORT_FIELD_LENGTH) {
+      throw StaggerException.invalidInput(
+          "%s must be a string of at most %d characters".formatted(name, MAX_REPORT_FIELD_LENGTH));
+    }
+    return value;
   }
 
   private Response getJob(Request request) {

@@ -12,6 +12,7 @@ import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.ReplacedGeneration;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.UnpublishedAttempt;
+import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -36,6 +37,7 @@ public final class OutputTable {
   private static final int MAX_JOB_JSON_LENGTH = 8 << 10;
 
   private final Set<Long> pathHashes = new TreeSet<>();
+  private final DownloadTable downloads = new DownloadTable();
 
   /** Those that have a version are in the order of their versions. */
   private final SequencedMap<Long, PublishedOutput> outputsByPathHash = new LinkedHashMap<>();
@@ -191,14 +193,14 @@ public final class OutputTable {
   /** The download's machine may have had the current generation, or one that it has replaced. */
   void recordDownload(RecordDownload download) {
     long generation = download.getGeneration();
-    outputsByPathHash.replaceAll((_, output) ->
-        output.getGeneration() == generation
-                || output.getReplacedGenerationsList().stream()
-                    .anyMatch(replaced -> replaced.getGeneration() == generation)
-            ? output.toBuilder()
-                .setDownloadMillis(Math.max(output.getDownloadMillis(), download.getExportMillis()))
-                .build()
-            : output);
+    downloads.recordDownload(
+        download,
+        outputsByPathHash.values().stream()
+            .filter(output ->
+                output.getGeneration() == generation
+                    || output.getReplacedGenerationsList().stream()
+                        .anyMatch(replaced -> replaced.getGeneration() == generation))
+            .findFirst());
   }
 
   /** Tells the workers to revert or clean up the attempts of the job {@code jobId}. */
@@ -302,28 +304,33 @@ public final class OutputTable {
   void addMissedPublications(StageAssignment.Builder assignment, WorkerTable workers) {
     if (assignment.getAbsentHostsCount() > 0) {
       PublicationHosts hosts = new PublicationHosts(workers);
-      outputsByPathHash
-          .values()
-          .forEach(output -> {
-            hosts.addIfMissed(output, assignment);
-            if (assignment.getSpec().getListingOnly()
-                && output.getDownloadMillis() > output.getSubmitMillis()) {
-              assignment.addReplacingDownloads(
-                  PublicationHosts.describePublication(output)
-                      .setSubmitMillis(output.getDownloadMillis()));
-            }
-          });
+      outputsByPathHash.values().forEach(output -> hosts.addIfMissed(output, assignment));
+      if (assignment.getSpec().getListingOnly()) {
+        addReplacingDownloads(assignment);
+      }
     }
+  }
+
+  /** The disk of a host that is up shows whether its download still exists. */
+  private void addReplacingDownloads(StageAssignment.Builder assignment) {
+    List<String> upHosts = assignment.getMembersList().stream().map(WorkerInfo::getHost).toList();
+    downloads.listDownloads().stream()
+        .filter(download -> !upHosts.containsAll(download.getPossibleHoldersList()))
+        .filter(download ->
+            download.getSubmitMillis() > getOutput(download.getPathHash()).getSubmitMillis())
+        .forEach(assignment::addReplacingDownloads);
   }
 
   Snapshot.Builder addToSnapshot(Snapshot.Builder snapshot) {
     return snapshot
         .addAllOutputPathHashes(pathHashes)
+        .addAllReplacingDownloads(downloads.listDownloads())
         .addAllPublishedOutputs(outputsByPathHash.values());
   }
 
   void restoreSnapshot(Snapshot snapshot) {
     pathHashes.addAll(snapshot.getOutputPathHashesList());
+    downloads.restoreDownloads(snapshot.getReplacingDownloadsList());
     snapshot
         .getPublishedOutputsList()
         .forEach(output -> outputsByPathHash.put(output.getPathHash(), output));

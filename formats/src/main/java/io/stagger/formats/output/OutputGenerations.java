@@ -30,7 +30,7 @@ public final class OutputGenerations {
   /** Has the inode number of the published directory, which distinguishes it from a copy. */
   private static final String INODE_FILE_NAME = "_INODE";
 
-  /** Has one line for each host that the export ran on. */
+  /** Has one line for each host that the export ran on. The first is the writer of the file. */
   private static final String HOSTS_FILE_NAME = "_GENERATION_HOSTS";
 
   static final Set<String> FILE_NAMES =
@@ -42,7 +42,12 @@ public final class OutputGenerations {
    * @param hosts together have every part; empty in an output of an earlier release
    * @param isCopy whether the directory is not the one that the export published
    */
-  public record Generation(long number, List<String> hosts, boolean isCopy) {}
+  public record Generation(long number, List<String> hosts, boolean isCopy) {
+    /** Returns the host that has published this directory, or "" if it is unknown. */
+    public String getOwnHost() {
+      return hosts.isEmpty() ? "" : hosts.getFirst();
+    }
+  }
 
   /**
    * An export that has replaced {@code generation} on the machines that it ran on.

@@ -68,7 +68,12 @@ final class PublishingExportStage extends ResultStage {
   PublishingExportStage(StageContext context) {
     super(context);
 
-    output = new WorkerOutput(context.getFiles(), context.getUnpublishedAttempts(), assignment);
+    output =
+        new WorkerOutput(
+            context.getFiles(),
+            context.getUnpublishedAttempts(),
+            assignment,
+            context.getWorkerIndex());
 
     tree = new WorkerTree(context.getGroups());
 

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,7 @@ final class WorkerOutput implements AutoCloseable {
   private final StageAssignment assignment;
   private final ExportOptions options;
   private final String location;
+  private final String host;
   private final long ownGeneration;
   private @Nullable StagedOutput ownedOutput;
   private @Nullable UnpublishedAttempt unpublishedAttempt;
@@ -68,7 +70,11 @@ final class WorkerOutput implements AutoCloseable {
   private boolean retainsStaging;
 
   WorkerOutput(
-      FileAccess files, UnpublishedAttempts unpublishedAttempts, StageAssignment assignment) {
+      FileAccess files,
+      UnpublishedAttempts unpublishedAttempts,
+      StageAssignment assignment,
+      int worker) {
+    host = assignment.getMembers(worker).getHost();
     this.files = files;
     this.unpublishedAttempts = unpublishedAttempts;
     this.assignment = assignment;
@@ -130,7 +136,10 @@ final class WorkerOutput implements AutoCloseable {
         OutputGenerations.writeHosts(
             files,
             staged.getStagingLocation(),
-            assignment.getMembersList().stream().map(WorkerInfo::getHost).distinct().toList());
+            Stream.concat(
+                    Stream.of(host), assignment.getMembersList().stream().map(WorkerInfo::getHost))
+                .distinct()
+                .toList());
         recordUnpublishedAttempt();
       }
       if (isShared() || !assignment.hasCheckpoint()) {

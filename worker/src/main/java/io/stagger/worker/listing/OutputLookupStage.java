@@ -152,6 +152,7 @@ public final class OutputLookupStage extends RuntimeStage {
       if (generation.isPresent() && lookup.readsCentroids()) {
         missedPublications
             .findReplacingDownload(output.orElseThrow(), generation.get())
+            .filter(found -> found.getSubmitMillis() > copy.getReplacement().getExportMillis())
             .ifPresent(found ->
                 copy.setReplacement(
                     OutputCopy.newBuilder().setExportMillis(found.getSubmitMillis())));
@@ -169,7 +170,7 @@ public final class OutputLookupStage extends RuntimeStage {
         }
         return copy.setIsUsable(generation.isPresent() && isVisible).build();
       }
-      boolean hasCentroids = isVisible && !listCentroidFiles(location).isEmpty();
+      boolean hasCentroids = !listCentroidFiles(location).isEmpty();
       if (generation.isPresent() || (exportMillis != 0 && lacksWholeArray(location))) {
         copy.setExportMillis(exportMillis)
             .setIsUsable(hasCentroids)
@@ -178,6 +179,9 @@ public final class OutputLookupStage extends RuntimeStage {
                     && generation.map(this::mayIncludeAbsentHost).orElse(!absentHosts.isEmpty()));
       } else if (hasCentroids && exportMillis != 0) {
         copy.setLatestDownload(copy.clone().setExportMillis(exportMillis).setIsUsable(true));
+      } else if (exportMillis != 0 && !isVisible && isArrayPart(location)) {
+        // A download has one file instead of the parts that it has replaced.
+        copy.setLatestDownload(copy.clone().setExportMillis(exportMillis).setNeedsAbsentHost(true));
       } else if (hasCentroids) {
         copy.addChecksumsWithoutGeneration(computeChecksum(readCentroidFiles(location)));
       }
@@ -192,6 +196,10 @@ public final class OutputLookupStage extends RuntimeStage {
   private boolean lacksWholeArray(String location) {
     return files.isVisible(location + "/" + StagedOutput.JOB_FILE)
         && !files.isVisible(location + "/centroids.npy");
+  }
+
+  private static boolean isArrayPart(String location) {
+    return location.matches(".*[/-]centroids/[^/]+");
   }
 
   private boolean mayIncludeAbsentHost(Generation generation) {
@@ -218,15 +226,24 @@ public final class OutputLookupStage extends RuntimeStage {
   }
 
   private List<InputFile> listCentroidFiles(String location) {
-    String array =
-        files.isVisible(location + "/" + StagedOutput.JOB_FILE)
-            ? StagedOutput.resolveCentroids(files, location)
-            : location;
+    String array = resolveArray(location);
     List<InputFile> found = files.isVisible(array) ? files.listFiles(array) : List.of();
     return found.stream().allMatch(file -> file.name().endsWith(".npy"))
             && found.stream().mapToLong(InputFile::size).sum() <= MAX_CENTROID_BYTES
         ? found
         : List.of();
+  }
+
+  /** A download has {@code centroids.npy} in place of the directory {@code centroids}. */
+  private String resolveArray(String location) {
+    if (!files.isVisible(location)) {
+      return location.endsWith("centroids") && ExportTimes.readSubmitMillis(files, location) != 0
+          ? location + ".npy"
+          : location;
+    }
+    return files.isVisible(location + "/" + StagedOutput.JOB_FILE)
+        ? StagedOutput.resolveCentroids(files, location)
+        : location;
   }
 
   private static OutputCopy selectCopy(OutputCopy first, OutputCopy second) {

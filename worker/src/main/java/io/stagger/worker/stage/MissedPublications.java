@@ -46,13 +46,13 @@ public final class MissedPublications {
                 && decodeStaleMembers(publication).get(worker));
   }
 
-  /** Like {@link #findReplacement}, for a download that an absent host may have. */
+  /** Finds a download that an absent host may have. It also replaces a copy at the same path. */
   public Optional<MissedPublication> findReplacingDownload(Path output, Generation generation)
       throws IOException {
     return findPublication(
         assignment.getReplacingDownloadsList(),
         output,
-        download -> !generation.isCopy() && download.getGeneration() >= generation.number());
+        download -> download.getGeneration() >= generation.number());
   }
 
   /** Finds the publication that is or contains {@code location}, if every member has missed it. */
@@ -83,7 +83,10 @@ public final class MissedPublications {
     List<MissedPublication> candidates =
         publications.stream()
             .filter(filter)
-            .sorted(Comparator.comparingLong(MissedPublication::getGeneration).reversed())
+            .sorted(
+                Comparator.comparingLong(MissedPublication::getGeneration)
+                    .thenComparingLong(MissedPublication::getSubmitMillis)
+                    .reversed())
             .toList();
     long pathHash = OutputGenerations.computePathHash(realPath.toString());
     for (MissedPublication publication : candidates) {

@@ -1,0 +1,54 @@
+package io.stagger.coordinator.metadata;
+
+import io.stagger.coordinator.proto.RecordDownload;
+import io.stagger.transport.proto.MissedPublication;
+import io.stagger.transport.proto.PublishedOutput;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
+
+/** The downloads that have replaced one machine's part of an output on the workers. */
+final class DownloadTable {
+  private static final int MAX_DOWNLOADS = 1_000;
+
+  /** Oldest first, in the form of {@code StageAssignment.replacing_downloads}. */
+  private final SequencedSet<MissedPublication> downloads = new LinkedHashSet<>();
+
+  /** {@code output} is empty if a metadata restore or an eviction has removed its record. */
+  void recordDownload(RecordDownload request, Optional<PublishedOutput> output) {
+    MissedPublication download =
+        output
+            .map(PublicationHosts::describePublication)
+            .orElseGet(() ->
+                MissedPublication.newBuilder()
+                    .setPathHash(request.getPathHash())
+                    .setLocation(request.getLocation())
+                    .setGeneration(request.getGeneration()))
+            .setSubmitMillis(request.getExportMillis())
+            .addPossibleHolders(request.getHost())
+            .build();
+    boolean hasSameJob =
+        output
+            .map(found -> found.getSourceJobId().equals(request.getJobId()))
+            .orElse(request.getReplacesSameJob());
+    // The generation has the same result, so only an earlier download of it needs to be outdated.
+    if (hasSameJob
+        && downloads.stream()
+            .noneMatch(other -> other.getGeneration() == download.getGeneration())) {
+      return;
+    }
+    downloads.add(download);
+    if (downloads.size() > MAX_DOWNLOADS) {
+      downloads.removeFirst();
+    }
+  }
+
+  List<MissedPublication> listDownloads() {
+    return List.copyOf(downloads);
+  }
+
+  void restoreDownloads(List<MissedPublication> stored) {
+    downloads.addAll(stored);
+  }
+}
