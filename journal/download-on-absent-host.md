@@ -4,9 +4,9 @@
 - **Symptom:** a download overwrites one machine's part of an output on the workers, and that machine stops. `--init` elsewhere starts from the older export, with exit code 0.
 - **Cause:** only that machine's disk recorded the download.
 - **Fix:** before a client replaces a directory that an export on the workers has published, it sends that generation and its own export time to the coordinators.
-  While a host is absent, a lookup of centroids then needs a download of at least that time, and otherwise reports that it lacks them.
+  While its host is absent, a lookup of centroids then needs a download of at least that time, and otherwise reports that it lacks them.
 - **Wrong guess:** the earlier entry held that the coordinators cannot tell whether a client's path is the workers' path. The `_GENERATION` and `_INODE` in the replaced directory tell that.
-- **Cost, not measured:** one log entry for such a download, which now waits for a leader before it publishes. If it then fails or is deleted, `--init` is refused while any host is absent, until the next export.
+- **Cost, not measured:** one log entry for such a download, which now waits for a leader before it publishes. If it then fails or is deleted, `--init` is refused while [its host](deleted-download-blocks-night.md) is absent, until the next export.
 - **Limits:** `--local`, an earlier release's client, and a download at a path without that machine's generation leave no record. The download is then its machine's alone. So is a second download over the first.
 - **Replaced test:** `OutputLookupScenarioTest.skipsAGenerationThatADownloadOnAnAbsentHostHasReplaced` wrote the download directly to a disk and stopped its host in the same instant.
   No other node's state differed from that in `readsTheHighestGenerationWhileAMachineFails`, which demands the opposite answer, so no implementation passes both.
