@@ -17,4 +17,7 @@ The cost is 8 host names in such a job's record, and a deadline that ends up to 
 **One clock counted twice**, found by an independent tester (model), lost shards and clocks. The first version added the leader's own age to the median. On three machines with one down, the leader's clock and that of its own worker outvoted the third, and a job of under a minute missed a deadline of 30 minutes.
 The leader's age now counts only if fewer than two hosts answer. With two, a slow clock on one of them extends the deadline. `theClockOfTheNewLeadersMachineCountsOnce` failed before.
 
+**Open**, found by a second reader (model). If most hosts' clocks step forward, the next leader takes the step for an outage, and ends the deadline early.
+The workers' own records of their clock steps could correct that; it was not tried. `anElectionAfterAForwardStepOfAllClocksDoesNotEndAJob` is expected to fail.
+
 **Tests.** In `DeadlineScenarioTest`, the two tests of steps failed before the first fix, and `aNewLeaderWhoseClockIsAheadDoesNotEndAJob` before the second.

@@ -8,7 +8,8 @@
 - **Wrong guess:** the earlier entry held that the coordinators cannot tell whether a client's path is the workers' path. The `_GENERATION` and `_INODE` in the replaced directory tell that.
 - **Cost, not measured:** one log entry for such a download, which now waits for a leader before it publishes. If it then fails or is deleted, `--init` is refused while [its host](deleted-download-blocks-night.md) is absent, until the next export.
 - **Limits:** `--local`, an earlier release's client, and a download at a path without that machine's generation leave no record. The download is then its machine's alone. So is a second download over the first.
-- **Replaced test:** `OutputLookupScenarioTest.skipsAGenerationThatADownloadOnAnAbsentHostHasReplaced` wrote the download directly to a disk and stopped its host in the same instant.
+- **Open:** `OutputLookupScenarioTest.skipsAGenerationThatADownloadOnAnAbsentHostHasReplaced` wrote the download directly to a disk and stopped its host in the same instant.
   No other node's state differed from that in `readsTheHighestGenerationWhileAMachineFails`, which demands the opposite answer, so no implementation passes both.
+  That is still the state after `--local` or an earlier release's client, so a second reader (model) restored the test, as expected to fail.
 - **Tests:** `OutputAsInputScenarioTest.aLookupSkipsAGenerationThatADownloadOnAnAbsentHostHasReplaced` has that scenario with the client's request.
 - **Not tested:** the real client followed by the refusal. In an attempt on a local cluster the download succeeded, but `--init` was not refused: all workers have one host, so none is absent.

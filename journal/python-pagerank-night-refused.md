@@ -14,5 +14,6 @@
 **Cost.** Up to 8 KiB for each of 1,000 paths in the replicated state. The files of built-in jobs in the testers' runs had 1.1 to 2.1 kB.
 
 **Limit.** The method still raises for a larger file, and if a host of the export is up but has lost its copy.
+`UnrecordedOutputScenarioTest.aLookupHasALargeJobFileWhileTheHostsOfItsGenerationAreDown` is expected to fail.
 
 **Test.** `OutputAsInputScenarioTest.aLookupHasAJobFileWhileTheHostsOfTheHighestGenerationAreDown` failed before.

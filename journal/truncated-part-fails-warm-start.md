@@ -11,5 +11,6 @@
 **Option not taken.** Skipping every unreadable file of a hint would hide a `--warm-start` that names the wrong files.
 
 **Limit.** A truncated part still fails the job if a user has compressed it, or if its output has no `_GENERATION_PARTS`, like a download.
+`UnrecordedOutputScenarioTest.aWarmStartWithoutAListOfPartsSkipsATruncatedParquetPart` is expected to fail.
 
 **Tests.** `OutputAsInputScenarioTest.aWarmStartSkipsATruncatedParquetPart` failed with that message before. `aWarmStartWhosePartsAreAllTruncatedStartsCold` covers the empty rest.

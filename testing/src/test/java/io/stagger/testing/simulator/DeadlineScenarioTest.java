@@ -6,6 +6,7 @@ import io.stagger.coordinator.proto.JobState;
 import io.stagger.transport.proto.FailureKind;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deadlines while the coordinators' wall clocks are wrong. */
 class DeadlineScenarioTest extends CoordinatorScenario {
@@ -38,6 +39,18 @@ class DeadlineScenarioTest extends CoordinatorScenario {
   void theClockOfTheNewLeadersMachineCountsOnce() {
     String jobId = submitBeforeClockStep(Duration.ofHours(2), Duration.ofHours(3));
     cluster.listWorkers().getFirst().getProcess().setClockOffset(Duration.ofHours(3));
+    var leader = cluster.findLeader();
+    leader.losePower();
+    leader.startIfStopped();
+
+    assertCompletes(jobId);
+  }
+
+  @Test
+  @ExpectedToFail("To a new leader, a step of most hosts' clocks equals an outage of that length.")
+  void anElectionAfterAForwardStepOfAllClocksDoesNotEndAJob() {
+    String jobId = submitBeforeClockStep(Duration.ofHours(2), Duration.ofHours(3));
+    cluster.listWorkers().forEach(node -> node.getProcess().setClockOffset(Duration.ofHours(3)));
     var leader = cluster.findLeader();
     leader.losePower();
     leader.startIfStopped();

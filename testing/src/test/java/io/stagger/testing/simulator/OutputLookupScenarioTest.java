@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutputLookupScenarioTest extends CoordinatorScenario {
   private MachineLocalDirectory disks;
@@ -87,6 +88,18 @@ class OutputLookupScenarioTest extends CoordinatorScenario {
     assertThat(getResult(runLookup()).getEntries(0).getBlock().getLength()).isEqualTo(3);
   }
 
+  /** Neither {@code --local} nor an earlier release's client reports its output to the cluster. */
+  @Test
+  @ExpectedToFail("only the disk of its machine records such a download")
+  void skipsAGenerationThatADownloadOnAnAbsentHostHasReplaced() throws IOException {
+    writeDownload("2027-01-03");
+    cluster.listWorkers().get(3).losePower();
+    cluster.listWorkers().get(7).losePower();
+
+    assertThat(runLookupToEnd().getSummary().getSchemasMap())
+        .doesNotContainEntry(OutputLookup.GENERATION, "7");
+  }
+
   /** Writes 3 bytes of centroids on host-3, and dates the highest generation 2027-01-02. */
   private void writeDownload(String date) throws IOException {
     writeOutput("host-3", "latest", 3);
@@ -128,7 +141,8 @@ class OutputLookupScenarioTest extends CoordinatorScenario {
     cluster
         .listCoordinators()
         .forEach(node -> node.getProcess().setClockOffset(Duration.ofMinutes(10)));
-    runLookup();
+    // The end of any job applies the retention. A further lookup would exceed the 20 later ones.
+    awaitEnd(submitJob(workload.createSpec()));
 
     assertThat(getResult(first).getEntriesList()).isEmpty();
   }

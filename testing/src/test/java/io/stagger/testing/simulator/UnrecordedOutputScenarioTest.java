@@ -1,0 +1,115 @@
+package io.stagger.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.formats.output.ExportOptions;
+import io.stagger.formats.output.OutputLookup;
+import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
+import io.stagger.testing.simulator.SimulatedConsensus.Backup;
+import io.stagger.transport.proto.ExportSpec;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.JobSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An output lacks its list of parts, or the coordinators lack its publication or job.json. */
+class UnrecordedOutputScenarioTest extends CoordinatorScenario {
+  private static final String JOB_JSON = "{\"globalRounds\": 1}";
+
+  private MachineLocalDirectory disks;
+  private Path output;
+
+  @BeforeEach
+  void startFourHosts(@TempDir Path root) throws IOException {
+    startCluster(4, 1L << 32);
+    disks = new MachineLocalDirectory(root, cluster);
+    output = disks.getPath().resolve("out");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "The restored metadata lacks the publication, and the hosts that are up missed it.")
+  void aLookupAfterARestoreSkipsAReplacedGeneration() throws IOException {
+    exportOnHostPair(0, JOB_JSON);
+    Backup backup = cluster.getConsensus().takeBackup();
+    exportOnHostPair(2, JOB_JSON);
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    cluster.getConsensus().restoreBackup(backup);
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+    startHostPair(0);
+    String replacedGeneration =
+        Files.readString(disks.mountHost("host-0").resolve("out/_GENERATION")).strip();
+
+    assertThat(runLookup()).doesNotContainEntry(OutputLookup.GENERATION, replacedGeneration);
+  }
+
+  @Test
+  @ExpectedToFail("The coordinators keep no job.json above 8 KiB.")
+  void aLookupHasALargeJobFileWhileTheHostsOfItsGenerationAreDown() {
+    exportOnHostPair(0, JOB_JSON);
+    exportOnHostPair(2, "{\"globalRounds\": 1, \"id\": \"%s\"}".formatted("a".repeat(9_000)));
+    startHostPair(0);
+
+    assertThat(runLookup()).containsKey(OutputLookup.JOB_JSON);
+  }
+
+  @Test
+  @ExpectedToFail("Only _GENERATION_PARTS records the size of a part.")
+  void aWarmStartWithoutAListOfPartsSkipsATruncatedParquetPart() throws IOException {
+    exportOnHostPair(0, JOB_JSON);
+    for (String host : List.of("host-0", "host-1")) {
+      Files.delete(disks.mountHost(host).resolve("out/_GENERATION_PARTS"));
+    }
+    try (Stream<Path> parts = Files.list(disks.mountHost("host-1").resolve("out/ranks"))) {
+      Path part = parts.min(Path::compareTo).orElseThrow();
+      Files.write(part, Arrays.copyOf(Files.readAllBytes(part), (int) Files.size(part) / 2));
+    }
+    InputSpec warmStart = InputSpec.newBuilder().setLocation(output.toString()).build();
+
+    String jobId = submitJob(workload.createSpec().putVertexValues("warm-start", warmStart));
+
+    assertThat(awaitEnd(jobId).getFailure().getMessage()).isEmpty();
+  }
+
+  private void exportOnHostPair(int firstHost, String jobJson) {
+    startHostPair(firstHost);
+    ExportSpec.Builder export =
+        ExportSpec.newBuilder()
+            .setSourceJobId(awaitEnd(submitJob(workload.createSpec())).getId())
+            .setLocation(output.toString())
+            .putAllOptions(
+                Map.of(
+                    ExportOptions.FORMAT, "parquet",
+                    ExportOptions.OVERWRITE, "true",
+                    ExportOptions.ON_WORKERS, "true",
+                    ExportOptions.JOB_JSON, jobJson));
+    assertThat(awaitEnd(submitJob(JobSpec.newBuilder().setExport(export))).hasFailure()).isFalse();
+  }
+
+  private void startHostPair(int firstHost) {
+    cluster.listWorkers().forEach(NodeSlot::losePower);
+    cluster.listWorkers().subList(firstHost, firstHost + 2).forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(15));
+  }
+
+  private Map<String, String> runLookup() {
+    String location = output.resolve("job.json").toString();
+    InputSpec.Builder input =
+        InputSpec.newBuilder()
+            .setLocation(location)
+            .putAllOptions(new OutputLookup(List.of(location), false).toOptions());
+    return awaitEnd(submitJob(JobSpec.newBuilder().setListingOnly(true).setInput(input)))
+        .getSummary()
+        .getSchemasMap();
+  }
+}
