@@ -135,6 +135,17 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `_GENERATION` decreases after a restore | Fixed: [ids-reused-after-rollback](ids-reused-after-rollback.md) |
 | An upgrade from 83cadd4 during exports on the workers leaves `.stagger-staging-JOB-ATTEMPT-deleted`, which may stay or make its parent unusable as an input | Untried since it was seen once. All 36 outputs were right. |
 | An S3 output with a backslash in its name fails on SeaweedFS with "rejected every conditional write" | Untried since it was seen once. The tester suspects the server. |
+| With one failure domain, repeating a complete `run` on machine-local shards exits with 3, and one with `output-on-workers` was still waiting after 50 s | Untried since it was seen once |
+| `pagerank --rounds --warm-start OUTPUT` ignores `OUTPUT/ranks/_MANIFEST` for an absent machine or a missing table, while the error recommends a `_MANIFEST`. With a machine down, `--warm-start OUTPUT/ranks` runs at once | Untried since it was seen once |
+| `pagerank --rounds` from an output that a download has replaced on one machine fails with "give each shard its own file name", which does not name the cause | Untried since it was seen once |
+| `--init 'OUTPUT/cent*.npy'` on a client without a copy says that the path does not exist | Untried since it was seen once |
+| `--local --overwrite`, a second download over the first, and a download on a machine that missed the export leave no record, so `--init` would read older centroids after that machine's crash | Untried; from reading |
+| A download is recorded before it publishes, so a killed or failed one refuses k-means while a machine is down | Narrowed to its own machine, by reading: [deleted-download-blocks-night](deleted-download-blocks-night.md) |
+| A deleted night on shared storage is selected again, and refuses k-means, if every member joined later or missed it and one former member is down or drained | Untried; from reading |
+| `recordJobEnd` raises `PublishedOutput.version` after a failed export. Machines that joined between the publication and that failure then count as participants | Untried; from reading |
+| `PublicationHosts` takes the minimum identity version of a host. A replacement machine with fewer workers keeps an old record, and counts as a participant | Untried; from reading |
+| Python raises `UNAVAILABLE` for an absent output whose record has no `job.json`: one from an earlier release, or above 8 KiB | Untried; from reading |
+| Output lookups with machines that are added, removed, renamed or replaced, and under upgrades, pauses, network cuts or load | Not run by the tester of lookups |
 
 ## Storage and coordinators
 
