@@ -75,6 +75,9 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Malformed sparse vectors shift later rows | Fixed: [sparse-vector-checks](sparse-vector-checks.md) |
 | Damage to Parquet page headers and footers goes unnoticed | Fixed: [parquet-page-header-damage](parquet-page-header-damage.md), [parquet-row-count-damage](parquet-row-count-damage.md) |
 | Long string ids exhaust the memory of a graph import | True, and now a refusal: [long-ids-exhaust-import](long-ids-exhaust-import.md) |
+| A clock step after a replacement gives `DATA_LOST` for complete newer shards | Open for forward steps: [forward-step-refuses-newer-shards](forward-step-refuses-newer-shards.md). A backward step of the leader's machine was seen once, and is untried since. |
+| A worker that is added after a backward step has no record of it, and may list for its host | Fixed while the leader that saw the step records the loss: [correction-after-boot-hid-removal](correction-after-boot-hid-removal.md). Otherwise a known issue. |
+| With `upload = "never"`, a client with another file at the input path may key a run by content that the job does not read | The listing [now waits](restarting-holder-changed-run-key.md). By reading, it remains if the holder returns between the listing's timeout and the job. |
 
 ## Algorithms and runtimes
 
@@ -175,6 +178,8 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `ChunkServer` keeps a damaged mapping, and reports nothing, while requests arrive less than 2 s apart | Fixed: [served-mapping-stays-damaged](served-mapping-stays-damaged.md) |
 | Hedged and retried writes leave copies that the leader and `worker_block_bytes` do not count, until the worker registers again | Untried |
 | A stop between a rollback and the registration loses the report of forgotten machines in `KnownHosts` | Untried |
+| After an election, a job's deadline ends early if most sampled hosts stepped forward. A job from before any heartbeat has only the leader's clock. | Untried |
+| `_GENERATION` after a restore in which a worker with an older position reports first | Untried |
 
 ## Operation
 
@@ -210,6 +215,8 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `sudo stagger cluster start --workers N` leaves files that the service's user cannot use | Untried |
 | A drain before step 5 of a restore does not copy retained blocks, which another backup may name | Untried |
 | `job delete` moves `stagger_last_completion_timestamp_seconds` back, and a retry of an unaccepted job lowers `stagger_jobs{state="FAILED"}` | Untried |
+| For seconds after a restore, `cluster status` shows an absent worker as `DOWN`, while `cluster remove` says that it is up | Untried since it was seen twice |
+| A replaced machine that still runs, and a one-way cut from the leader to a restarting worker, which keeps it out | Untried |
 
 ## Dashboard
 
