@@ -178,7 +178,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `ChunkServer` keeps a damaged mapping, and reports nothing, while requests arrive less than 2 s apart | Fixed: [served-mapping-stays-damaged](served-mapping-stays-damaged.md) |
 | Hedged and retried writes leave copies that the leader and `worker_block_bytes` do not count, until the worker registers again | Untried |
 | A stop between a rollback and the registration loses the report of forgotten machines in `KnownHosts` | Untried |
-| After an election, a job's deadline ends early if most sampled hosts stepped forward. A job from before any heartbeat has only the leader's clock. | Untried |
+| After an election, a job's deadline ends early if most sampled hosts stepped forward. A job from before any heartbeat has only the leader's clock. | The first is a known issue. The second is untried. |
 | `_GENERATION` after a restore in which a worker with an older position reports first | Untried |
 
 ## Operation
