@@ -590,6 +590,20 @@ class LostShardScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  @ExpectedToFail("Any one clock that puts a file before the loss suffices for a refusal.")
+  void aForwardStepRefusesNoInputThatIsNewerThanARemoval() throws IOException {
+    killMachine();
+    removeMachine();
+    simulator.runFor(Duration.ofSeconds(5));
+    for (int shard = 0; shard < 4; shard++) {
+      writeShard(shard, "host-" + shard % 3);
+    }
+    setWorkerClockOffset(Duration.ofHours(1));
+
+    assertCompletesCorrectly(submitJob(createSpec()));
+  }
+
+  @Test
   void aCorrectionOfFastClocksAfterARemovalDoesNotHideIt() throws IOException {
     setWorkerClockOffset(Duration.ofMinutes(60));
     for (int shard = 0; shard < 4; shard++) {
