@@ -130,15 +130,32 @@ def _has_same_input(job: JobStatus, name: str, location: str, fingerprints: dict
         and submitted_version is not None
         and _get_content_digest(read_version) != _get_content_digest(submitted_version)
     )
-    if location in job.fingerprints and not has_read_other_files:
-        return _matches_version(submitted_version, current_version) or _is_unchanged(
-            job.fingerprints[location], current
-        )
-    if not read_version or not current_version or not HOST_DIGEST.search(current):
+    if _matches_remaining_hosts(read_version, current_version, current):
+        return True
+    if location not in job.fingerprints or has_read_other_files:
         return False
-    # The listing may lack the shards of a host that is down.
-    current_hosts = set(current_version.split()[1:])
-    return bool(current_hosts) and current_hosts < set(read_version.split()[1:])
+    return (
+        _matches_version(submitted_version, current_version)
+        or _matches_remaining_hosts(submitted_version, current_version, current)
+        or _is_unchanged(job.fingerprints[location], current)
+    )
+
+
+def _matches_remaining_hosts(earlier: str | None, current: str | None, listing: str) -> bool:
+    """Return whether version `current` lacks only the files of hosts that `listing` lacks.
+
+    A version names no host. Unless each host of `listing` has a digest of its own in `current`,
+    a missing digest may be that of a host that is up and has lost its files.
+    """
+    if not earlier or not current:
+        return False
+    digests = set(current.split()[1:])
+    _, digests_by_host = _decode_listing(listing)
+    return (
+        "0" not in digests_by_host.values()
+        and 0 < len(digests_by_host) == len(digests)
+        and digests < set(earlier.split()[1:])
+    )
 
 
 def _get_content_digest(version: str) -> str:
