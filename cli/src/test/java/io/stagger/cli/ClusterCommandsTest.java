@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the commands against one cluster of real processes. */
 class ClusterCommandsTest {
@@ -101,6 +102,21 @@ class ClusterCommandsTest {
       assertThat(job.get("vertexCount").asInt()).isEqualTo(3);
     }
     runCommand("verify pagerank" + options).requireSuccess();
+  }
+
+  @Test
+  @ExpectedToFail("Without job.json, the table equals a user's file whose ids have quotes.")
+  void readsACopyOfATableWithItsOwnQuotes() throws IOException {
+    Files.writeString(directory.resolve("inches.tsv"), "src\tdst\na\"b\tc\nc\ta\"b\nc\td\n");
+    String command = "pagerank --input @inches.tsv --quotes none --rounds 1";
+    runOnCluster(command + " --output @inches").requireSuccess();
+    Files.move(directory.resolve("inches/ranks"), directory.resolve("inches-ranks"));
+
+    JsonNode job =
+        runOnCluster(command + " --warm-start @inches-ranks --output @inches-warm")
+            .requireSuccess();
+
+    assertThat(job.get("warm-start.matchedCount").asInt()).isEqualTo(3);
   }
 
   @Test

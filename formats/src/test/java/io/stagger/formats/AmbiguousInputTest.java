@@ -125,6 +125,15 @@ class AmbiguousInputTest {
         () -> assertThat(readEdges(file, RowShape.EDGE, Map.of("header", "true"), 100)).hasSize(2));
   }
 
+  @Test
+  @ExpectedToFail("a note with an unknown label equals a header such as '# Each line: dst, src'")
+  void takesNoNamesFromALastNoteWithAnUnknownLabel() {
+    InputFile file = createFile("# Joined on: dst, src\n5\t6\n6\t7\n");
+
+    allowRefusal(() ->
+        assertThat(readEdges(file, RowShape.EDGE, Map.of(), 100)).containsExactly("5|6", "6|7"));
+  }
+
   /** An error that names the ambiguity is as right as the intended meaning. */
   private static void allowRefusal(Runnable assertion) {
     try {

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job reads a table of an output on the workers. */
 class OutputAsInputScenarioTest extends CoordinatorScenario {
@@ -722,6 +723,37 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
 
     JobView job =
         awaitEnd(submitJob(createWarmStartSpec("out", Map.of()).putParameters("rounds", "1")));
+
+    assertThat(job.getFailure().getMessage()).isEmpty();
+  }
+
+  @Test
+  void aWarmStartWithRoundsFromATableWithAManifestNeedsNoAbsentHost(@TempDir Path directory)
+      throws IOException {
+    assertWarmStartUsesManifest(
+        createWarmStartSpec("out/ranks", ReadOptions.RESULT_TABLE_OPTIONS), directory);
+  }
+
+  @Test
+  @ExpectedToFail("only a manifest in the root of a location shows that the input is complete")
+  void aWarmStartWithRoundsFromAnOutputUsesTheManifestOfItsRanks(@TempDir Path directory)
+      throws IOException {
+    assertWarmStartUsesManifest(createWarmStartSpec("out", Map.of()), directory);
+  }
+
+  private void assertWarmStartUsesManifest(JobSpec.Builder spec, Path transferDirectory)
+      throws IOException {
+    exportResult();
+    for (Path part : listParts(getOutput(3))) {
+      Path transferFile = Files.move(part, transferDirectory.resolve(part.getFileName()));
+      disks.mountHost("host-0");
+      Files.move(transferFile, part);
+      disks.mountHost("host-3");
+    }
+    writeManifest(3);
+    cluster.listWorkers().get(3).losePower();
+
+    JobView job = awaitEnd(submitJob(spec.putParameters("rounds", "1")));
 
     assertThat(job.getFailure().getMessage()).isEmpty();
   }

@@ -336,6 +336,21 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     assertHighestGenerationIsWhole();
   }
 
+  /** An added file prevents the revert as a read-only disk does. */
+  @Test
+  @ExpectedToFail("The export has ended, so the other machines revert and cannot complete it")
+  void aCancelledExportLeavesAWholeOutputWhileAMachineCannotRevert() throws IOException {
+    String exportId = overwriteUntilCheckpoint();
+    cluster.listWorkers().get(3).losePower();
+    simulator.runUntil(() -> countNewOutputs() == 3, Duration.ofSeconds(5));
+    Files.createFile(mountHost(0).resolve("out/report.csv"));
+
+    cancelAfterCrash(exportId);
+    simulator.runFor(Duration.ofSeconds(30));
+
+    assertHighestGenerationIsWhole();
+  }
+
   @Test
   void aMachineThatCrashesAfterPublishingKeepsNothingOnceTheExportHasCompleted()
       throws IOException {

@@ -132,6 +132,20 @@ class ReplacingDownloadScenarioTest extends CoordinatorScenario {
         .containsEntry(OutputLookup.LOCATION, disks.getPath() + "/later");
   }
 
+  /** A client reports only a download that replaces a {@code _GENERATION}. */
+  @Test
+  @ExpectedToFail("The first download has removed the generation that a report must name.")
+  void aSecondDownloadOnAnAbsentHostOutdatesTheGeneration() throws IOException {
+    downloadResult(3, sourceJobId);
+    downloadTime = downloadTime.plusSeconds(1);
+    Files.write(getOutput(3).resolve("centroids.npy"), new byte[2]);
+    Files.writeString(
+        getOutput(3).resolve("job.json"), ExportTimes.setSubmitTime("{\"id\": 2}", downloadTime));
+    stopHosts(3);
+
+    assertLacksDownload("out");
+  }
+
   private void assertFindsGeneration() {
     JobSummary lookup = runLookup("out");
     assertThat(lookup.getSchemasMap())

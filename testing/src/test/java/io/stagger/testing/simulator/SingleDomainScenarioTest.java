@@ -3,7 +3,9 @@ package io.stagger.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.OutputLookup;
+import io.stagger.transport.proto.ExportSpec;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
@@ -65,6 +67,51 @@ class SingleDomainScenarioTest extends CoordinatorScenario {
     JobView lookup = awaitEnd(submitJob(JobSpec.newBuilder().setListingOnly(true).setInput(input)));
 
     assertThat(lookup.getSummary().getSchemasMap()).containsEntry(OutputLookup.GENERATION, "5");
+  }
+
+  /** A repeated {@code run} finds its complete job by the digest of this listing. */
+  @Test
+  @ExpectedToFail("only the absent host can tell whether its shard has changed")
+  void theLocalShardsOfACompleteJobAreListedWhileOneFailureDomainIsUp(@TempDir Path root)
+      throws IOException {
+    var disks = new MachineLocalDirectory(root, cluster);
+    for (String host : List.of("host-0", "host-1")) {
+      Files.writeString(disks.mountHost(host).resolve(host + ".tsv"), "1\t2\n2\t1\n");
+    }
+    InputSpec.Builder input = InputSpec.newBuilder().setLocation(disks.getPath().toString());
+    JobSpec.Builder listing = JobSpec.newBuilder().setListingOnly(true).setInput(input);
+    double digest =
+        awaitEnd(submitJob(listing.clone())).getSummary().getMetricsOrThrow("inputDigest");
+    assertThat(awaitEnd(submitJob(workload.createSpec().setInput(input))).hasFailure()).isFalse();
+    stopSecondDomain();
+
+    JobView repeatedListing = awaitEnd(submitJob(listing.clone()));
+
+    assertThat(repeatedListing.getFailure().getMessage()).isEmpty();
+    assertThat(repeatedListing.getSummary().getMetricsMap()).containsEntry("inputDigest", digest);
+  }
+
+  /** A repeated command with {@code --output-on-workers} exports its complete job again. */
+  @Test
+  @ExpectedToFail("the submission of an export needs two failure domains, like that of a job")
+  void anExportOnTheWorkersIsRepeatedWhileOneFailureDomainIsUp(@TempDir Path root)
+      throws IOException {
+    var disks = new MachineLocalDirectory(root, cluster);
+    String jobId = awaitEnd(submitJob(workload.createSpec())).getId();
+    ExportSpec export =
+        ExportSpec.newBuilder()
+            .setSourceJobId(jobId)
+            .setLocation(disks.getPath() + "/out")
+            .putOptions(ExportOptions.ON_WORKERS, "true")
+            .putOptions(ExportOptions.OVERWRITE, "true")
+            .putOptions(ExportOptions.JOB_JSON, "{\"globalRounds\": 1}")
+            .build();
+    assertThat(awaitEnd(submitJob(JobSpec.newBuilder().setExport(export))).hasFailure()).isFalse();
+    stopSecondDomain();
+
+    JobView repeatedExport = awaitEnd(submitJob(JobSpec.newBuilder().setExport(export)));
+
+    assertThat(repeatedExport.getFailure().getMessage()).isEmpty();
   }
 
   private void stopSecondDomain() {
