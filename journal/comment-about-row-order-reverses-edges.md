@@ -20,3 +20,6 @@ The comment with the most names that options select is the header, since `# link
 **Cost.** The ambiguous files need `--columns`.
 
 **Tests.** `DroppedRowTest.takesNoNamesFromACommentAboutTheOrderOfRows` and `rejectsAnUncertainCommentThatWouldReverseEdges` failed before. `acceptsALabelledCommentThatIsCertainOrKeepsTheOrder` is a control.
+
+**Open.** As the last comment, the note `# Joined on: dst, src` has the form of the header `# Each line: dst, src`, so it still reverses the edges.
+`AmbiguousInputTest.takesNoNamesFromALastNoteWithAnUnknownLabel` is expected to fail.

@@ -12,4 +12,7 @@
   No other node's state differed from that in `readsTheHighestGenerationWhileAMachineFails`, which demands the opposite answer, so no implementation passes both.
   That is still the state after `--local` or an earlier release's client, so a second reader (model) restored the test, as expected to fail.
 - **Tests:** `OutputAsInputScenarioTest.aLookupSkipsAGenerationThatADownloadOnAnAbsentHostHasReplaced` has that scenario with the client's request.
-- **Not tested:** the real client followed by the refusal. In an attempt on a local cluster the download succeeded, but `--init` was not refused: all workers have one host, so none is absent.
+- **Not tested at first:** the real client followed by the refusal. In an attempt on a local cluster the download succeeded, but `--init` was not refused: all workers have one host, so none is absent.
+- **Later runs on four machines with separate disks:** a developer (model) replaced one machine's part with another job's centroids, and killed that machine. After one download, `--init` was refused.
+  After `--local --overwrite`, and after a second download over one of the exported job, it used the older centroids with exit code 0.
+  `ReplacingDownloadScenarioTest.aSecondDownloadOnAnAbsentHostOutdatesTheGeneration` has the second state, and is expected to fail. No fix was attempted. A download could keep the generation that it replaced, for the next one to report.

@@ -21,3 +21,6 @@ and the other machines then published the older result under a higher generation
 While a machine cannot write after an export has ended, it is in the state of a machine that is down, which is a known issue.
 
 **Tests.** In `OverlappingExportScenarioTest`, `aResumedExportDoesNotGoOnWithoutAMachineThatHasALaterOutput`, `anExportGoesOnWithoutAMachineThatHasPublishedAndCannotWrite` and `aMachineThatCannotRevertRestoresTheEarlierOutputOnceItCan` failed before.
+
+**Open.** Once an export has ended, the other machines revert, and one that cannot keeps the highest generation alone: 66 of 258 rows after 30 s in the simulator. No fix was attempted.
+`aCancelledExportLeavesAWholeOutputWhileAMachineCannotRevert` is expected to fail. It blocks the revert with an added file, not with a read-only disk.

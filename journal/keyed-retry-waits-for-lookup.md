@@ -26,3 +26,7 @@ That is safe since [a lookup reports the outputs of absent hosts](deleted-genera
 
 **Open.** A lookup returns centroids as blocks, and the writer, the commit rule and the completion each require two copies. An exception to those was not attempted, since they guard every result.
 So a repeated k-means without local centroids, and a `run` with a k-means warm start, still need two domains. `aLookupOfCentroidsCompletesWhileOneFailureDomainIsUp` is expected to fail.
+
+A tester (model) of lookups found two more such repeats, and a developer (model) reproduced them with one of four workers up. A PageRank on shared files attached in 2 s.
+On machine-local shards, `run` exited with 3 after 6 s, because its listing needs the absent hosts. With `output-on-workers` it attached, and was still retrying the refused export after 45 s.
+No fix was attempted. `theLocalShardsOfACompleteJobAreListedWhileOneFailureDomainIsUp` and `anExportOnTheWorkersIsRepeatedWhileOneFailureDomainIsUp` are expected to fail.

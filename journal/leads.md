@@ -78,6 +78,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A clock step after a replacement gives `DATA_LOST` for complete newer shards | Open for forward steps: [forward-step-refuses-newer-shards](forward-step-refuses-newer-shards.md). A backward step of the leader's machine was seen once, and is untried since. |
 | A worker that is added after a backward step has no record of it, and may list for its host | Fixed while the leader that saw the step records the loss: [correction-after-boot-hid-removal](correction-after-boot-hid-removal.md). Otherwise a known issue. |
 | With `upload = "never"`, a client with another file at the input path may key a run by content that the job does not read | The listing [now waits](restarting-holder-changed-run-key.md). By reading, it remains if the holder returns between the listing's timeout and the job. |
+| A later shard that starts with 40 rows `()` and then has a tuple is refused as "header or data" | Untried since it was seen |
 
 ## Algorithms and runtimes
 
@@ -103,6 +104,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Thresholds at 32 and 256 workers, models near 2^24 values, and the out-degree limit | Untried |
 | A personalized PageRank with a sparse warm start loses all rank when a worker dies in the first step | Fixed: [sparse-warm-start-loses-all-rank](sparse-warm-start-loses-all-rank.md) |
 | A jar's classes load parent-first, so Stagger's Jackson or protobuf replaces its own | True by reading, as in both releases. The manual now says so. |
+| A callback of `CompletableFuture.completeOnTimeout` in a jar's job finds none of the jar's services | Untried since it was seen. The tester suspects the JDK's delay scheduler thread. |
 | Hung input or output calls fill the pool that decodes assignments | Fixed once their job has ended: [blocked-file-calls-fill-pool](blocked-file-calls-fill-pool.md), [s3-attempt-timeout](s3-attempt-timeout.md) |
 
 ## Admission
@@ -138,17 +140,21 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `_GENERATION` decreases after a restore | Fixed: [ids-reused-after-rollback](ids-reused-after-rollback.md) |
 | An upgrade from 83cadd4 during exports on the workers leaves `.stagger-staging-JOB-ATTEMPT-deleted`, which may stay or make its parent unusable as an input | Untried since it was seen once. All 36 outputs were right. |
 | An S3 output with a backslash in its name fails on SeaweedFS with "rejected every conditional write" | Untried since it was seen once. The tester suspects the server. |
-| With one failure domain, repeating a complete `run` on machine-local shards exits with 3, and one with `output-on-workers` was still waiting after 50 s | Untried since it was seen once |
-| `pagerank --rounds --warm-start OUTPUT` ignores `OUTPUT/ranks/_MANIFEST` for an absent machine or a missing table, while the error recommends a `_MANIFEST`. With a machine down, `--warm-start OUTPUT/ranks` runs at once | Untried since it was seen once |
+| With one failure domain, repeating a complete `run` on machine-local shards exits with 3, and one with `output-on-workers` was still waiting after 50 s | Present, and a known issue: [keyed-retry-waits-for-lookup](keyed-retry-waits-for-lookup.md) |
+| `pagerank --rounds --warm-start OUTPUT` ignores `OUTPUT/ranks/_MANIFEST` for an absent machine or a missing table, while the error recommends a `_MANIFEST`. With a machine down, `--warm-start OUTPUT/ranks` runs at once | A known issue, reproduced in the simulator for an absent machine: [warm-start-ignores-table-manifest](warm-start-ignores-table-manifest.md). The missing table is untried. |
 | `pagerank --rounds` from an output that a download has replaced on one machine fails with "give each shard its own file name", which does not name the cause | Untried since it was seen once |
 | `--init 'OUTPUT/cent*.npy'` on a client without a copy says that the path does not exist | Untried since it was seen once |
-| `--local --overwrite`, a second download over the first, and a download on a machine that missed the export leave no record, so `--init` would read older centroids after that machine's crash | Untried; from reading |
+| `--local --overwrite`, a second download over the first, and a download on a machine that missed the export leave no record, so `--init` would read older centroids after that machine's crash | Present for the first two, and a known issue: [download-on-absent-host](download-on-absent-host.md). The third is untried. |
 | A download is recorded before it publishes, so a killed or failed one refuses k-means while a machine is down | Narrowed to its own machine, by reading: [deleted-download-blocks-night](deleted-download-blocks-night.md) |
 | A deleted night on shared storage is selected again, and refuses k-means, if every member joined later or missed it and one former member is down or drained | Untried; from reading |
 | `recordJobEnd` raises `PublishedOutput.version` after a failed export. Machines that joined between the publication and that failure then count as participants | Untried; from reading |
 | `PublicationHosts` takes the minimum identity version of a host. A replacement machine with fewer workers keeps an old record, and counts as a participant | Untried; from reading |
 | Python raises `UNAVAILABLE` for an absent output whose record has no `job.json`: one from an earlier release, or above 8 KiB | Untried; from reading |
 | Output lookups with machines that are added, removed, renamed or replaced, and under upgrades, pauses, network cuts or load | Not run by the tester of lookups |
+| A machine whose disk was read-only when an export completed without it keeps its stale output and hidden staging directories until the next export | Fixed if it had published that export: [failing-host-cannot-revert](failing-host-cannot-revert.md). Otherwise untried since it was seen. No wrong read followed. |
+| An export that completes without a failing machine can put the whole result on one machine, and the client gets no warning | Untried since it was seen |
+| `OutputParts.isTableRenamed` takes any empty directory for the renamed table if any host, not only this one, wrote no part | Untried; from reading |
+| Publication with metadata restores, a full disk, a shared file system, or Parquet and k-means outputs under faults, and `ExportTimes.orderAfterReplaced` | Not run by the tester of publication |
 
 ## Storage and coordinators
 

@@ -16,3 +16,6 @@ Applying the options to every such table would change the stored options of ordi
 **Cost.** One read of `job.json` for each selected table, only with `--quotes none` or `backslash`. A copy without `job.json` is a file like any other, and needs `--file-option FILE.quotes=double`.
 
 **Test.** `ClusterCommandsTest.readsTheTableOfAnOutputWithItsOwnQuotes` failed before.
+
+**Open.** Without `job.json`, the row `"a""b"<TAB>0.3` is a job's `a"b`, or a user's id with four quotes, as `--quotes none` states. A warm start with `--rounds 1` from such a copy matched 2 of 3 vertices, and was `COMPLETE`.
+No fix was attempted. `ClusterCommandsTest.readsACopyOfATableWithItsOwnQuotes` is expected to fail.
