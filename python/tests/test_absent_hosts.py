@@ -17,7 +17,7 @@ def compare_input(submitted_fingerprints, listing, version):
         fingerprints=submitted_fingerprints, inputVersions={"input": READ_VERSION}
     )
     current = {LOCATION: listing, VERSION_PREFIX + LOCATION: version}
-    return _has_same_input(job, "input", LOCATION, current)
+    return _has_same_input(job, "input", LOCATION, current, lambda _: False)
 
 
 @pytest.mark.parametrize("submitted_fingerprints", [{}, SUBMITTED_LISTING])

@@ -56,15 +56,7 @@ def test_input_is_compared_with_the_files_that_the_job_has_read(client, tmp_path
 
 @pytest.mark.parametrize(
     ("argument", "first_row", "second_row"),
-    [
-        ("vertices", "7", "8"),
-        pytest.param(
-            "teleport",
-            "1,1.0",
-            "2,1.0",
-            marks=pytest.mark.xfail(strict=True, reason="The difference may be a skipped job.json"),
-        ),
-    ],
+    [("vertices", "7", "8"), ("teleport", "1,1.0", "2,1.0")],
 )
 def test_side_input_is_compared_with_the_files_that_the_job_has_read(
     client, tmp_path, monkeypatch, argument, first_row, second_row
@@ -79,6 +71,61 @@ def test_side_input_is_compared_with_the_files_that_the_job_has_read(
     (tmp_path / "side/b.csv").unlink()
 
     with pytest.raises(stagger.StaggerError, match=r"CONFLICT.*side"):
+        run_job()
+
+
+@pytest.mark.parametrize(
+    ("suffix", "is_absent"),
+    [
+        ("", False),
+        ("/runs/01", False),
+        ("/runs/01/*", False),
+        ("/runs/01/job.json", False),
+        ("/runs/01/*.csv", True),
+        pytest.param(
+            "/runs/01/a.csv",
+            True,
+            marks=pytest.mark.xfail(strict=True, reason="Every glob below a file lists that file"),
+        ),
+        ("/seeds/", True),
+    ],
+)
+def test_job_file_is_found_at_any_depth(client, tmp_path, suffix, is_absent):
+    for name in ["runs/01/job.json", "runs/01/a.csv", "seeds/day=1/a.csv"]:
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text("1,1.0\n")
+
+    assert client._lacks_job_file(f"{tmp_path}{suffix}") == is_absent
+
+
+def test_output_is_an_unchanged_side_input(client, tmp_path):
+    edges = tmp_path / "edges.csv"
+    edges.write_text("1,2\n2,1\n")
+    client.run_job(stagger.define_pagerank(edges), tmp_path / "seeds")
+    request = stagger.define_pagerank(edges, teleport=tmp_path / "seeds")
+    run_job = partial(client.run_job, request, tmp_path / "output", key="output-as-teleport")
+
+    assert run_job().job.id == run_job().job.id
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="The difference may be a skipped job.json"
+)
+def test_side_input_with_a_job_file_is_compared_with_the_files_that_the_job_has_read(
+    client, tmp_path, monkeypatch
+):
+    edges, seeds = tmp_path / "edges.csv", tmp_path / "seeds"
+    edges.write_text("1,2\n2,1\n")
+    seeds.mkdir()
+    (seeds / "job.json").write_text("{}")
+    (seeds / "a.tsv").write_text("1\t1.0\n")
+    request = stagger.define_pagerank(edges, teleport=seeds)
+    run_job = partial(client.run_job, request, tmp_path / "output", key="transient-job-file")
+    write_before_submission(client, monkeypatch, seeds / "b.tsv", "2\t1.0\n")
+    run_job()
+    (seeds / "b.tsv").unlink()
+
+    with pytest.raises(stagger.StaggerError, match=r"CONFLICT.*seeds"):
         run_job()
 
 

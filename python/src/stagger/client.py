@@ -9,6 +9,7 @@ import warnings
 from collections.abc import Callable, Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import replace
+from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Any, ClassVar, Literal
 from urllib.parse import quote
@@ -329,8 +330,39 @@ class Client:
                 if error.code != "REFUSED" or not job.accepted:
                     raise
                 # A host may have been declared down during the listing.
-                fingerprints = self._compute_fingerprints(request, self._list_absent_hosts())
-        check_fingerprints(job, request, fingerprints)
+                absent_hosts = self._list_absent_hosts()
+                fingerprints = self._compute_fingerprints(request, absent_hosts)
+            check_fingerprints(
+                job,
+                request,
+                fingerprints,
+                lambda location: not absent_hosts and self._lacks_job_file(location),
+            )
+
+    def _lacks_job_file(self, location: str) -> bool:
+        """Return whether listings prove that the input `location` has no job.json at any depth."""
+        last_name = location.rpartition("/")[2]
+        if "{" in last_name or fnmatchcase(JOB_FILE, last_name):
+            return False
+        pattern = location.removesuffix("/")
+        try:
+            while not self._has_files(f"{pattern}/{JOB_FILE}"):
+                pattern += "/*"
+                if not self._has_files(f"{pattern}/*"):
+                    return True
+        except JobFailedError:
+            return False
+        return False
+
+    def _has_files(self, location: str) -> bool:
+        document = self._send_request("POST", "/v1/listings", {"location": location})
+        try:
+            self._poll_job(JobStatus.model_validate(document))
+        except JobFailedError as error:
+            if DELETED_INPUT_MESSAGE.search(error.message):
+                return False
+            raise
+        return True
 
     def _list_absent_hosts(self) -> set[str]:
         workers = self._send_request("GET", "/v1/cluster")["workers"]

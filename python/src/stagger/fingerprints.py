@@ -3,7 +3,7 @@
 import hashlib
 import json
 import re
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from datetime import datetime
 from typing import Any
 
@@ -98,11 +98,18 @@ def check_arguments(job: JobStatus, request: JobRequest) -> None:
         raise _describe_conflict(job, "other arguments")
 
 
-def check_fingerprints(job: JobStatus, request: JobRequest, fingerprints: dict[str, str]) -> None:
+def check_fingerprints(
+    job: JobStatus,
+    request: JobRequest,
+    fingerprints: dict[str, str],
+    lacks_job_file: Callable[[str], bool],
+) -> None:
     """Raise CONFLICT if an input differs. A deleted input has none, and `job` needs none."""
     for name, source in _encode_inputs(request).items():
         location = source["location"]
-        if location in fingerprints and not _has_same_input(job, name, location, fingerprints):
+        if location in fingerprints and not _has_same_input(
+            job, name, location, fingerprints, lacks_job_file
+        ):
             raise _describe_conflict(job, f"an earlier state of {location}")
     name = f"dataset {request.dataset}"
     if name in fingerprints and not _has_same_dataset(job, name, fingerprints[name]):
@@ -116,22 +123,28 @@ def _has_same_dataset(job: JobStatus, name: str, create_time: str) -> bool:
     return TypeAdapter(datetime).validate_python(create_time) <= job.submit_time
 
 
-def _has_same_input(job: JobStatus, name: str, location: str, fingerprints: dict[str, str]) -> bool:
+def _has_same_input(
+    job: JobStatus,
+    name: str,
+    location: str,
+    fingerprints: dict[str, str],
+    lacks_job_file: Callable[[str], bool],
+) -> bool:
     """Compare with the submission's listing, unless `job` has read other files than it found."""
     current, current_version = fingerprints[location], fingerprints.get(VERSION_PREFIX + location)
     submitted_version = job.fingerprints.get(VERSION_PREFIX + location)
     read_version = _get_read_versions(job).get(name)
     if _matches_version(read_version, current_version):
         return True
-    # A job skips the job.json among vertex values, and a listing does not.
-    has_read_other_files = (
-        name in ("input", "vertices")
-        and read_version is not None
-        and submitted_version is not None
-        and _get_content_digest(read_version) != _get_content_digest(submitted_version)
-    )
     if _matches_remaining_hosts(read_version, current_version, current):
         return True
+    # A job skips the job.json among vertex values, and a listing does not.
+    has_read_other_files = (
+        read_version is not None
+        and submitted_version is not None
+        and _get_content_digest(read_version) != _get_content_digest(submitted_version)
+        and (name in ("input", "vertices") or lacks_job_file(location))
+    )
     if location not in job.fingerprints or has_read_other_files:
         return False
     return (
