@@ -20,4 +20,7 @@ The leader's age now counts only if fewer than two hosts answer. With two, a slo
 **Open**, found by a second reader (model). If most hosts' clocks step forward, the next leader takes the step for an outage, and ends the deadline early.
 The workers' own records of their clock steps could correct that; it was not tried. `anElectionAfterAForwardStepOfAllClocksDoesNotEndAJob` is expected to fail.
 
+**Open**, found by an independent tester (model), client fixes. The late deadline above breaks C19 without any wrong clock: with all workers down and an election after 45 s, a deadline of 60 s ended the job after 110 s.
+Using the leader's clock at once would end jobs early again if that clock is ahead; nothing else was tried. `anElectionWhileMostHostsAreDownDoesNotExtendADeadline` is expected to fail.
+
 **Tests.** In `DeadlineScenarioTest`, the two tests of steps failed before the first fix, and `aNewLeaderWhoseClockIsAheadDoesNotEndAJob` before the second.

@@ -72,6 +72,36 @@ class DeadlineScenarioTest extends CoordinatorScenario {
         .isEqualTo(FailureKind.FAILURE_KIND_DEADLINE_EXCEEDED);
   }
 
+  @Test
+  void aDeadlineEndsAJobWhileItsHostsAreDown() {
+    assertTimelyExpiryWithoutWorkers(() -> {});
+  }
+
+  @Test
+  @ExpectedToFail("A new leader restarts the job's age until most of the job's hosts answer.")
+  void anElectionWhileMostHostsAreDownDoesNotExtendADeadline() {
+    assertTimelyExpiryWithoutWorkers(() -> {
+      var leader = cluster.findLeader();
+      leader.losePower();
+      leader.startIfStopped();
+    });
+  }
+
+  private void assertTimelyExpiryWithoutWorkers(Runnable fault) {
+    String jobId = submitBeforeClockStep(Duration.ofSeconds(60), Duration.ZERO);
+    cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(50));
+    while (!client.call(service -> service.awaitJob(jobId, Duration.ZERO)).getAccepted()) {
+      client.sleep(Duration.ofMillis(10), () -> "the acceptance of " + jobId);
+    }
+    cluster.listWorkers().forEach(SimulatedCluster.NodeSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(45));
+    fault.run();
+    simulator.runFor(Duration.ofSeconds(30));
+
+    var job = client.call(service -> service.awaitJob(jobId, Duration.ZERO));
+    assertThat(job.getFailure().getKind()).isEqualTo(FailureKind.FAILURE_KIND_DEADLINE_EXCEEDED);
+  }
+
   private String submitBeforeClockStep(Duration deadline, Duration step) {
     startCluster(2, 1L << 32);
     cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(1_000));
