@@ -186,6 +186,8 @@ class DroppedRowTest {
         "# Index: dst src\n",
         "# Primary key: dst, src\n",
         "# sort=dst,src\n",
+        "# Sorted by columns: dst, src\n",
+        "# Sorted ascending by: dst, src\n",
         "# Sort columns: dst, src\n"
       })
   void takesNoNamesFromACommentAboutTheOrderOfRows(String note) {
@@ -200,6 +202,10 @@ class DroppedRowTest {
       strings = {
         "# Joined on: dst, src\n# Crawled on Monday\n",
         "# Edges: dst src\n# page link\n",
+        "# Edge index: dst, src\n",
+        "# Column keys: dst, src\n",
+        "# Key columns: dst, src\n# Crawled on Monday\n",
+        "# Deduplicated on: dst, src\n# Sorted by crawl time\n",
         "# dst src\n# page\tlink\n"
       })
   void rejectsAnUncertainCommentThatWouldReverseEdges(String comments) {

@@ -18,9 +18,15 @@ final class CommentHeader {
   /** Starts a comment such as "Sorted by: dst, src", which lists columns out of their order. */
   private static final Pattern ROW_ORDER =
       Pattern.compile(
-          "(?i)[#%][#% ]*+([\\w-]+ ){0,3}("
-              + "(sort|order|group|index|partition)(ed)?[ _-](by|on)(:|=| [^:]*$)"
-              + "|(sort([ _-](order|columns|fields))?|index|\\w+[ _-]keys?)(: |=))");
+          "(?i)[#%][#% ]*+(([\\w-]+ ){0,3}("
+              + "(sort|order|group|index|partition)(ed)?[ _-](\\w+ )?(by|on)"
+              + "(( columns?| keys?)?[:=]| [^:]*$)"
+              + "|sort([ _-](order|columns|fields|keys?))?(: |=))"
+              + "|(index|(primary|unique|partition)[ _-]keys?)(: |=))");
+
+  /** Starts a comment such as "Edge index: dst, src", which may be a header or a note. */
+  private static final Pattern AMBIGUOUS_LABEL =
+      Pattern.compile("(?i)[#%][\\w #%-]*\\b(index|keys?|sort\\w*)\\b[\\w -]*(: |=)");
 
   private static final Pattern LABEL = Pattern.compile("[#%][\\w #%-]*(: |=)");
   private static final Pattern HEADER_LABEL =
@@ -34,13 +40,16 @@ final class CommentHeader {
   /** The index in {@link #comments} of the only one that may be the header, or -1. */
   private final int headerIndex;
 
+  private final boolean isAboveOtherComments;
+
   CommentHeader(
       List<String> leadingComments, Dialect dialect, int columnCount, ReadOptions options) {
-    comments =
+    List<String> textComments =
         leadingComments.stream()
             .filter(comment -> comment.chars().anyMatch(Character::isLetterOrDigit))
-            .filter(comment -> !ROW_ORDER.matcher(comment).lookingAt())
             .toList();
+    comments =
+        textComments.stream().filter(comment -> !ROW_ORDER.matcher(comment).lookingAt()).toList();
     this.dialect = dialect;
     this.columnCount = columnCount;
     this.options = options;
@@ -54,6 +63,8 @@ final class CommentHeader {
       }
     }
     headerIndex = bestIndex;
+    isAboveOtherComments =
+        bestIndex >= 0 && !comments.get(bestIndex).equals(textComments.getLast());
   }
 
   /** Returns the number of {@code names} that options select, and at least 1 if recognized. */
@@ -69,10 +80,9 @@ final class CommentHeader {
         : splitComment(dialect, comments.get(headerIndex), columnCount);
   }
 
-  /** Throws if a comment above other comments would reorder the columns, but may be a note. */
+  /** Throws if a comment would reorder the columns, but may be a note. */
   void checkOrderIsCertain(OpenSplit file, RowShape shape) {
-    if (headerIndex == comments.size() - 1
-        || !options.columns().isEmpty()
+    if (!options.columns().isEmpty()
         || !options.columnNames().isEmpty()
         || !reordersColumns(listNames(), shape)) {
       return;
@@ -80,9 +90,11 @@ final class CommentHeader {
     String header = comments.get(headerIndex);
     boolean hasUnknownLabel =
         LABEL.matcher(header).lookingAt() && !HEADER_LABEL.matcher(header).lookingAt();
-    if (hasUnknownLabel || comments.stream().skip(headerIndex + 1L).anyMatch(this::hasFormOfRow)) {
+    if (AMBIGUOUS_LABEL.matcher(header).lookingAt()
+        || (isAboveOtherComments && hasUnknownLabel)
+        || comments.stream().skip(headerIndex + 1L).anyMatch(this::hasFormOfRow)) {
       throw file.createError(
-          "a comment above other comments may name the columns %s or be a note; pass %s with names or 1-based indexes"
+          "a comment may name the columns %s or be a note; pass %s with names or 1-based indexes"
               .formatted(listNames(), options.formatOption("columns", "COLUMNS")));
     }
   }
