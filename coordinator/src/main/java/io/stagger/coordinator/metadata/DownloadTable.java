@@ -3,6 +3,7 @@ package io.stagger.coordinator.metadata;
 import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.transport.proto.MissedPublication;
 import io.stagger.transport.proto.PublishedOutput;
+import java.io.File;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,31 @@ final class DownloadTable {
 
   /** {@code output} is empty if a metadata restore or an eviction has removed its record. */
   void recordDownload(RecordDownload request, Optional<PublishedOutput> output) {
+    if (output.filter(found -> mayHaveSamePath(request, found)).isPresent()) {
+      addDownload(request, output);
+    }
+    // A renamed directory keeps its generation.
+    if (output.filter(found -> hasSamePath(request, found)).isEmpty()) {
+      addDownload(request, Optional.empty());
+    }
+  }
+
+  private static boolean hasSamePath(RecordDownload request, PublishedOutput output) {
+    return request.getPathHash() == output.getPathHash()
+        || request.getLocation().equals(output.getLocation());
+  }
+
+  /** The hosts may resolve the export's parent directory to different real paths. */
+  private static boolean mayHaveSamePath(RecordDownload request, PublishedOutput output) {
+    return hasSamePath(request, output)
+        || request.getPathHash() == 0
+        || new File(request.getLocation())
+            .getName()
+            .equals(new File(output.getLocation()).getName());
+  }
+
+  /** Records {@code request} at the path of {@code output}, or at its own if that is empty. */
+  private void addDownload(RecordDownload request, Optional<PublishedOutput> output) {
     MissedPublication download =
         output
             .map(PublicationHosts::describePublication)

@@ -12,7 +12,6 @@ import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.ReplacedGeneration;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.UnpublishedAttempt;
-import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -311,11 +310,13 @@ public final class OutputTable {
     }
   }
 
-  /** The disk of a host that is up shows whether its download still exists. */
+  /** Only an absent host can hide a download. The unknown holder "" may be any of them. */
   private void addReplacingDownloads(StageAssignment.Builder assignment) {
-    List<String> upHosts = assignment.getMembersList().stream().map(WorkerInfo::getHost).toList();
+    List<String> absentHosts = assignment.getAbsentHostsList();
     downloads.listDownloads().stream()
-        .filter(download -> !upHosts.containsAll(download.getPossibleHoldersList()))
+        .filter(download ->
+            download.getPossibleHoldersList().stream()
+                .anyMatch(host -> host.isEmpty() || absentHosts.contains(host)))
         .filter(download ->
             download.getSubmitMillis() > getOutput(download.getPathHash()).getSubmitMillis())
         .forEach(assignment::addReplacingDownloads);

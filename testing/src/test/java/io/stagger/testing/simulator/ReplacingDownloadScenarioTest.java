@@ -109,6 +109,45 @@ class ReplacingDownloadScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void aDownloadOfARemovedHostIsNotNeeded() throws IOException {
+    downloadResult(3, OTHER_JOB_ID);
+    stopHosts(3);
+    client.call(service -> service.removeWorker("worker-3"));
+    stopHosts(2);
+
+    assertFindsGeneration();
+  }
+
+  @Test
+  void aDownloadOverARenamedOutputIsRecordedAtItsNewPath() throws IOException {
+    for (int host = 0; host < HOST_COUNT; host++) {
+      Files.move(getOutput(host), getOutput(host).resolveSibling("current"));
+    }
+    downloadResult(getOutput(3).resolveSibling("current"), OTHER_JOB_ID);
+    stopHosts(3);
+
+    assertLacksDownload("current");
+  }
+
+  @Test
+  void aDownloadOverARenamedPartDoesNotOutdateTheOriginalPath() throws IOException {
+    Path renamed = Files.move(getOutput(3), getOutput(3).resolveSibling("experiment"));
+    downloadResult(renamed, OTHER_JOB_ID);
+    stopHosts(3);
+
+    assertFindsGeneration();
+  }
+
+  @Test
+  @ExpectedToFail("A lookup of a part treats every later download as another job's result.")
+  void aDownloadOfTheSameResultDoesNotRefuseAnArrayPart() throws IOException {
+    downloadResult(3, sourceJobId);
+
+    assertThat(runLookup("out/centroids/part-00000.npy").getMetricsMap())
+        .doesNotContainKey(OutputLookup.LACKS_CENTROIDS_METRIC);
+  }
+
+  @Test
   void aDownloadReplacesTheArrayDirectoryAndItsParts() throws IOException {
     downloadResult(3, OTHER_JOB_ID);
 
@@ -161,7 +200,10 @@ class ReplacingDownloadScenarioTest extends CoordinatorScenario {
   }
 
   private void downloadResult(int host, String jobId) throws IOException {
-    Path output = getOutput(host);
+    downloadResult(getOutput(host), jobId);
+  }
+
+  private void downloadResult(Path output, String jobId) throws IOException {
     Generation replaced = OutputGenerations.findGeneration(output).orElseThrow();
     downloadTime = downloadTime.plusSeconds(1);
     RecordDownload report =
@@ -175,7 +217,9 @@ class ReplacingDownloadScenarioTest extends CoordinatorScenario {
             .setHost(replaced.getOwnHost())
             .build();
     client.call(service -> service.recordDownload(report).thenApply(_ -> report));
-    Files.move(getOutput(host), output.resolveSibling("replaced"));
+    // The simulation of the call may have mounted another host's disk.
+    disks.mountHost(replaced.getOwnHost());
+    Files.move(output, output.resolveSibling("replaced"));
     Files.write(Files.createDirectory(output).resolve("centroids.npy"), new byte[1]);
     Files.writeString(
         output.resolve("job.json"), ExportTimes.setSubmitTime("{\"id\": 1}", downloadTime));
