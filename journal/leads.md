@@ -161,6 +161,13 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | An export that completes without a failing machine can put the whole result on one machine, and the client gets no warning | Untried since it was seen |
 | `OutputParts.isTableRenamed` takes any empty directory for the renamed table if any host, not only this one, wrote no part | Untried; from reading |
 | Publication with metadata restores, a full disk, a shared file system, or Parquet and k-means outputs under faults, and `ExportTimes.orderAfterReplaced` | Not run by the tester of publication |
+| An export fails just before a killed publisher is declared down, while another host is read-only. The dead machine alone has the highest generation, although two others could complete it: `hasUnconfirmedAttempt` ignores the running attempt. Seen in 1 of 21 rounds. | Untried |
+| `DownloadTable` ignores a download of the generation's own job unless an earlier one is recorded, so after its machine's crash `--init` may read an older, unrecorded download of another job | Untried |
+| `checkOrderIsCertain` is skipped with any `--columns`, also with names that two comments list in different orders, and the last one wins | Untried |
+| A revert that always fails repeats `revokeClaims` every 5 s, which undoes unfinished renames of sibling staging areas, perhaps of a running export or download | Untried |
+| A drained host counts as down. If it is not in the attempt's `absent_hosts`, an export may complete where it should fail. | Untried |
+| Not run on the latest output fixes: metadata restores, `job.json` as a result part, `--init` through links, ENOSPC, S3 | Untried |
+| The tester's script for an export with a failing host exits with 0 if it misses its trigger | Untried |
 
 ## Storage and coordinators
 
