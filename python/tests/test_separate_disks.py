@@ -175,9 +175,13 @@ def test_warm_start_rejects_a_higher_generation_that_this_machine_published(
 
     with pytest.raises(stagger.StaggerError, match="higher _GENERATION"):
         client.submit_job(stagger.define_kmeans(points, k=3, warm_start=location))
+    # The command also looks up its real path, so that must be one which no worker may read.
+    private_directory = cluster.directory / "credentials/client"
+    private_directory.mkdir()
+    published.rename(private_directory / location.name)
     options = ["--k", "3", "--input", points, "--init", location, "--detach"]
     with pytest.raises(subprocess.CalledProcessError) as failure:
-        cluster.run_command("kmeans", *options, working_directory=tmp_path)
+        cluster.run_command("kmeans", *options, working_directory=private_directory)
     assert b"higher _GENERATION" in failure.value.output
 
 
