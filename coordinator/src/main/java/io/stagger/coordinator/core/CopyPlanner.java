@@ -30,6 +30,7 @@ final class CopyPlanner {
   private final BlockTable blocks;
   private final WorkerSessions sessions;
   private final Map<Long, Long> gainedBytesByIncarnation = new HashMap<>();
+  private final Map<String, Long> storedBytesByHost = new HashMap<>();
   private final Comparator<WorkerInfo> freeSpaceOrder =
       Comparator.comparingLong(this::computeFreeBytes);
 
@@ -82,7 +83,10 @@ final class CopyPlanner {
     for (BlockId block : blocks.listBlocks()) {
       List<WorkerInfo> holders = listResponsiveHolders(block);
       Optional<WorkerInfo> source = findFullestHolder(block, holders, requiredFreeBytes);
-      if (source.isEmpty() || !isDurable(holders) || !listUncountedHolders(block).isEmpty()) {
+      if (source.isEmpty()
+          || isUnrecoverable(source.get())
+          || !isDurable(holders)
+          || !listUncountedHolders(block).isEmpty()) {
         continue;
       }
       long fileBytes = DiskSpace.estimateFileBytes(blocks.getLength(block));
@@ -126,20 +130,43 @@ final class CopyPlanner {
           .forEach(holder -> addFreeBytes(holder, blocks.getLength(block)));
     }
     for (WorkerInfo worker : sessions.listResponsive()) {
-      addFreeBytes(
-          worker,
-          getHeartbeat(worker).getAttemptsList().stream()
-              .mapToLong(AttemptReport::getDeletedMappingBytes)
-              .sum());
+      addFreeBytes(worker, sumDeletedMappingBytes(worker));
     }
   }
 
+  private long sumDeletedMappingBytes(WorkerInfo worker) {
+    return getHeartbeat(worker).getAttemptsList().stream()
+        .mapToLong(AttemptReport::getDeletedMappingBytes)
+        .sum();
+  }
+
+  /** Returns whether the disk would stay in its reserve after its host has deleted every block. */
+  private boolean isUnrecoverable(WorkerInfo worker) {
+    long freeBytes = getHeartbeat(worker).getFreeDiskBytes();
+    return freeBytes < 0 && freeBytes + sumStoredBytes(worker.getHost()) <= 0;
+  }
+
+  private long sumStoredBytes(String host) {
+    if (storedBytesByHost.isEmpty()) {
+      for (WorkerInfo worker : sessions.listResponsive()) {
+        storedBytesByHost.merge(worker.getHost(), sumDeletedMappingBytes(worker), Long::sum);
+      }
+      for (BlockId block : blocks.listBlocks()) {
+        for (WorkerRecord holder : blocks.listHolders(block)) {
+          storedBytesByHost.merge(holder.getInfo().getHost(), blocks.getLength(block), Long::sum);
+        }
+      }
+    }
+    return storedBytesByHost.getOrDefault(host, 0L);
+  }
+
+  /** Orders unrecoverable holders last, so that a move frees the space of its own source. */
   private Optional<WorkerInfo> findFullestHolder(
       BlockId block, List<WorkerInfo> holders, long requiredFreeBytes) {
     return holders.stream()
         .filter(
             holder -> isDeletable(block, holder) && computeFreeBytes(holder) < requiredFreeBytes)
-        .min(freeSpaceOrder);
+        .min(Comparator.comparing(this::isUnrecoverable).thenComparing(freeSpaceOrder));
   }
 
   private boolean isDeletable(BlockId block, WorkerInfo holder) {

@@ -28,6 +28,7 @@ public final class SimulatedDisk implements Disk {
   private final TreeMap<String, Inode> entries = new TreeMap<>();
   private TreeMap<String, Inode> syncedEntries = new TreeMap<>();
   private long capacityBytes = 1L << 40;
+  private long reservedBytes;
   private boolean syncIgnored;
   private boolean fileSyncFailing;
   private Predicate<String> isUnopenable = _ -> false;
@@ -36,6 +37,11 @@ public final class SimulatedDisk implements Disk {
   /** Limits the total size of the files. Existing files stay, even above the limit. */
   public void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Subtracts {@code reservedBytes} from the free space, which can then be negative. */
+  public void setReservedBytes(long reservedBytes) {
+    this.reservedBytes = reservedBytes;
   }
 
   /** Plants the bug of an acknowledgement before fsync: both sync methods then do nothing. */
@@ -92,6 +98,7 @@ public final class SimulatedDisk implements Disk {
     });
     copy.syncedEntries.putAll(copy.entries);
     copy.capacityBytes = capacityBytes;
+    copy.reservedBytes = reservedBytes;
     copy.syncIgnored = syncIgnored;
     return copy;
   }
@@ -125,7 +132,7 @@ public final class SimulatedDisk implements Disk {
     }
     Inode inode = entries.computeIfAbsent(name, _ -> new Inode());
     int newSize = (int) Math.max(inode.content.length, position + length);
-    if (newSize - inode.content.length > getFreeBytes()) {
+    if (newSize - inode.content.length > Math.max(0, getFreeBytes())) {
       throw new IOException("No space left on device");
     }
     inode.content = Arrays.copyOf(inode.content, newSize);
@@ -186,7 +193,7 @@ public final class SimulatedDisk implements Disk {
   @Override
   public long getFreeBytes() {
     long usedBytes = entries.values().stream().mapToLong(inode -> inode.content.length).sum();
-    return Math.max(0, capacityBytes - usedBytes);
+    return Math.max(0, capacityBytes - usedBytes) - reservedBytes;
   }
 
   private Inode getInode(String name) throws FileSystemException {

@@ -135,6 +135,23 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   @Test
+  void noBlockMovesFromADiskThatCannotLeaveItsReserve() {
+    WorkerSlot target = cluster.listWorkers().getLast();
+    target.losePower();
+    simulator.runFor(Duration.ofSeconds(20));
+    String jobId = blockAcceptedJob();
+    long datasetBytes = datasetBlocks.stream().mapToLong(getBlocks()::getLength).sum();
+    WorkerSlot unrecoverableWorker = cluster.listWorkers().getFirst();
+    unrecoverableWorker.getDisk().setReservedBytes(100 * datasetBytes);
+
+    target.replaceDisk(new SimulatedDisk());
+    setFreeBytes(target, datasetBytes);
+    target.startIfStopped();
+
+    assertJobCompletes(jobId);
+  }
+
+  @Test
   void thirdCopiesOfResultsYieldTheirSpaceToAnAcceptedJob() {
     for (int index = 0; index < 8; index++) {
       awaitEnd(submitJob(createStoredSpec(kMeans)));
