@@ -87,6 +87,17 @@ class ClockHistoryTest {
   }
 
   @Test
+  @ExpectedToFail("A clock that was fast until the reboot gives the same readings.")
+  void aRebootDoesNotOrderANewerShardBeforeARemoval() throws IOException {
+    addSample(1, 0, 0);
+    restartWorker();
+    // While the worker is down, a machine is removed after 10 s and a shard is written after 20 s.
+    addSample(2, 60_000, HOUR_MILLIS);
+
+    assertThat(mayPrecedeStep(20_000)).isFalse();
+  }
+
+  @Test
   void aMoveToAMachineWithALongerUptimeIsNoStep() throws IOException {
     addSample(1, 0, 0);
     restartWorker();
