@@ -6,8 +6,7 @@
 
 **Cause.** `JobScheduler` counted jobs with a deferred failure among the 4 running jobs.
 
-**Fix.** They no longer count, like jobs that are suspended for memory or disk.
+**Failed attempt, in 7c467a1d.** They no longer counted, like jobs that are suspended for memory or disk. When such a job resumed, a later one beyond the limit restarted from its checkpoint.
+A recorded history then listed five jobs as `RUNNING` in 17 polls, against the limit of 4. That broke a promise to save a delay of at most 2 minutes, so it was undone. A fix must also show a waiting job as `QUEUED`.
 
-**Cost.** Not measured. When such a job resumes, a later one beyond the limit is queued again and restarts from its checkpoint.
-
-**Test.** `LostShardScenarioTest.jobsThatWaitForAnAbsentHostDelayNoOtherJob` failed before.
+**Test.** `LostShardScenarioTest.jobsThatWaitForAnAbsentHostDelayNoOtherJob` is expected to fail.

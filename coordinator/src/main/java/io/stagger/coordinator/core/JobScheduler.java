@@ -118,11 +118,8 @@ final class JobScheduler {
       if (deferredFailures.needsAllWorkers(job.getId())) {
         brokenLinks.requireAllWorkers(job, responsive);
       }
-      advanceJob(job, brokenLinks.selectConnected(job, responsive), isQueued ? earlierJobCount : 0);
-      // A job that waits for absent workers runs no attempt.
-      if (isQueued && !deferredFailures.hasFailure(job.getId())) {
-        earlierJobCount++;
-      }
+      advanceJob(
+          job, brokenLinks.selectConnected(job, responsive), isQueued ? earlierJobCount++ : 0);
     }
   }
 
