@@ -224,6 +224,11 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | After two replacements of one coordinator, a peer with an old log may compare it with the first replacement, if that still runs | Untried |
 | A supervisor cannot restart workers if only `vector.jar` is deleted | Untried |
 | `cluster start` on an emptied directory, by hand or under another supervisor, creates a local cluster | Documented in both releases. Only the unit is guarded: [empty-disk-forms-second-cluster](empty-disk-forms-second-cluster.md) |
+| With two hosts, a clock that steps back extends a deadline after a coordinator's restart | Seen in two overloaded runs, and not in a third |
+| After its timeout, `cluster stop` warns, but lists a surviving process as stopped and exits with 0 | Seen. Deliberate, so that the other nodes can start: [stop-returns-before-exit](stop-returns-before-exit.md) |
+| `NodeLauncher.stopNodes` waits without a timeout for its own children | Untried |
+| With negative free space, blocks may move without a blocked job, or to a full disk | Untried |
+| For 2 minutes after a restore, expired results may count as unavailable | Untried |
 | Allowed roots that contain the cluster directory expose other nodes' files | Within the promise, which names a worker's own directories |
 | Copying the template over a directory that has formed a second cluster keeps `host=127.0.0.1` in `machine.properties` | Untried |
 | docs/security.md does not replace the template's credentials, and under another supervisor nothing updates `client.json` | Fixed in the manual's steps, which were not run |

@@ -31,6 +31,7 @@ public final class SimulatedDisk implements Disk {
   private long reservedBytes;
   private boolean syncIgnored;
   private boolean fileSyncFailing;
+  private boolean deletionFailing;
   private Predicate<String> isUnopenable = _ -> false;
   private Consumer<MemorySegment> mappingListener = _ -> {};
 
@@ -47,6 +48,10 @@ public final class SimulatedDisk implements Disk {
   /** Plants the bug of an acknowledgement before fsync: both sync methods then do nothing. */
   public void setSyncIgnored(boolean syncIgnored) {
     this.syncIgnored = syncIgnored;
+  }
+
+  public void setDeletionFailing(boolean deletionFailing) {
+    this.deletionFailing = deletionFailing;
   }
 
   public void setFileSyncFailing(boolean fileSyncFailing) {
@@ -186,7 +191,15 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public void deleteFile(String name) {
+  public void deleteFile(String name) throws IOException {
+    if (deletionFailing) {
+      throw new FileSystemException(name, null, "Input/output error");
+    }
+    loseFile(name);
+  }
+
+  /** Removes the file as a fault does, whether or not deletions fail. */
+  public void loseFile(String name) {
     entries.remove(name);
   }
 

@@ -117,7 +117,7 @@ class BlockDurabilityTest {
   void scrubbingFindsCorruptAndMissingFiles() {
     BlockId id = cluster.awaitResult(cluster.startWrite(10, 0, 1)).getId();
     cluster.getNode(0).disk.corruptFile(cluster.getNode(0).disk.listFiles().getFirst(), 3);
-    cluster.getNode(1).disk.deleteFile(cluster.getNode(1).disk.listFiles().getFirst());
+    cluster.getNode(1).disk.loseFile(cluster.getNode(1).disk.listFiles().getFirst());
     cluster.simulator.runFor(Duration.ofSeconds(10));
     assertThat(cluster.getNode(0).lostBlocks).containsExactly(id);
     assertThat(cluster.getNode(1).lostBlocks).containsExactly(id);

@@ -120,7 +120,7 @@ class ClusterStatusScenarioTest extends CoordinatorScenario {
     simulator.runFor(Duration.ofSeconds(60));
     for (WorkerSlot worker : originalWorkers) {
       SimulatedDisk disk = worker.getDisk();
-      disk.listFiles().stream().filter(name -> name.endsWith(".block")).forEach(disk::deleteFile);
+      disk.listFiles().stream().filter(name -> name.endsWith(".block")).forEach(disk::loseFile);
       disk.syncDirectory();
     }
 

@@ -445,6 +445,18 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void anExportOutlastsErrorsOfAWorkersDataDisk() throws IOException {
+    String exportId = overwriteUntilCheckpoint();
+    cluster.listWorkers().forEach(worker -> worker.getDisk().setDeletionFailing(true));
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(getJobState(exportId)).isEqualTo(JobState.JOB_STATE_RUNNING);
+    cluster.listWorkers().forEach(worker -> worker.getDisk().setDeletionFailing(false));
+    assertThat(awaitEnd(exportId).hasFailure()).isFalse();
+    assertOnlyOutput("second");
+  }
+
+  @Test
   void anExportResumesAfterARestoreThatLosesNoEntry() throws IOException {
     String exportId = overwriteUntilCheckpoint();
 

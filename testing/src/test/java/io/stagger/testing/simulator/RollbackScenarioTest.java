@@ -147,7 +147,7 @@ class RollbackScenarioTest extends CoordinatorScenario {
     for (WorkerSlot worker : cluster.listWorkers()) {
       worker.getDisk().listFiles().stream()
           .filter(name -> name.startsWith("retained-before-"))
-          .forEach(worker.getDisk()::deleteFile);
+          .forEach(worker.getDisk()::loseFile);
       worker.getDisk().syncDirectory();
     }
     restoreCluster(cluster.getConsensus().takeBackup());

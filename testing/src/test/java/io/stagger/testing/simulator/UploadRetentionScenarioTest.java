@@ -38,7 +38,7 @@ class UploadRetentionScenarioTest extends CoordinatorScenario {
     for (WorkerSlot worker : cluster.listWorkers()) {
       worker.getDisk().listFiles().stream()
           .filter(name -> name.startsWith(BlockFormat.formatId(edges.getId())))
-          .forEach(worker.getDisk()::deleteFile);
+          .forEach(worker.getDisk()::loseFile);
       worker.startIfStopped();
     }
 

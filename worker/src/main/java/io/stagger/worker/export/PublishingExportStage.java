@@ -14,10 +14,13 @@ import io.stagger.worker.stage.AbsentHostsException;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.WorkQueue;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * replacing one of those needs every host, unless the hosts share one directory.
  */
 final class PublishingExportStage extends ResultStage {
+  private static final Duration RECORD_RETRY_DELAY = Duration.ofSeconds(1);
+
   private static final String CENTROIDS = "centroids";
 
   private final WorkerOutput output;
@@ -339,7 +344,20 @@ final class PublishingExportStage extends ResultStage {
     }
     Set<String> names = Set.copyOf(resultNames);
     List<String> parts = List.copyOf(partLines);
-    executor.runBlocking(() -> output.publishStaging(names, parts), this::onPublished);
+    publishAndRecord(() -> output.publishStaging(names, parts));
+  }
+
+  /** {@code publish} returns the failure that other machines must learn, or "". */
+  private void publishAndRecord(Callable<String> publish) {
+    executor.runBlocking(
+        () -> Optional.of(publish.call()).filter(_ -> output.tryRecordPublication()),
+        failure ->
+            failure.ifPresentOrElse(
+                this::onPublished,
+                () ->
+                    context
+                        .getEventLoop()
+                        .schedule(RECORD_RETRY_DELAY, () -> publishAndRecord(() -> ""))));
   }
 
   private void onPublished(String failure) {

@@ -33,12 +33,16 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One worker's view of an output. The workers on one file system or object store share a staging
  * directory, which the worker that created it publishes or deletes. Every method blocks.
  */
 final class WorkerOutput implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerOutput.class);
+
   /**
    * The state of the disk when the attempt started.
    *
@@ -68,6 +72,8 @@ final class WorkerOutput implements AutoCloseable {
 
   /** The staging directory may hold the earlier output, which {@link RetainedOutputs} needs. */
   private boolean retainsStaging;
+
+  private boolean isPublished;
 
   WorkerOutput(
       FileAccess files,
@@ -238,11 +244,25 @@ final class WorkerOutput implements AutoCloseable {
         }
         return String.valueOf(e.getMessage());
       }
-      if (unpublishedAttempt != null) {
-        unpublishedAttempts.removeAttempt(unpublishedAttempt);
-      }
+      isPublished = true;
     }
     return "";
+  }
+
+  /**
+   * Must return true before this worker reports its publication. An error of the data directory is
+   * no failure of the export: the disk recovers, or the worker exits.
+   */
+  synchronized boolean tryRecordPublication() {
+    try {
+      if (isPublished && unpublishedAttempt != null) {
+        unpublishedAttempts.removeAttempt(unpublishedAttempt);
+      }
+      return true;
+    } catch (IOException e) {
+      LOG.warn("cannot record the publication at {}: {}", location, e.toString());
+      return false;
+    }
   }
 
   /** Returns the file system time at which this machine has published. */
