@@ -26,3 +26,4 @@ The comment with the most names that options select is the header, since `# link
 
 **Regressions of that fix.** A further tester (model) found that it ignored the headers `# Edge index: dst, src` and `# Column keys: dst, src`, and took `# Sorted by columns: dst, src`, or a note above a comment on row order, for a header. Each reversed every edge.
 Only the certain forms are now ignored. Any other label with `index`, `key` or `sort` that would reorder the columns is an error that asks for `--columns`. Six more cases of `DroppedRowTest` failed before.
+The next tester (model) reversed the edges with `# Edges grouped by key: dst src` and `# join_key: dst, src`. These and `# Sorted by columns:` are now such errors too; three cases failed before.

@@ -186,7 +186,6 @@ class DroppedRowTest {
         "# Index: dst src\n",
         "# Primary key: dst, src\n",
         "# sort=dst,src\n",
-        "# Sorted by columns: dst, src\n",
         "# Sorted ascending by: dst, src\n",
         "# Sort columns: dst, src\n"
       })
@@ -203,6 +202,9 @@ class DroppedRowTest {
         "# Joined on: dst, src\n# Crawled on Monday\n",
         "# Edges: dst src\n# page link\n",
         "# Edge index: dst, src\n",
+        "# Sorted by columns: dst, src\n",
+        "# Edges grouped by key: dst src\n",
+        "# join_key: dst, src\n",
         "# Column keys: dst, src\n",
         "# Key columns: dst, src\n# Crawled on Monday\n",
         "# Deduplicated on: dst, src\n# Sorted by crawl time\n",

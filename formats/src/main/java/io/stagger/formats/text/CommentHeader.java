@@ -20,13 +20,14 @@ final class CommentHeader {
       Pattern.compile(
           "(?i)[#%][#% ]*+(([\\w-]+ ){0,3}("
               + "(sort|order|group|index|partition)(ed)?[ _-](\\w+ )?(by|on)"
-              + "(( columns?| keys?)?[:=]| [^:]*$)"
+              + "(:|=| [^:]*$)"
               + "|sort([ _-](order|columns|fields|keys?))?(: |=))"
               + "|(index|(primary|unique|partition)[ _-]keys?)(: |=))");
 
   /** Starts a comment such as "Edge index: dst, src", which may be a header or a note. */
   private static final Pattern AMBIGUOUS_LABEL =
-      Pattern.compile("(?i)[#%][\\w #%-]*\\b(index|keys?|sort\\w*)\\b[\\w -]*(: |=)");
+      Pattern.compile(
+          "(?i)[#%][\\w #%-]*(?<![a-z])(index|keys?|(sort|group)(ed)?)(?![a-z])[\\w -]*(: |=)");
 
   private static final Pattern LABEL = Pattern.compile("[#%][\\w #%-]*(: |=)");
   private static final Pattern HEADER_LABEL =
