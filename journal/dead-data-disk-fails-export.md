@@ -8,6 +8,10 @@
 
 **Fix.** The worker retries every second, and reports its publication only afterwards. If the disk stays dead, the worker exits, and the export restarts without it.
 
+**Regression.** A further tester (model) saw the export hang, because the probe ignores errors of a full disk and never writes in `blocks`. After 60 tries the export now fails with the cause. `anExportEndsIfADataDiskKeepsFailing` failed before.
+
+**Open.** It should go on without that worker, which needs the worker to exit. `anExportCompletesIfADataDiskKeepsFailing` is expected to fail.
+
 **Rejected.** With the error ignored, a surviving file could revert a confirmed output after a restore.
 
 **Test.** `OverlappingExportScenarioTest.anExportOutlastsErrorsOfAWorkersDataDisk` failed before.

@@ -229,6 +229,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `NodeLauncher.stopNodes` waits without a timeout for its own children | Untried |
 | With negative free space, blocks may move without a blocked job, or to a full disk | Untried |
 | For 2 minutes after a restore, expired results may count as unavailable | Untried |
+| A download's host is renamed before it crashes, and `CopyPlanner.isUnrecoverable` ignores temporary files | Untried |
 | Allowed roots that contain the cluster directory expose other nodes' files | Within the promise, which names a worker's own directories |
 | Copying the template over a directory that has formed a second cluster keeps `host=127.0.0.1` in `machine.properties` | Untried |
 | docs/security.md does not replace the template's credentials, and under another supervisor nothing updates `client.json` | Fixed in the manual's steps, which were not run |

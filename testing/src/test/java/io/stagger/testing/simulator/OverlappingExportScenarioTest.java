@@ -457,6 +457,28 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void anExportEndsIfADataDiskKeepsFailing() throws IOException {
+    exportBesideFailingDataDisk();
+
+    simulator.runFor(Duration.ofSeconds(5));
+    assertWholeOutput("out");
+  }
+
+  @Test
+  @ExpectedToFail("A worker whose disk passes the probe stays in the export.")
+  void anExportCompletesIfADataDiskKeepsFailing() throws IOException {
+    assertThat(exportBesideFailingDataDisk()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+  }
+
+  private JobState exportBesideFailingDataDisk() {
+    String exportId = overwriteUntilCheckpoint();
+    cluster.listWorkers().getLast().getDisk().setDeletionFailing(true);
+    simulator.runFor(Duration.ofSeconds(90));
+    assertThat(getJobState(exportId)).isNotEqualTo(JobState.JOB_STATE_RUNNING);
+    return getJobState(exportId);
+  }
+
+  @Test
   void anExportResumesAfterARestoreThatLosesNoEntry() throws IOException {
     String exportId = overwriteUntilCheckpoint();
 

@@ -139,6 +139,16 @@ class ReplacingDownloadScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  @ExpectedToFail("Equal directory names may be one path that the hosts resolve differently.")
+  void aDownloadOverAPartWithAnotherParentDoesNotOutdateTheOriginalPath() throws IOException {
+    Path parent = Files.createDirectory(getOutput(3).resolveSibling("experiment"));
+    downloadResult(Files.move(getOutput(3), parent.resolve("out")), OTHER_JOB_ID);
+    stopHosts(3);
+
+    assertFindsGeneration();
+  }
+
+  @Test
   @ExpectedToFail("A lookup of a part treats every later download as another job's result.")
   void aDownloadOfTheSameResultDoesNotRefuseAnArrayPart() throws IOException {
     downloadResult(3, sourceJobId);

@@ -350,7 +350,10 @@ final class PublishingExportStage extends ResultStage {
   /** {@code publish} returns the failure that other machines must learn, or "". */
   private void publishAndRecord(Callable<String> publish) {
     executor.runBlocking(
-        () -> Optional.of(publish.call()).filter(_ -> output.tryRecordPublication()),
+        () -> {
+          String failure = publish.call();
+          return output.tryRecordPublication() ? Optional.of(failure) : Optional.<String>empty();
+        },
         failure ->
             failure.ifPresentOrElse(
                 this::onPublished,

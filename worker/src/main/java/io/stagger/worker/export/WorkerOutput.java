@@ -43,6 +43,9 @@ import org.slf4j.LoggerFactory;
 final class WorkerOutput implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerOutput.class);
 
+  /** At one try a second, this outlasts the exit of a worker whose disk is dead. */
+  private static final int MAX_RECORD_FAILURES = 60;
+
   /**
    * The state of the disk when the attempt started.
    *
@@ -74,6 +77,7 @@ final class WorkerOutput implements AutoCloseable {
   private boolean retainsStaging;
 
   private boolean isPublished;
+  private int recordFailureCount;
 
   WorkerOutput(
       FileAccess files,
@@ -250,16 +254,20 @@ final class WorkerOutput implements AutoCloseable {
   }
 
   /**
-   * Must return true before this worker reports its publication. An error of the data directory is
-   * no failure of the export: the disk recovers, or the worker exits.
+   * Must return true before this worker reports its publication. Throws only if errors of the data
+   * directory last.
    */
-  synchronized boolean tryRecordPublication() {
+  synchronized boolean tryRecordPublication() throws IOException {
     try {
       if (isPublished && unpublishedAttempt != null) {
         unpublishedAttempts.removeAttempt(unpublishedAttempt);
       }
       return true;
     } catch (IOException e) {
+      if (++recordFailureCount > MAX_RECORD_FAILURES) {
+        throw new IOException(
+            "cannot record the publication in the worker's data directory: " + e, e);
+      }
       LOG.warn("cannot record the publication at {}: {}", location, e.toString());
       return false;
     }
