@@ -63,7 +63,11 @@ abstract class AlgorithmCommand extends JobHostCommand {
   Optional<String> findWarmStartOnWorkers(List<String> locations) {
     return submissionOptions.uploadMode == UploadMode.ALWAYS
         ? Optional.empty()
-        : outputFinder.findOutput(locations, false).map(FoundOutput::location);
+        : findWarmStartOutput(locations).map(FoundOutput::location);
+  }
+
+  Optional<FoundOutput> findWarmStartOutput(List<String> locations) {
+    return outputFinder.findOutput(locations, false);
   }
 
   /** A repeated command whose job is accepted must not end as refused. */

@@ -45,7 +45,7 @@ public final class JobFile {
     }
     Optional<String> json =
         finder
-            .findOutput(List.of(resolveName(location, StagedOutput.JOB_FILE)), false)
+            .findOptionalOutput(List.of(resolveName(location, StagedOutput.JOB_FILE)))
             .map(FoundOutput::jobJson);
     try {
       return json.isPresent() ? parseJob(json.get().getBytes(UTF_8)) : Optional.empty();

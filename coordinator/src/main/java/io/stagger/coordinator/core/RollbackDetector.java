@@ -73,7 +73,8 @@ final class RollbackDetector {
       return;
     }
     hasProposedOutdatedInventories = true;
-    ReplicaUpdates.Builder updates = ReplicaUpdates.newBuilder();
+    ReplicaUpdates.Builder updates =
+        ReplicaUpdates.newBuilder().setRollbackScope(term.getState().getNextScope());
     term.getState().getWorkers().listWorkers().stream()
         .map(WorkerRecord::getInfo)
         .filter(worker -> !sessions.hasAnswered(worker, 0))

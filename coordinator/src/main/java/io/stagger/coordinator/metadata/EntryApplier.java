@@ -28,6 +28,7 @@ public final class EntryApplier {
     ClusterState.checkFormatVersion(entry.getFormatVersion());
     state.beginEntry(entry.getTimeMillis(), entry.getFirstScope());
     EntryReply.Builder reply = EntryReply.newBuilder();
+    ReportedOutputs reports = state.getOutputs().getReports();
     try {
       switch (entry.getCommandCase()) {
         case REGISTER_WORKER -> {
@@ -44,6 +45,8 @@ public final class EntryApplier {
                   state.getJobs(),
                   state.getVersion());
           state.getShards().recordForgottenHosts(state.getWorkers(), entry);
+          reports.recordOutputs(entry.getRegisterWorker(), state.getVersion());
+          reports.removeReportedHosts(state.getWorkers());
         }
         case RECORD_CLONED_DISK -> state.getShards().recordClonedDisk(entry.getRecordClonedDisk());
         case FORGET_LOST_DISKS ->
@@ -56,7 +59,14 @@ public final class EntryApplier {
         case MARK_DOWN -> workers.markDown(entry.getMarkDown().getIncarnationsList());
         case DRAIN_WORKER -> workers.drainWorker(entry.getDrainWorker());
         case REMOVE_WORKER -> workers.removeWorker(entry);
-        case UPDATE_REPLICAS -> workers.updateReplicas(entry.getUpdateReplicas());
+        case UPDATE_REPLICAS -> {
+          workers.updateReplicas(entry.getUpdateReplicas());
+          long rollbackScope = entry.getUpdateReplicas().getRollbackScope();
+          if (rollbackScope > 0) {
+            reports.recordRollback(rollbackScope, state.getWorkers());
+          }
+          reports.removeReportedHosts(state.getWorkers());
+        }
         case SUBMIT_JOB -> reply.setJobId(submission.submitJob(entry));
         case START_ATTEMPT ->
             attempts.startAttempt(entry.getStartAttempt(), entry.getReservesGenerations());

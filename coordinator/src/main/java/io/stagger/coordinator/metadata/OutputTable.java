@@ -37,9 +37,14 @@ public final class OutputTable {
 
   private final Set<Long> pathHashes = new TreeSet<>();
   private final DownloadTable downloads = new DownloadTable();
+  private final ReportedOutputs reports = new ReportedOutputs();
 
   /** Those that have a version are in the order of their versions. */
   private final SequencedMap<Long, PublishedOutput> outputsByPathHash = new LinkedHashMap<>();
+
+  ReportedOutputs getReports() {
+    return reports;
+  }
 
   /** Lists the outputs that have changed after the state version {@code version}, newest first. */
   public List<PublishedOutput> listForHost(String host, long version) {
@@ -175,6 +180,7 @@ public final class OutputTable {
       // In the logs of earlier releases, the final commit confirms the publication.
       outputsByPathHash.putLast(
           pathHash, confirmPublication(output, stage, manifest).setVersion(version).build());
+      reports.removeReplacedOutputs(getOutput(pathHash));
     } else if (manifest.getChecksOutputOrder()) {
       List<PublicationAttempt> attempts = new ArrayList<>(output.getAttemptsList());
       attempts.add(
@@ -304,6 +310,7 @@ public final class OutputTable {
     if (assignment.getAbsentHostsCount() > 0) {
       PublicationHosts hosts = new PublicationHosts(workers);
       outputsByPathHash.values().forEach(output -> hosts.addIfMissed(output, assignment));
+      reports.addToAssignment(assignment, outputsByPathHash.values(), hosts);
       if (assignment.getSpec().getListingOnly()) {
         addReplacingDownloads(assignment);
       }
@@ -323,13 +330,15 @@ public final class OutputTable {
   }
 
   Snapshot.Builder addToSnapshot(Snapshot.Builder snapshot) {
-    return snapshot
+    return reports
+        .addToSnapshot(snapshot)
         .addAllOutputPathHashes(pathHashes)
         .addAllReplacingDownloads(downloads.listDownloads())
         .addAllPublishedOutputs(outputsByPathHash.values());
   }
 
   void restoreSnapshot(Snapshot snapshot) {
+    reports.restoreSnapshot(snapshot);
     pathHashes.addAll(snapshot.getOutputPathHashesList());
     downloads.restoreDownloads(snapshot.getReplacingDownloadsList());
     snapshot

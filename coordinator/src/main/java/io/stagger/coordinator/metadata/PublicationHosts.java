@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides which hosts have taken part in a publication. Only the disk of such a host can show that
@@ -36,6 +37,14 @@ final class PublicationHosts {
             .filter(host -> !absentHosts.contains(host))
             .filter(host -> joinVersionsByHost.getOrDefault(host, 0L) < output.getVersion())
             .toList();
+    addIfMissed(output, possibleHolders, absentHosts::contains, assignment);
+  }
+
+  void addIfMissed(
+      PublishedOutput output,
+      List<String> possibleHolders,
+      Predicate<String> hasMissedOutput,
+      StageAssignment.Builder assignment) {
     if (output.getGeneration() == 0 || possibleHolders.isEmpty()) {
       return;
     }
@@ -44,7 +53,7 @@ final class PublicationHosts {
       String host = assignment.getMembers(member).getHost();
       staleMembers.set(
           member,
-          absentHosts.contains(host)
+          hasMissedOutput.test(host)
               || identityVersionsByHost.getOrDefault(host, 0L) > output.getVersion());
     }
     if (staleMembers.isEmpty()) {

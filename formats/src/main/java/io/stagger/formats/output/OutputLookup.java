@@ -39,6 +39,10 @@ public record OutputLookup(
   /** The entry of the schemas with the location's {@link ExportTimes#readSubmitMillis}. */
   public static final String EXPORT_MILLIS = "exportMillis";
 
+  /** Part of the error of a lookup whose answer depends on hosts that have not reported. */
+  public static final String UNREPORTED_HOSTS_MESSAGE =
+      "have not started since the metadata was restored";
+
   public static final int MAX_LOCATION_COUNT = 100;
 
   private static final String CHILDREN_BEFORE = "lookup-children-before";

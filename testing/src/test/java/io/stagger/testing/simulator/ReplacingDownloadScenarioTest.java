@@ -170,7 +170,6 @@ class ReplacingDownloadScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("Only the lost history has recorded the export, and only absent hosts have it.")
   void aNightThatFollowsTheBackupIsFoundWhileItsHostsAreDown() {
     stopHosts(2, 3);
     exportResult("later");

@@ -38,7 +38,7 @@ class UnrecordedOutputScenarioTest extends CoordinatorScenario {
 
   @Test
   @ExpectedToFail(
-      "The restored metadata lacks the publication, and the hosts that are up missed it.")
+      "No node that is up has seen the lost history, so the restore looks like a restart.")
   void aLookupAfterARestoreSkipsAReplacedGeneration() throws IOException {
     exportOnHostPair(0, JOB_JSON);
     Backup backup = cluster.getConsensus().takeBackup();

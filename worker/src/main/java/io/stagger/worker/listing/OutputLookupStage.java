@@ -307,8 +307,30 @@ public final class OutputLookupStage extends RuntimeStage {
         .filter(copy -> copy.getIsUsable() || copy.getNeedsAbsentHost() || copy.hasReplacement())
         .findFirst()
         .ifPresentOrElse(
-            copy -> channel.send(copy.getWorker(), message.setSelected(copy).build()),
+            copy -> {
+              checkUnreportedHosts(copy);
+              channel.send(copy.getWorker(), message.setSelected(copy).build());
+            },
             () -> commitResult(Manifest.newBuilder(), List.of()));
+  }
+
+  /** Throws if a host that has not registered since a rollback may have a later output. */
+  private void checkUnreportedHosts(OutputCopy selected) {
+    List<String> hosts = context.getAssignment().getUnreportedHostsList();
+    boolean isLatest =
+        lookup.childrenBefore() == null
+            && selected.getLocationIndex() == 0
+            && selected.getGeneration() >= context.getAssignment().getRollbackScope();
+    if (!hosts.isEmpty()
+        && !isLatest
+        && copiesByLocation.values().stream().anyMatch(copy -> copy.getGeneration() != 0)) {
+      throw StaggerException.invalidInput(
+          "the hosts %s %s, and may have a later output than %s; start their workers, or remove them with 'stagger cluster remove'"
+              .formatted(
+                  String.join(", ", hosts),
+                  OutputLookup.UNREPORTED_HOSTS_MESSAGE,
+                  selected.getLocation()));
+    }
   }
 
   private void commitCopy(OutputCopy copy) {

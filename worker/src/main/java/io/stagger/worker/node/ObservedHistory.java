@@ -33,6 +33,7 @@ public final class ObservedHistory {
   private final KnownHosts knownHosts;
   private final ClockHistory clock;
   private final UnpublishedAttemptStore unpublishedAttempts;
+  private final OutputLocations outputLocations;
   private HistoryPosition position = HistoryPosition.getDefaultInstance();
   private HistoryPosition savedPosition = position;
   private long savedRetentionScope;
@@ -50,6 +51,11 @@ public final class ObservedHistory {
     knownHosts = new KnownHosts(disk, diskPool);
     clock = new ClockHistory(disk, diskPool);
     unpublishedAttempts = new UnpublishedAttemptStore(disk);
+    outputLocations = new OutputLocations(disk, diskPool);
+  }
+
+  OutputLocations getOutputLocations() {
+    return outputLocations;
   }
 
   UnpublishedAttemptStore getUnpublishedAttempts() {
@@ -74,6 +80,7 @@ public final class ObservedHistory {
         () -> {
           List<String> names = disk.listFiles();
           unpublishedAttempts.loadAttempts(names);
+          outputLocations.loadLocations(names);
           return names;
         },
         names -> {

@@ -3,6 +3,7 @@ package io.stagger.worker.node;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
+import io.stagger.formats.output.ExportOptions;
 import io.stagger.transport.AssignmentTree;
 import io.stagger.transport.DeflatedMessages;
 import io.stagger.transport.Peer;
@@ -12,6 +13,7 @@ import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
 import io.stagger.transport.proto.Directive;
+import io.stagger.transport.proto.ExportSpec;
 import io.stagger.transport.proto.HaltReport;
 import io.stagger.transport.proto.Heartbeat;
 import io.stagger.transport.proto.LeaderMessage;
@@ -61,6 +63,7 @@ public final class WorkerNode {
   private final SurplusCopyDeleter surplusCopies;
   private final AttemptTable attempts;
   private final StaleOutputs staleOutputs;
+  private final OutputScan outputScan;
   private Directive directive = Directive.getDefaultInstance();
   private long heartbeatCount;
   private long outputVersion;
@@ -88,6 +91,7 @@ public final class WorkerNode {
     maintenance = new BlockMaintenance(environment.loop(), environment.store(), leader);
     surplusCopies = new SurplusCopyDeleter(environment, maintenance::recordLostBlock);
     staleOutputs = new StaleOutputs(environment.files(), settings.findOutputStateFile());
+    outputScan = new OutputScan(environment);
     attempts = new AttemptTable(environment, new Host(stageFactory));
   }
 
@@ -219,6 +223,13 @@ public final class WorkerNode {
     switch (received.getMembership()) {
       case MEMBERSHIP_REGISTERED -> {
         hasUnreportedRollback = false;
+        outputScan.clearOutputs();
+        history
+            .getOutputLocations()
+            .addLocations(
+                received.getPublishedOutputsList().reversed().stream()
+                    .map(PublishedOutput::getLocation)
+                    .toList());
         deleteStaleOutputs(received.getPublishedOutputsList().reversed());
         if (attempts.applyDirective(received) || received.getReplyRequested()) {
           sendHeartbeat();
@@ -270,6 +281,13 @@ public final class WorkerNode {
   }
 
   private void sendRegistration(long previousIncarnation) {
+    // Retained blocks show a rollback that an earlier process may not have reported.
+    if (hasUnreportedRollback || history.getFirstCollectableScope() > 0) {
+      outputScan.startScan(history.getOutputLocations().listLocations(), this::sendHeartbeat);
+    }
+    if (outputScan.isRunning()) {
+      return;
+    }
     // Registration makes every copy of the inventory count again.
     surplusCopies.cancelAllDeletions();
     Peer self = environment.network().getLocalPeer();
@@ -288,6 +306,7 @@ public final class WorkerNode {
             .setWorker(worker)
             .setPreviousIncarnation(previousIncarnation)
             .addAllUnpublishedAttempts(history.getUnpublishedAttempts().listAttempts())
+            .addAllLocalOutputs(outputScan.listOutputs())
             .addAllInventory(environment.store().listBlocks());
     if (hasUnreportedRollback) {
       registration.addAllKnownHosts(history.getKnownHosts().listDiskGroups());
@@ -310,6 +329,11 @@ public final class WorkerNode {
     history
         .getKnownHosts()
         .recordMembers(assignment.getMembersList(), environment.network().getLocalPeer().host());
+    // This host may publish, and stop before a directive names the location.
+    ExportSpec export = assignment.getSpec().getExport();
+    if (Boolean.parseBoolean(export.getOptionsMap().get(ExportOptions.ON_WORKERS))) {
+      history.getOutputLocations().addLocations(List.of(export.getLocation()));
+    }
     if (assignment.getKind() != StageKind.STAGE_KIND_UNSPECIFIED) {
       attempts.startAttempt(assignment);
       return;
