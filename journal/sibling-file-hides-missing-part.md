@@ -13,6 +13,6 @@
 **Second fix.** A large `part-00001.log`, or any `part-00001.log.gz`, still counted as the part. Now only the part's own name counts, with or without a compression suffix.
 A part that was converted to another format therefore always needs a `_MANIFEST`, like a renamed one. `PartialOutputsTest.anotherFileWithTheStemOfAPartDoesNotReplaceIt` failed before.
 
-**Not covered.** Content is not compared, so another file under the part's own name counts if it meets either condition.
+**Not covered.** Content is not compared, so another file under the part's own name counts if it has the recorded size, which [now also applies to compressed files](truncated-compressed-part.md).
 
 **Test.** `OutputAsInputScenarioTest.aJobRefusesATruncatedOrDeletedPartWithASiblingFile` failed before with `.lock`, `.gz` and `.download`.

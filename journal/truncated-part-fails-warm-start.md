@@ -10,7 +10,7 @@
 
 **Option not taken.** Skipping every unreadable file of a hint would hide a `--warm-start` that names the wrong files.
 
-**Limit.** A truncated part still fails the job if a user has compressed it, or if its output has no `_GENERATION_PARTS`, like a download.
+**Limit.** A truncated part still fails the job if its output has no `_GENERATION_PARTS`, like a download. [A later fix](truncated-compressed-part.md) covers compressed parts.
 `UnrecordedOutputScenarioTest.aWarmStartWithoutAListOfPartsSkipsATruncatedParquetPart` is expected to fail.
 
 **Tests.** `OutputAsInputScenarioTest.aWarmStartSkipsATruncatedParquetPart` failed with that message before. `aWarmStartWhosePartsAreAllTruncatedStartsCold` covers the empty rest.

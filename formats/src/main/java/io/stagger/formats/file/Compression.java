@@ -1,10 +1,15 @@
 package io.stagger.formats.file;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.luben.zstd.ZstdInputStream;
 import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;
@@ -60,6 +65,48 @@ public enum Compression {
     return SUFFIXES.contains(fileName.substring(start).toLowerCase(Locale.ROOT))
         ? fileName.substring(0, start)
         : fileName;
+  }
+
+  /**
+   * Returns whether the local {@code file} has at least {@code byteCount} bytes of content. Unless
+   * a gzip trailer states that size, decompresses the file, and returns false if it is corrupt.
+   */
+  public static boolean hasContentBytes(Path file, long byteCount) {
+    try (FileChannel channel = FileChannel.open(file)) {
+      ByteBuffer head = ByteBuffer.allocate(FileFormat.MAGIC_BYTES).order(LITTLE_ENDIAN);
+      readStoredBytes(file, channel, 0, head);
+      Compression compression = detect(head);
+      if (compression == NONE || byteCount == 0) {
+        return channel.size() >= byteCount;
+      }
+      ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES).order(LITTLE_ENDIAN);
+      readStoredBytes(file, channel, Math.max(0, channel.size() - Integer.BYTES), trailer);
+      return (compression == GZIP && trailer.getInt(0) == (int) byteCount)
+          || compression.canDecompress(
+              (position, target) -> readStoredBytes(file, channel, position, target), byteCount);
+    } catch (IOException e) {
+      throw InputFile.createReadError(file.toString(), e);
+    }
+  }
+
+  /** Throws unchecked exceptions, so that a disk error does not pass as corrupt content. */
+  private static void readStoredBytes(
+      Path file, FileChannel channel, long position, ByteBuffer target) {
+    long origin = position - target.position();
+    try {
+      while (target.hasRemaining() && channel.read(target, origin + target.position()) >= 0) {}
+    } catch (IOException e) {
+      throw InputFile.createReadError(file.toString(), e);
+    }
+  }
+
+  private boolean canDecompress(ByteSource stored, long byteCount) {
+    try (ByteSource content = decompress(stored)) {
+      return new SourceInputStream(content).transferTo(OutputStream.nullOutputStream())
+          >= byteCount;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Returns the decompressed content of {@code stored}. */

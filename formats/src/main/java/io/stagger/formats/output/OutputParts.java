@@ -183,8 +183,10 @@ public final class OutputParts {
   }
 
   private static boolean canContainPart(Path file, long fileSize, long partSize) {
-    // The reader detects the truncation of a compressed part, but reads an empty file as no rows.
-    return fileSize >= partSize || (fileSize > 0 && Compression.hasSuffix(file.toString()));
+    // A part that was truncated before its compression is a valid file for the reader.
+    return Compression.hasSuffix(file.toString())
+        ? Compression.hasContentBytes(file, partSize)
+        : fileSize >= partSize;
   }
 
   private boolean isSelected(Path file) {

@@ -1,11 +1,18 @@
 package io.stagger.formats.output;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.ZstdOutputStream;
 import io.stagger.files.FileOperations;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,12 +49,38 @@ class PartialOutputsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".gz", ".GZ", ".zst"})
+  @ValueSource(strings = {".gz", ".GZ", ".zst", ".bz2"})
   void aPartMayBeCompressed(String suffix) throws IOException {
-    Files.writeString(table.resolve("part-00001.tsv" + suffix), "z");
-    Files.delete(table.resolve("part-00001.tsv"));
-
+    writeCompressedPart(suffix, ROW);
     checkLocation("runs/2/ranks");
+
+    writeCompressedPart(suffix, ROW.substring(0, 2), ROW.substring(2), "");
+    checkLocation("runs/2/ranks");
+
+    writeCompressedPart(suffix, ROW.repeat(2));
+    checkLocation("runs/2/ranks");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".gz", ".zst", ".bz2"})
+  void aPartThatWasTruncatedBeforeItsCompressionIsMissing(String suffix) throws IOException {
+    for (int length = 0; length < ROW.length(); length++) {
+      writeCompressedPart(suffix, ROW.substring(0, length));
+
+      assertLacksParts("runs/2/ranks", 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".gz", ".zst", ".bz2"})
+  void aPartThatWasTruncatedAfterItsCompressionIsMissing(String suffix) throws IOException {
+    Path part = writeCompressedPart(suffix, ROW.substring(0, 2), ROW.substring(2));
+    byte[] bytes = Files.readAllBytes(part);
+    for (int length = 0; length < bytes.length; length++) {
+      Files.write(part, Arrays.copyOf(bytes, length));
+
+      assertLacksParts("runs/2/ranks", 1);
+    }
   }
 
   @ParameterizedTest
@@ -116,6 +149,23 @@ class PartialOutputsTest {
     Files.writeString(table.resolveSibling("_GENERATION_HOSTS"), "a\nb\n");
 
     checkLocation("runs/*/ranks");
+  }
+
+  /** Replaces the second part with one compressed stream for each of {@code members}. */
+  private Path writeCompressedPart(String suffix, String... members) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    for (String member : members) {
+      try (OutputStream output =
+          switch (suffix) {
+            case ".zst" -> new ZstdOutputStream(bytes);
+            case ".bz2" -> new BZip2CompressorOutputStream(bytes);
+            default -> new GZIPOutputStream(bytes);
+          }) {
+        output.write(member.getBytes(UTF_8));
+      }
+    }
+    Files.deleteIfExists(table.resolve("part-00001.tsv"));
+    return Files.write(table.resolve("part-00001.tsv" + suffix), bytes.toByteArray());
   }
 
   private void checkLocation(String location) {
