@@ -226,20 +226,31 @@ final class LeaderService implements ClusterService {
 
   @Override
   public CompletableFuture<Void> removeWorker(String nodeId) {
-    return runCommand(leader -> {
-      // The transition checks only the blocks, and must not change for the entries of old logs.
-      if (leader.getViews().describeCluster().getWorkersList().stream()
-          .anyMatch(worker ->
-              worker.getInfo().getNodeId().equals(nodeId)
-                  && worker.getState() == WorkerState.WORKER_STATE_DRAINING)) {
-        throw new StaggerException(
-            ErrorCode.CONFLICT,
-            "worker '" + nodeId + "' is not drained yet; wait for the state DRAINED");
-      }
-      return LogEntry.newBuilder()
-          .setRemoveWorker(nodeId)
-          .putAllMillisByHost(leader.getSessions().getMillisByHost());
-    });
+    // A command that has failed after some of its removals repeats all of them.
+    return this.<EntryReply>startCall(
+            (leader, call) -> {
+              if (leader.getTerm().getState().getWorkers().isNodeRemoved(nodeId)) {
+                call.future.complete(EntryReply.getDefaultInstance());
+              } else {
+                call.proposeEntry(leader, createRemovalEntry(leader, nodeId), reply -> reply);
+              }
+            })
+        .thenAccept(_ -> {});
+  }
+
+  private static LogEntry.Builder createRemovalEntry(Leader leader, String nodeId) {
+    // The transition checks only the blocks, and must not change for the entries of old logs.
+    if (leader.getViews().describeCluster().getWorkersList().stream()
+        .anyMatch(worker ->
+            worker.getInfo().getNodeId().equals(nodeId)
+                && worker.getState() == WorkerState.WORKER_STATE_DRAINING)) {
+      throw new StaggerException(
+          ErrorCode.CONFLICT,
+          "worker '" + nodeId + "' is not drained yet; wait for the state DRAINED");
+    }
+    return LogEntry.newBuilder()
+        .setRemoveWorker(nodeId)
+        .putAllMillisByHost(leader.getSessions().getMillisByHost());
   }
 
   @Override

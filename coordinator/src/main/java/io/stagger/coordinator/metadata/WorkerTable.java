@@ -113,6 +113,12 @@ public final class WorkerTable {
     return tombstones.contains(createTombstone(worker));
   }
 
+  /** Returns whether the last worker with {@code nodeId} was removed. */
+  public boolean isNodeRemoved(String nodeId) {
+    return !byNodeId.containsKey(nodeId)
+        && tombstones.stream().anyMatch(tombstone -> tombstone.getNodeId().equals(nodeId));
+  }
+
   void addTombstone(WorkerInfo worker) {
     tombstones.add(createTombstone(worker));
   }

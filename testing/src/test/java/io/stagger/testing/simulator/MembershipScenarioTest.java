@@ -36,6 +36,24 @@ class MembershipScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void removalIsIdempotentUntilTheWorkerJoinsAgain() {
+    startCluster(3, 1L << 32);
+    client.call(service -> service.drainWorker("worker-0"));
+    client.call(service -> service.removeWorker("worker-0"));
+
+    client.call(service -> service.removeWorker("worker-0"));
+
+    assertThatThrownBy(() -> client.call(service -> service.removeWorker("worker-7")))
+        .hasMessageContaining("does not exist");
+    var worker = cluster.listWorkers().getFirst();
+    worker.losePower();
+    worker.replaceDisk(new SimulatedDisk());
+    restartWorker(worker);
+    assertThatThrownBy(() -> client.call(service -> service.removeWorker("worker-0")))
+        .hasMessageContaining("is up and not drained");
+  }
+
+  @Test
   void workerThatStillComputesIsNotRemoved() {
     startCluster(3, 1L << 32);
     submitJob(workload.createSpec());
