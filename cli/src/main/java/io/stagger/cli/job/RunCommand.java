@@ -1,5 +1,6 @@
 package io.stagger.cli.job;
 
+import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.cli.console.CommandRunner;
 import io.stagger.cli.console.ExitCodes;
@@ -16,9 +17,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
@@ -118,7 +121,7 @@ public final class RunCommand extends JobHostCommand {
     return runOnCluster(runners -> runSteps(steps, runners, startTime));
   }
 
-  private int runSteps(List<RunStep> steps, Supplier<JobRunner> runners, Instant startTime)
+  int runSteps(List<RunStep> steps, Supplier<JobRunner> runners, Instant startTime)
       throws Exception {
     Instant deadlineTime = deadline == null ? null : startTime.plus(deadline);
     List<JobStatus> history = runners.get().getClient().listJobs();
@@ -141,7 +144,7 @@ public final class RunCommand extends JobHostCommand {
         printEstimate(steps.subList(index, steps.size()), history, deadlineTime);
         tasks.get(index).run();
       }
-      JobStatus job = tasks.get(index).get();
+      JobStatus job = getOutcome(tasks.get(index), steps.subList(index, steps.size()), history);
       jobs.put(steps.get(index).name(), job);
       exitCode = Math.max(exitCode, reportOutcome(job));
     }
@@ -151,6 +154,35 @@ public final class RunCommand extends JobHostCommand {
             exitCode == ExitCodes.SUCCESS ? JobState.COMPLETE : JobState.FAILED, seconds, jobs),
         jobs.values().stream().map(TextFormat::describeJob).collect(Collectors.joining("\n")));
     return exitCode;
+  }
+
+  /** A lost contact must not state that nothing was accepted while a remaining step has a job. */
+  private static JobStatus getOutcome(
+      FutureTask<JobStatus> task, List<RunStep> remainingSteps, List<JobStatus> history)
+      throws ExecutionException, InterruptedException {
+    try {
+      return task.get();
+    } catch (ExecutionException e) {
+      Optional<JobStatus> unfinishedJob =
+          remainingSteps.stream()
+              .flatMap(step -> step.findUnfinishedJob(history).stream())
+              .findFirst();
+      if (unfinishedJob.isPresent()
+          && e.getCause() instanceof StaggerException cause
+          && (cause.getCode() == ErrorCode.UNAVAILABLE
+              || cause.getCode() == ErrorCode.UNAUTHENTICATED)) {
+        throw new ExecutionException(
+            new StaggerException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "the outcome of job %s with the idempotency key %s is unknown: %s. Repeat the command"
+                    .formatted(
+                        unfinishedJob.get().id(),
+                        unfinishedJob.get().idempotencyKey(),
+                        cause.getMessage()),
+                e));
+      }
+      throw e;
+    }
   }
 
   private static void printEstimate(

@@ -68,11 +68,7 @@ record RunStep(
             .map(argument -> argument.split("=", 2)[1])
             .findFirst();
     warmStartTemplate.ifPresent(_ -> command.warmStart = null);
-    Optional<JobStatus> unfinishedJob =
-        history.stream()
-            .filter(
-                job -> !job.state().hasEnded() && job.idempotencyKey().startsWith(getKeyPrefix()))
-            .findFirst();
+    Optional<JobStatus> unfinishedJob = findUnfinishedJob(history);
     StaggerClient lookupClient =
         deadline == null ? runner.getClient() : runner.getClient().withLookupDeadline(deadline);
     if (!runner.hasTemporaryCluster()) {
@@ -161,6 +157,12 @@ record RunStep(
       attempt++;
     }
     return baseKey + attempt;
+  }
+
+  Optional<JobStatus> findUnfinishedJob(List<JobStatus> history) {
+    return history.stream()
+        .filter(job -> !job.state().hasEnded() && job.idempotencyKey().startsWith(getKeyPrefix()))
+        .findFirst();
   }
 
   Optional<Duration> findLastDuration(List<JobStatus> history) {
