@@ -10,7 +10,8 @@
 
 **Rejected, not built.** Comparing sources or targets with the job's required space: that estimate is [too high](replaced-disk-leaves-job-blocked.md), so useful moves would stop.
 
-**Limit, by reading.** A disk that can leave its reserve, but only just, is still a source and can fill a small target.
+**Open.** A disk that can leave its reserve, but only just, is still a source and can fill a small target. In the simulator, the job stays blocked until its deadline if the disk lacks 95% of the dataset's size, and completes if it lacks 100 times that size.
+`SurplusCopyScenarioTest.movesFromADiskThatCanBarelyLeaveItsReserveDoNotFillTheTarget` is expected to fail. A fix needs the estimate that is rejected above.
 
 **Cost, not measured.** One more scan of the block table per plan while a disk is in its reserve.
 

@@ -2,6 +2,7 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An accepted job waits for memory, and uses the memory that arrives. */
 class MemoryShortageScenarioTest extends ShortageScenario {
@@ -91,6 +93,24 @@ class MemoryShortageScenarioTest extends ShortageScenario {
 
     assertThat(getLastStage(jobId).getAssignment().getInitialOwnersList()).contains(0, 1, 2, 3);
     assertCompletesCorrectly(jobId);
+  }
+
+  @Test
+  @ExpectedToFail("A suspended job lets a later one start, but keeps the state RUNNING.")
+  void atMostFourJobsAreListedAsRunningWhileSomeAreSuspended() {
+    startWithoutLastWorkers(4, 2);
+    importDataset(workload.createSpec());
+    failTasksWhile(_ -> true);
+
+    for (int index = 0; index < 5; index++) {
+      submitJob(createStoredSpec(workload));
+      simulator.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(client.call(ClusterService::listJobs))
+        .extracting(JobView::getState)
+        .filteredOn(state -> state == JobState.JOB_STATE_RUNNING)
+        .hasSizeLessThanOrEqualTo(4);
   }
 
   @Test

@@ -152,6 +152,25 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   @Test
+  @ExpectedToFail("A move relieves the fullest holder, even if that gains too little for the job.")
+  void movesFromADiskThatCanBarelyLeaveItsReserveDoNotFillTheTarget() {
+    WorkerSlot target = cluster.listWorkers().getLast();
+    target.losePower();
+    simulator.runFor(Duration.ofSeconds(20));
+    String jobId = blockAcceptedJob();
+    long datasetBytes = datasetBlocks.stream().mapToLong(getBlocks()::getLength).sum();
+    cluster.listWorkers().getFirst().getDisk().setReservedBytes(datasetBytes * 95 / 100);
+
+    target.replaceDisk(new SimulatedDisk());
+    setFreeBytes(target, datasetBytes);
+    target.startIfStopped();
+    simulator.runFor(Duration.ofSeconds(60));
+    cluster.listWorkers().get(1).getDisk().setCapacityBytes(LARGE_DISK_BYTES);
+
+    assertJobCompletes(jobId);
+  }
+
+  @Test
   void thirdCopiesOfResultsYieldTheirSpaceToAnAcceptedJob() {
     for (int index = 0; index < 8; index++) {
       awaitEnd(submitJob(createStoredSpec(kMeans)));
@@ -227,6 +246,29 @@ class SurplusCopyScenarioTest extends ShortageScenario {
     assertThat(datasetBlocks).allMatch(datasetBlock -> countFiles(datasetBlock) >= 1);
     assertThat(awaitEnd(jobId).getFailure().getMessage()).isEmpty();
     kMeans.checkFinalResult(client.readRound(jobId, false));
+  }
+
+  @Test
+  @ExpectedToFail("An empty disk has seen no newer metadata, so no worker reports the rollback.")
+  void aRestoredJobWaitsForAHolderIfAllReturnedWorkersHaveEmptyDisks() {
+    // With an attachment on the absent worker, the job would wait for that block first.
+    String jobId = startSlowJob(createStoredSpec(kMeans));
+    restoreWithoutNewHolder(datasetBlocks.getFirst(), 2);
+
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+
+    assertThat(awaitEnd(jobId).getFailure().getMessage()).isEmpty();
+  }
+
+  @Test
+  void aDatasetSurvivesARestoreWhoseFirstWorkersHaveEmptyDisks() {
+    startSlowJob(createStoredSpec(kMeans));
+    restoreWithoutNewHolder(datasetBlocks.getFirst(), 2);
+
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(20));
+
+    assertJobCompletes(submitJob(attachCentroids(createStoredSpec(kMeans))));
   }
 
   @Test
@@ -309,7 +351,10 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   private String startSlowJob() {
-    JobSpec.Builder spec = attachCentroids(createStoredSpec(kMeans));
+    return startSlowJob(attachCentroids(createStoredSpec(kMeans)));
+  }
+
+  private String startSlowJob(JobSpec.Builder spec) {
     setSlowdown(1000);
     String jobId = submitJob(spec);
     runUntil(() -> getLastStage(jobId).isRunning() && getLastStage(jobId).job().getAccepted());
@@ -326,6 +371,10 @@ class SurplusCopyScenarioTest extends ShortageScenario {
    * restores the backup without the new holder, and returns that worker's node id.
    */
   private String restoreWithoutNewHolder(BlockId block) {
+    return restoreWithoutNewHolder(block, 1);
+  }
+
+  private String restoreWithoutNewHolder(BlockId block, int emptyDiskCount) {
     List<WorkerSlot> originalHolders =
         cluster.listWorkers().stream().filter(slot -> !listFiles(slot, block).isEmpty()).toList();
     assertThat(originalHolders).hasSize(2);
@@ -350,7 +399,9 @@ class SurplusCopyScenarioTest extends ShortageScenario {
     cluster.listNodes().forEach(NodeSlot::losePower);
     simulator.runFor(Duration.ofSeconds(2));
     originalHolders.getLast().getDisk().setCapacityBytes(LARGE_DISK_BYTES);
-    originalHolders.getFirst().replaceDisk(new SimulatedDisk());
+    originalHolders
+        .subList(0, emptyDiskCount)
+        .forEach(holder -> holder.replaceDisk(new SimulatedDisk()));
     cluster.getConsensus().restoreBackup(backup);
     cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
     originalHolders.forEach(NodeSlot::startIfStopped);
