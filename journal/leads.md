@@ -122,7 +122,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A job on a stored dataset has no disk check | Fixed: [no-disk-space-for-the-result](no-disk-space-for-the-result.md) |
 | Added workers stay idle, a small one prolongs a suspension, and a nearly full heap stalls without an error | Fixed once workers are added: [new-workers-got-no-partitions](new-workers-got-no-partitions.md) |
 | A submission whose key is owned skips the domain probe and the disk check, even if that job is deleted before the entry applies | Fixed: [repeated-key-skipped-probe](repeated-key-skipped-probe.md) |
-| Jobs that are suspended for disk space or memory stay `RUNNING`, so more than 4 are listed as running | Untried |
+| Jobs that are suspended for disk space or memory stay `RUNNING`, so more than 4 are listed as running | Reproduced in the simulator, and a known issue: [suspended-jobs-listed-as-running](suspended-jobs-listed-as-running.md) |
 
 ## Outputs
 
@@ -236,7 +236,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A signal during the first start leaves `cds/work.PID`, and no later start retries, because `create_caches` writes its stamp first | Untried |
 | `cluster stop` misses a coordinator once `cluster.properties` names another host for it, and extra workers once `workers` is deleted from `machine.properties` | Untried |
 | A machine that starts once without its data disk keeps a lost-disk record, so its older shards are refused | Untried |
-| `cluster remove A B` that fails at B cannot be repeated, because A gives `NOT_FOUND` | Untried |
+| `cluster remove A B` that fails at B cannot be repeated, because A gives `NOT_FOUND` | Fixed: [repeated-removal](repeated-removal.md) |
 | `sudo stagger cluster start --workers N` leaves files that the service's user cannot use | Untried |
 | A drain before step 5 of a restore does not copy retained blocks, which another backup may name | Untried |
 | `job delete` moves `stagger_last_completion_timestamp_seconds` back, and a retry of an unaccepted job lowers `stagger_jobs{state="FAILED"}` | Untried |
