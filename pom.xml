@@ -35,6 +35,7 @@
   <properties>
     <!-- One test JVM for every eight cores. -->
     <test.forkCount>0.125C</test.forkCount>
+    <test.processForkCount>3</test.processForkCount>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>

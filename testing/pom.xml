@@ -51,7 +51,7 @@
             <configuration>
               <groups>process</groups>
               <!-- They spend much of their time waiting for timeouts. -->
-              <forkCount>3</forkCount>
+              <forkCount>${test.processForkCount}</forkCount>
               <argLine>--enable-native-access=ALL-UNNAMED -Xmx1g -XX:+UseSerialGC -XX:TieredStopAtLevel=1</argLine>
               <jvm>${project.basedir}/isolated/bin/java</jvm>
               <environmentVariables>
