@@ -18,7 +18,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the commands against one cluster of real processes. */
 class ClusterCommandsTest {
@@ -105,16 +104,17 @@ class ClusterCommandsTest {
   }
 
   @Test
-  @ExpectedToFail("Without job.json, the table equals a user's file whose ids have quotes.")
   void readsACopyOfATableWithItsOwnQuotes() throws IOException {
     Files.writeString(directory.resolve("inches.tsv"), "src\tdst\na\"b\tc\nc\ta\"b\nc\td\n");
     String command = "pagerank --input @inches.tsv --quotes none --rounds 1";
     runOnCluster(command + " --output @inches").requireSuccess();
     Files.move(directory.resolve("inches/ranks"), directory.resolve("inches-ranks"));
 
-    JsonNode job =
-        runOnCluster(command + " --warm-start @inches-ranks --output @inches-warm")
-            .requireSuccess();
+    // Without job.json, the table has the bytes of a user's file whose ids have quotes.
+    String warmCommand = command + " --warm-start @inches-ranks --output @inches-warm";
+    String option = "--file-option warm-start.quotes=double";
+    runOnCluster(warmCommand).requireError(2, option);
+    JsonNode job = runOnCluster(warmCommand + " " + option).requireSuccess();
 
     assertThat(job.get("warm-start.matchedCount").asInt()).isEqualTo(3);
   }
@@ -129,6 +129,9 @@ class ClusterCommandsTest {
         .containsExactly(0, 1);
     runCommand("verify kmeans --input @named.csv --init @init.csv --result @named")
         .requireSuccess();
+    Files.writeString(directory.resolve("noted.csv"), "# Scaled: y, x\n1.5,80.5\n80.5,1.5\n");
+    runOnCluster("kmeans --k 2 --input @named.csv --init @noted.csv --output @noted")
+        .requireError(2, "--file-option init.header=false");
   }
 
   @Test

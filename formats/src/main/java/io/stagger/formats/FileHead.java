@@ -43,6 +43,8 @@ public record FileHead(
     NONE,
     /** A comment above the rows, whose words need not be names. */
     COMMENT,
+    /** Such a comment with an unknown label, so its names need not be in the columns' order. */
+    NOTE,
     DECLARED
   }
 
@@ -77,7 +79,23 @@ public record FileHead(
   }
 
   public boolean hasNames() {
-    return header == Header.DECLARED || header == Header.COMMENT;
+    return header != Header.NONE;
+  }
+
+  /** Throws if the names may be those of a note. Call it before they reorder any columns. */
+  public void checkNamesAreOrdered(ReadOptions options) {
+    if (header == Header.NOTE) {
+      throw createError(describeAmbiguousNote(listNames(), options));
+    }
+  }
+
+  /** Returns the error message for a comment with {@code names} that would reorder columns. */
+  public static String describeAmbiguousNote(List<String> names, ReadOptions options) {
+    return "a comment may name the columns %s or be a note; label it 'Columns:' or pass %s if it names them, or else pass %s"
+        .formatted(
+            names.stream().limit(20).toList(),
+            options.formatOption("columns", "NAMES"),
+            options.formatOption("header", "false"));
   }
 
   /** Returns the name of each column, or an empty list. */

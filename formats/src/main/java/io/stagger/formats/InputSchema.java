@@ -67,6 +67,11 @@ public record InputSchema(
     List<Integer> ownIndexes =
         options.columns().isEmpty() || !hasAllNames ? resolver.apply(file).selection : indexes;
     if (hasAllNames && Set.copyOf(indexes).equals(Set.copyOf(ownIndexes))) {
+      if ((file.header() == FileHead.Header.NOTE || head.header() == FileHead.Header.NOTE)
+          && !indexes.equals(resolver.apply(file).selection)) {
+        file.checkNamesAreOrdered(options);
+        head.checkNamesAreOrdered(options);
+      }
       return indexes;
     }
     if (!options.columns().isEmpty()) {

@@ -41,8 +41,12 @@ public record ReadOptions(
     @Nullable SideInput sideInput,
     @Nullable InputSchema schema) {
 
-  /** An input such as {@code teleport}, with the options of the job's main input. */
-  public record SideInput(String name, ReadOptions mainOptions) {}
+  /**
+   * An input such as {@code teleport}, with the options of the job's main input.
+   *
+   * @param inheritsQuotes whether the input has no {@code quotes} option of its own
+   */
+  public record SideInput(String name, ReadOptions mainOptions, boolean inheritsQuotes) {}
 
   private static final Map<String, Boolean> BOOLEANS = Map.of("true", true, "false", false);
   private static final Map<String, IdType> ID_TYPES =
@@ -114,7 +118,7 @@ public record ReadOptions(
     Map<String, String> merged = new HashMap<>(mainOptions);
     merged.keySet().retainAll(Set.of("ids", "quotes", "comments", "trim"));
     merged.putAll(options);
-    return parse(merged, new SideInput(name, parse(mainOptions)));
+    return parse(merged, new SideInput(name, parse(mainOptions), !options.containsKey("quotes")));
   }
 
   public ReadOptions withSchema(InputSchema inputSchema) {
@@ -123,7 +127,8 @@ public record ReadOptions(
 
   /** Returns the options of a side input with {@code mainOptions}, which have a schema. */
   public ReadOptions withMainOptions(ReadOptions mainOptions) {
-    return copyWith(new SideInput(Objects.requireNonNull(sideInput).name(), mainOptions), schema);
+    SideInput input = Objects.requireNonNull(sideInput);
+    return copyWith(new SideInput(input.name(), mainOptions, input.inheritsQuotes()), schema);
   }
 
   /** Returns the length to which the main input pads its numeric ids with zeros, or 0. */

@@ -126,7 +126,6 @@ class AmbiguousInputTest {
   }
 
   @Test
-  @ExpectedToFail("a note with an unknown label equals a header such as '# Each line: dst, src'")
   void takesNoNamesFromALastNoteWithAnUnknownLabel() {
     InputFile file = createFile("# Joined on: dst, src\n5\t6\n6\t7\n");
 

@@ -201,6 +201,8 @@ class DroppedRowTest {
       strings = {
         "# Joined on: dst, src\n# Crawled on Monday\n",
         "# Edges: dst src\n# page link\n",
+        "# Joined on: dst, src\n",
+        "# Join columns: dst, src\n",
         "# Edge index: dst, src\n",
         "# Sorted by columns: dst, src\n",
         "# Edges grouped by key: dst src\n",
@@ -226,6 +228,112 @@ class DroppedRowTest {
     assertThat(readText("# Columns: dst, src\n# generated today\n5\t6\n", Map.of()))
         .containsExactly("6|5");
     assertThat(readText("# Edges: src dst\n# page\tlink\n5\t6\n", Map.of())).containsExactly("5|6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# Joined on dst, src",
+        "# joined:dst,src",
+        "# Trié (décroissant) par : dst, src",
+        "# dst, src are unique"
+      })
+  void rejectsProseAroundNamesThatWouldReverseEdges(String note) {
+    assertThatThrownBy(() -> readText(note + "\n5,6\n", Map.of()))
+        .hasMessageContaining("or be a note");
+    assertThat(readText(note + "\n5,6\n", Map.of("header", "false"))).containsExactly("5|6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# Each line: dst, src",
+        "% File format: dst src",
+        "# The columns are: dst, src",
+        "# Column names: dst, src",
+        "#Fields: dst src",
+        "# columns=dst,src",
+        "# col1=dst, col2=src",
+        "# target page, source page",
+        "# ['dst', 'src']",
+        "# Joined on: source, target\n# dst src",
+        "# dst src\n# Edges: dst src"
+      })
+  void ordersColumnsByACommentThatDeclaresThem(String header) {
+    assertThat(readText(header + "\n5,6\n", Map.of())).containsExactly("6|5");
+  }
+
+  @Test
+  void rejectsANoteThatWouldMoveAnUnfamiliarWeightColumn() {
+    InputFile file = createFile("# Unique on: cost, src, dst\n5,6,7\n6,7,9\n");
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.WEIGHTED_EDGE, Map.of(), 100))
+        .hasMessageContaining("or be a note");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " & ",
+      value = {
+        "% src dst & % dst src & src,dst",
+        "# src dst & # Joined on: DST, SRC & Src,Dst",
+        "# page link & # Joined on: link, page & page,link"
+      })
+  void rejectsSelectedNamesThatTwoCommentsListInDifferentOrders(
+      String first, String second, String columns) {
+    String text = first + "\n" + second + "\n5\t6\n";
+
+    assertThatThrownBy(() -> readText(text, Map.of("columns", columns)))
+        .hasMessageContaining("in different orders");
+    assertThatThrownBy(() -> readPoints(createFile(text), Map.of("columns", columns), 100))
+        .hasMessageContaining("in different orders");
+    assertThat(readText(text, Map.of("columns", "1,2", "header", "false"))).containsExactly("5|6");
+  }
+
+  @Test
+  void rejectsANoteThatWouldHideAReversedHeader() {
+    assertThatThrownBy(() -> readText("# target source\n# Joined on: src, dst\n5,6\n", Map.of()))
+        .hasMessageContaining("in different orders");
+    assertThat(readText("# Joined on: dst, src\n# source target\n5,6\n", Map.of()))
+        .containsExactly("5|6");
+  }
+
+  @Test
+  void rejectsANoteThatWouldReorderTheNamesOfAnOptionOrTheSchema() {
+    String text = "# Joined on: link, page\n7\t8\n";
+    var files = List.of(createShard("a", "# page link\n5\t6\n6\t7\n"), createShard("b", text));
+
+    assertThatThrownBy(() -> readText(text, Map.of("column-names", "page,link")))
+        .hasMessageContaining("or be a note");
+    assertThatThrownBy(() -> readEdges(files, RowShape.EDGE, ReadOptions.DEFAULT, 100))
+        .hasMessageContaining("or be a note");
+    var reversed =
+        List.of(createShard("a", text + "8\t9\n"), createShard("b", "# page link\n5\t6\n"));
+    assertThatThrownBy(() -> readPoints(reversed, Map.of("columns", "1,2"), 100))
+        .hasMessageContaining("a: a comment may name the columns");
+    assertThat(
+            readEdges(files, RowShape.EDGE, ReadOptions.parse(Map.of("columns", "page,link")), 100))
+        .containsExactly("5|6", "6|7", "8|7");
+    assertThat(readText(text, Map.of("column-names", "page,link", "header", "false")))
+        .containsExactly("7|8");
+    assertThat(readText(text, Map.of("column-names", "link,page"))).containsExactly("7|8");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0", "40,0", "0,40", "40,40"})
+  void readsAShardWithOneTupleAmongEmptyOnes(int leadingCount, int trailingCount) {
+    var files =
+        List.of(
+            createShard("a", "(5, 6)\n(6, 7)\n"),
+            createShard(
+                "b", "()\n".repeat(leadingCount) + "(7, 8)\n" + "()\n".repeat(trailingCount)));
+
+    assertThat(readEdges(files, RowShape.EDGE, ReadOptions.DEFAULT, 50))
+        .containsExactly("5|6", "6|7", "7|8");
+    if (leadingCount > 0) {
+      assertThatThrownBy(() -> readPoints(files, Map.of(), 50))
+          .hasMessageContaining("the row has no values");
+    }
   }
 
   @Test

@@ -124,12 +124,27 @@ public final class InitialCentroids {
         && head.listIndexes(Column.Role.DATA).size() > 1) {
       throw createOrderError(head, "this machine cannot read those of the points", options);
     }
-    return schema.head().hasNames()
-        ? schema.selection().stream()
-            .skip(inputOptions.containsKey("id-column") ? 1 : 0)
+    if (!schema.head().hasNames()) {
+      return List.of();
+    }
+    ReadOptions pointOptions = ReadOptions.parse(inputOptions);
+    List<String> names =
+        pointOptions.listCoordinates(schema.selection()).stream()
             .map(schema.head().listNames()::get)
-            .toList()
-        : List.of();
+            .toList();
+    List<Integer> indexes = names.stream().map(name -> findColumn(head, name)).toList();
+    List<Integer> expectedIndexes =
+        options.columns().isEmpty()
+            ? indexes.stream().sorted().toList()
+            : ColumnSelection.resolveIndexes("--columns", options.columns(), head);
+    if (!indexes.equals(expectedIndexes)
+        && Set.copyOf(indexes).equals(Set.copyOf(expectedIndexes))) {
+      head.checkNamesAreOrdered(options);
+      if (!pointOptions.columns().equals(names)) {
+        schema.head().checkNamesAreOrdered(pointOptions);
+      }
+    }
+    return names;
   }
 
   private static StaggerException createOrderError(

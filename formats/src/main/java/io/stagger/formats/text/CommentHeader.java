@@ -2,12 +2,16 @@ package io.stagger.formats.text;
 
 import io.stagger.formats.ColumnNames;
 import io.stagger.formats.Delimiter;
+import io.stagger.formats.FileHead;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the column names among the leading comments of a file. NumPy's savetxt and the SNAP
@@ -24,14 +28,14 @@ final class CommentHeader {
               + "|sort([ _-](order|columns|fields|keys?))?(: |=))"
               + "|(index|(primary|unique|partition)[ _-]keys?)(: |=))");
 
-  /** Starts a comment such as "Edge index: dst, src", which may be a header or a note. */
-  private static final Pattern AMBIGUOUS_LABEL =
-      Pattern.compile(
-          "(?i)[#%][\\w #%-]*(?<![a-z])(index|keys?|(sort|group)(ed)?)(?![a-z])[\\w -]*(: |=)");
+  private static final Pattern LABEL = Pattern.compile("[^,;|\\t]*(:\\s|=)");
 
-  private static final Pattern LABEL = Pattern.compile("[#%][\\w #%-]*(: |=)");
+  /** The only labels that are known to declare the columns, such as "Columns:" or "Each line:". */
   private static final Pattern HEADER_LABEL =
-      Pattern.compile("(?i)[^:=]*\\b(cols?|columns?|fields?|format|header|schema)\\b[^:=]*:");
+      Pattern.compile(
+          "(?i)[#%\\s]*+(the )?((file|data|line|row|edge|edge list|[ct]sv) )?"
+              + "((col|column|field|header)(s|[ _](names|order)| ?[01])?|format|schema|each (line|row))"
+              + "( is| are)? ?[:=]");
 
   private final List<String> comments;
   private final Dialect dialect;
@@ -41,16 +45,13 @@ final class CommentHeader {
   /** The index in {@link #comments} of the only one that may be the header, or -1. */
   private final int headerIndex;
 
-  private final boolean isAboveOtherComments;
-
   CommentHeader(
       List<String> leadingComments, Dialect dialect, int columnCount, ReadOptions options) {
-    List<String> textComments =
+    comments =
         leadingComments.stream()
             .filter(comment -> comment.chars().anyMatch(Character::isLetterOrDigit))
+            .filter(comment -> !ROW_ORDER.matcher(comment).lookingAt())
             .toList();
-    comments =
-        textComments.stream().filter(comment -> !ROW_ORDER.matcher(comment).lookingAt()).toList();
     this.dialect = dialect;
     this.columnCount = columnCount;
     this.options = options;
@@ -64,8 +65,6 @@ final class CommentHeader {
       }
     }
     headerIndex = bestIndex;
-    isAboveOtherComments =
-        bestIndex >= 0 && !comments.get(bestIndex).equals(textComments.getLast());
   }
 
   /** Returns the number of {@code names} that options select, and at least 1 if recognized. */
@@ -76,40 +75,125 @@ final class CommentHeader {
   }
 
   List<String> listNames() {
-    return headerIndex < 0
-        ? List.of()
-        : splitComment(dialect, comments.get(headerIndex), columnCount);
+    return headerIndex < 0 ? List.of() : listNames(comments.get(headerIndex));
   }
 
-  /** Throws if a comment would reorder the columns, but may be a note. */
-  void checkOrderIsCertain(OpenSplit file, RowShape shape) {
-    if (!options.columns().isEmpty()
-        || !options.columnNames().isEmpty()
-        || !reordersColumns(listNames(), shape)) {
+  private List<String> listNames(String comment) {
+    return splitComment(dialect, comment, columnCount);
+  }
+
+  /**
+   * Throws if the order of the columns depends on a comment that may be a note, or on the choice
+   * between two comments. {@code shape} is null for points.
+   */
+  void checkOrderIsCertain(OpenSplit file, @Nullable RowShape shape) {
+    List<String> names = listNames();
+    if (names.isEmpty()) {
       return;
     }
-    String header = comments.get(headerIndex);
-    boolean hasUnknownLabel =
-        LABEL.matcher(header).lookingAt() && !HEADER_LABEL.matcher(header).lookingAt();
-    if (AMBIGUOUS_LABEL.matcher(header).lookingAt()
-        || (isAboveOtherComments && hasUnknownLabel)
-        || comments.stream().skip(headerIndex + 1L).anyMatch(this::hasFormOfRow)) {
-      throw file.createError(
-          "a comment may name the columns %s or be a note; pass %s with names or 1-based indexes"
-              .formatted(listNames(), options.formatOption("columns", "COLUMNS")));
+    boolean mayBeNote = streamHeaders().allMatch(this::mayBeNote);
+    if ((mayBeNote
+            && (reordersColumns(names, shape) || isPermutation(names, options.columnNames())))
+        || (reordersColumns(names, shape)
+            && comments.stream().skip(headerIndex + 1L).anyMatch(this::hasFormOfRow))) {
+      throw file.createError(FileHead.describeAmbiguousNote(names, options));
+    }
+    for (String comment : comments) {
+      if (hasOtherOrder(listNames(comment), names, shape) && (mayBeNote || !mayBeNote(comment))) {
+        throw file.createError(
+            "two comments list the columns in different orders, %s and %s; remove one, or pass %s and select the columns by 1-based index"
+                .formatted(
+                    listNames(comment).stream().limit(20).toList(),
+                    names.stream().limit(20).toList(),
+                    options.formatOption("header", "false")));
+      }
     }
   }
 
-  private static boolean reordersColumns(List<String> names, RowShape shape) {
-    return names.size() > 1
+  /** Returns whether every comment that lists the names has a label that may not declare them. */
+  boolean hasUnknownLabel() {
+    return streamHeaders().allMatch(CommentHeader::startsWithUnknownLabel);
+  }
+
+  static boolean startsWithUnknownLabel(String comment) {
+    return LABEL.matcher(comment).lookingAt() && !HEADER_LABEL.matcher(comment).lookingAt();
+  }
+
+  private Stream<String> streamHeaders() {
+    List<String> names = listNames();
+    return comments.stream().filter(comment -> listNames(comment).equals(names));
+  }
+
+  /** Without a colon, as in "Joined on dst, src", a label shows as further words of one name. */
+  private boolean mayBeNote(String comment) {
+    return !HEADER_LABEL.matcher(comment).lookingAt()
+        && (LABEL.matcher(comment).lookingAt()
+            || listNames(comment).stream()
+                    .filter(name -> !ColumnNames.VALUE.matchesName(name))
+                    .mapToInt(name -> name.split("[\\s:]+", -1).length)
+                    .distinct()
+                    .count()
+                > 1);
+  }
+
+  /** Returns whether {@code otherNames} as the header would select other columns. */
+  private boolean hasOtherOrder(
+      List<String> otherNames, List<String> names, @Nullable RowShape shape) {
+    List<Integer> indexes = findSelectedIndexes(names);
+    List<Integer> otherIndexes = findSelectedIndexes(otherNames);
+    return (otherIndexes.size() == indexes.size() && !otherIndexes.equals(indexes))
+        || (ColumnNames.areRecognizedNames(otherNames)
+            && reordersColumns(otherNames, shape)
+            && !reordersColumns(names, shape))
+        || (reordersColumns(names, shape) && isPermutation(otherNames, names));
+  }
+
+  /** Returns the index in {@code names} of each name that an option selects. */
+  private List<Integer> findSelectedIndexes(List<String> names) {
+    List<String> selection =
+        Stream.concat(options.columns().stream(), Stream.ofNullable(options.idColumn())).toList();
+    return toLowerCase(selection).stream()
+        .map(toLowerCase(names)::indexOf)
+        .filter(index -> index >= 0)
+        .toList();
+  }
+
+  /** Returns whether the lists have the same names, in any letter case, but in different orders. */
+  private static boolean isPermutation(List<String> first, List<String> second) {
+    return !toLowerCase(first).equals(toLowerCase(second))
+        && Set.copyOf(toLowerCase(first)).equals(Set.copyOf(toLowerCase(second)));
+  }
+
+  private static List<String> toLowerCase(List<String> names) {
+    return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
+  }
+
+  /** Returns whether the meaning of {@code names}, and no option, moves an id or the value. */
+  private boolean reordersColumns(List<String> names, @Nullable RowShape shape) {
+    return shape != null
+        && options.columns().isEmpty()
+        && options.columnNames().isEmpty()
+        && names.size() > 1
         && (ColumnNames.TARGET.matchesName(names.getFirst())
-            || ColumnNames.isSourceAndTarget(names.get(1), names.getFirst())
+            || isSourceAndTarget(names.get(1), names.getFirst())
+            || (names.size() > 2
+                && names.stream()
+                    .limit(2)
+                    .anyMatch(name ->
+                        isSourceAndTarget(name, names.get(2))
+                            || isSourceAndTarget(names.get(2), name))
+                && !isSourceAndTarget(names.getFirst(), names.get(1)))
             || (shape.hasValue()
                 && names.subList(0, names.size() - 1).stream()
                     .anyMatch(ColumnNames.VALUE::matchesName))
             || (shape.getIdCount() == 1
                 && !ColumnNames.ID.matchesName(names.getFirst())
                 && ColumnNames.ID.matchesName(names.get(1))));
+  }
+
+  private static boolean isSourceAndTarget(String source, String target) {
+    return ColumnNames.isSourceAndTarget(source, target)
+        || (ColumnNames.SOURCE.matchesName(source) && ColumnNames.TARGET.matchesName(target));
   }
 
   /** Spaces also split prose, so only another delimiter of the rows is evidence of a header. */

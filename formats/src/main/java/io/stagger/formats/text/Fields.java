@@ -204,6 +204,7 @@ final class Fields {
       if (quoting == Quoting.BACKSLASH
           && bytes[position] == '\\'
           && (bytes[position + 1] == quote || bytes[position + 1] == '\\')) {
+        hasQuotedBackslashes |= !hasBrackets && bytes[position + 1] == '\\';
         position++;
       } else if (bytes[position] == quote
           && (bytes[++position] != quote || quoting == Quoting.BACKSLASH)) {

@@ -224,7 +224,7 @@ record HeaderDetector(
         || (!options.columnNames().isEmpty() && names.containsAll(options.columnNames()))
         || (schema != null
             && schema.head().hasNames()
-            && !(isSchemaFile() && schema.head().header() == FileHead.Header.COMMENT)
+            && !(isSchemaFile() && schema.head().header() != FileHead.Header.DECLARED)
             && schema.selection().stream()
                 .allMatch(index -> names.contains(schema.head().columns().get(index).name())));
   }

@@ -86,6 +86,10 @@ final class RowCursor {
     return unclosedQuote.getSummary();
   }
 
+  boolean hasColumnNames() {
+    return !names.isEmpty();
+  }
+
   /** Returns the fields of the current row. */
   Fields getFields() {
     return fields;
@@ -159,7 +163,11 @@ final class RowCursor {
   /** Rejects the header of a concatenated file whose columns have another order. */
   private void checkColumnOrder(String comment) {
     List<String> words = CommentHeader.splitComment(dialect, comment, names.size());
-    if (words.containsAll(names) && !words.equals(names)) {
+    boolean isStatedNote =
+        Boolean.FALSE.equals(options.hasHeader())
+            && leadingComments.contains(comment)
+            && CommentHeader.startsWithUnknownLabel(comment);
+    if (words.containsAll(names) && !words.equals(names) && !isStatedNote) {
       throw createError(
           "the comment changes the order of the columns to %s; move the rows below it to another file"
               .formatted(words.stream().limit(20).toList()));

@@ -6,6 +6,7 @@ import io.stagger.formats.FileHead;
 import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdSink;
 import io.stagger.formats.IdType;
+import io.stagger.formats.Quoting;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.UnmatchedIdException;
 import java.math.BigInteger;
@@ -51,6 +52,11 @@ final class TextIdColumn {
    */
   private final boolean checksQuotes;
 
+  /**
+   * Whether the file may be a copy of a job's table, but inherits other quotes than a job writes.
+   */
+  private final boolean checksResultQuotes;
+
   private final boolean quotesAllIds;
   private final boolean checksTextIds;
   private final int paddedLength;
@@ -75,6 +81,13 @@ final class TextIdColumn {
     checksQuotes =
         options.quoting() == null
             && (fields.getDelimiter() == Delimiter.TAB || fields.getDelimiter() == Delimiter.SPACE);
+    checksResultQuotes =
+        options.sideInput() != null
+            && options.sideInput().inheritsQuotes()
+            && (options.quoting() == Quoting.NONE || options.quoting() == Quoting.BACKSLASH)
+            && fields.getDelimiter() == Delimiter.TAB
+            && column == 0
+            && !rows.hasColumnNames();
     quotesAllIds = sampleRows.stream().allMatch(TextIdColumn::quotesAllText);
     padding = idType == IdType.STRING ? IdPadding.detect(sampleRows, column) : IdPadding.NONE;
     expectsBlanks = padding.leadingCount() + padding.trailingCount() > 0;
@@ -211,10 +224,21 @@ final class TextIdColumn {
                   options.formatChoice(
                       "quotes", "backslash", "they stand for one, as in Spark", "double")));
     }
+    if (checksResultQuotes
+        && hasOtherIdInResultTable()
+        && fields.getCount() == 2
+        && Numbers.classifyField(fields, 1).isNumeric()) {
+      rows.deferError(
+          "the id %s is quoted as in the output of a job; %s"
+              .formatted(
+                  fields.quoteField(column),
+                  options.formatChoice(
+                      "quotes", "double", "a job wrote it", isQuoted ? "backslash" : "none")));
+    }
     if (checksQuotes
         && isQuoted != quotesAllIds
         && (isQuoted
-            ? !needsQuotes()
+            ? !needsQuotes(fields.getText(column))
             : Numbers.classifyField(fields, column) == Column.Kind.TEXT)) {
       rows.deferError(
           "the id %s is %s, unlike other ids; %s"
@@ -223,6 +247,23 @@ final class TextIdColumn {
                   isQuoted ? "in quotes" : "not in quotes",
                   options.formatChoice("quotes", "none", "quotes are part of an id", "double")));
     }
+  }
+
+  /** Returns whether a job writes the current field for another id than the one that was read. */
+  private boolean hasOtherIdInResultTable() {
+    if (fields.isQuoted(column)) {
+      return fields.hasQuotedBackslashes()
+          && !fields.getText(column).contains("\"")
+          && needsQuotes(fields.getText(column));
+    }
+    if (fields.getLength(column) < 3 || fields.getBytes()[fields.getStart(column)] != '"') {
+      return false;
+    }
+    String text = fields.getText(column);
+    String content = text.substring(1, text.length() - 1);
+    return text.endsWith("\"")
+        && !content.replace("\"\"", "").contains("\"")
+        && needsQuotes(content);
   }
 
   private boolean isRoundedNumber() {
@@ -242,9 +283,8 @@ final class TextIdColumn {
     }
   }
 
-  /** Returns whether a writer that quotes only where necessary would quote the current id. */
-  private boolean needsQuotes() {
-    String id = fields.getText(column);
+  /** Returns whether a writer that quotes only where necessary would quote {@code id}. */
+  private boolean needsQuotes(String id) {
     return id.contains("\"")
         || id.contains("\t")
         || id.indexOf(fields.getDelimiter().getCharacter()) >= 0

@@ -177,19 +177,22 @@ final class TextLayout {
   FileHead createHead() {
     int columnCount = dataRows.isEmpty() ? 0 : findUsualColumnCount(dataRows);
     boolean hasStatedNames = !options.columnNames().isEmpty();
-    List<String> commentNames = listCommentNames(columnCount);
+    CommentHeader commentHeader = createCommentHeader(columnCount);
+    List<String> commentNames = commentHeader.listNames();
     List<String> defaultNames =
         commentNames.containsAll(options.columnNames()) ? commentNames : options.columnNames();
     boolean hasHeaderNames = verdict == Verdict.HEADER && !startsWithCounts(columnCount);
-    if (shape != null && !hasHeaderNames) {
-      createCommentHeader(columnCount).checkOrderIsCertain(file, shape);
+    if (!hasHeaderNames) {
+      commentHeader.checkOrderIsCertain(file, shape);
     }
     List<String> names = hasHeaderNames ? listHeaderNames(dataRows, columnCount) : defaultNames;
     List<Column> columns = new ArrayList<>();
     for (int index = 0; index < (names.isEmpty() ? columnCount : names.size()); index++) {
       columns.add(describeColumn(dataRows, index, names));
     }
-    FileHead.Header header = names.isEmpty() ? FileHead.Header.NONE : FileHead.Header.COMMENT;
+    FileHead.Header commentKind =
+        commentHeader.hasUnknownLabel() ? FileHead.Header.NOTE : FileHead.Header.COMMENT;
+    FileHead.Header header = names.isEmpty() ? FileHead.Header.NONE : commentKind;
     FileHead.Evidence evidence =
         rows.size() == 1 ? FileHead.Evidence.ONE_LINE : FileHead.Evidence.ROWS;
     return new FileHead(

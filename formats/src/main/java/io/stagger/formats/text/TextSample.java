@@ -38,6 +38,9 @@ final class TextSample {
   /** The line below the header in the output of SQL clients. */
   private static final Pattern UNDERLINE = Pattern.compile("(?=.*---)[-+|,;\\s]+");
 
+  private static final Pattern EMPTY_TUPLE = Pattern.compile("\\s*(\\(\\)|\\[])\\s*");
+  private static final Pattern TUPLE = Pattern.compile("\\s*[(\\[][^,]*,.*[)\\]]\\s*");
+
   /** A line with its terminator and padding. {@code end} is the file position of the next line. */
   private record Line(long end, byte[] bytes) {}
 
@@ -59,6 +62,8 @@ final class TextSample {
     textStart = head.getInt(0) >>> 8 == UTF8_BOM ? 3 : 0;
     LineBuffer buffer = new LineBuffer(file, textStart, 0, Long.MAX_VALUE);
     int byteCount = 0;
+    boolean startsWithTuple = false;
+    boolean startsWithEmptyTuple = false;
     while (lines.size() < (byteCount < MAX_BYTES ? maxLineCount : 3) && buffer.hasLine()) {
       int start = buffer.getPosition();
       int length = buffer.findNextLine(start) - start;
@@ -77,6 +82,20 @@ final class TextSample {
           lines.set(0, new Line(buffer.getFilePosition(), lines.getFirst().bytes()));
           isUnderlined = true;
           continue;
+        }
+        // An empty tuple shows no columns, so one stays in the sample only until a tuple follows.
+        if ((startsWithTuple || startsWithEmptyTuple)
+            && byteCount < MAX_BYTES
+            && EMPTY_TUPLE.matcher(text).matches()) {
+          byteCount += length;
+          continue;
+        }
+        if (lines.size() == 1 && startsWithEmptyTuple && TUPLE.matcher(text).matches()) {
+          lines.clear();
+        }
+        if (lines.isEmpty()) {
+          startsWithTuple = TUPLE.matcher(text).matches();
+          startsWithEmptyTuple = EMPTY_TUPLE.matcher(text).matches();
         }
         lines.add(
             new Line(
