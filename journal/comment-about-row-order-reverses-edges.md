@@ -21,8 +21,7 @@ The comment with the most names that options select is the header, since `# link
 
 **Tests.** `DroppedRowTest.takesNoNamesFromACommentAboutTheOrderOfRows` and `rejectsAnUncertainCommentThatWouldReverseEdges` failed before. `acceptsALabelledCommentThatIsCertainOrKeepsTheOrder` is a control.
 
-**Open.** As the last comment, the note `# Joined on: dst, src` has the form of the header `# Each line: dst, src`, so it still reverses the edges.
-`AmbiguousInputTest.takesNoNamesFromALastNoteWithAnUnknownLabel` is expected to fail.
+**Later.** As the last comment, `# Joined on: dst, src` still reversed the edges. [Its fix](unknown-label-reverses-edges.md) replaced the key words below.
 
 **Regressions of that fix.** A further tester (model) found that it ignored the headers `# Edge index: dst, src` and `# Column keys: dst, src`, and took `# Sorted by columns: dst, src`, or a note above a comment on row order, for a header. Each reversed every edge.
 Only the certain forms are now ignored. Any other label with `index`, `key` or `sort` that would reorder the columns is an error that asks for `--columns`. Six more cases of `DroppedRowTest` failed before.

@@ -17,5 +17,4 @@ Applying the options to every such table would change the stored options of ordi
 
 **Test.** `ClusterCommandsTest.readsTheTableOfAnOutputWithItsOwnQuotes` failed before.
 
-**Open.** Without `job.json`, the row `"a""b"<TAB>0.3` is a job's `a"b`, or a user's id with four quotes, as `--quotes none` states. A warm start with `--rounds 1` from such a copy matched 2 of 3 vertices, and was `COMPLETE`.
-No fix was attempted. `ClusterCommandsTest.readsACopyOfATableWithItsOwnQuotes` is expected to fail.
+**Later.** Such a copy was [misread silently](copied-table-inherits-quotes.md).

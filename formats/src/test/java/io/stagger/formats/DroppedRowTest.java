@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows that resemble a blank line or a comment. */
 class DroppedRowTest {
@@ -334,6 +335,16 @@ class DroppedRowTest {
       assertThatThrownBy(() -> readPoints(files, Map.of(), 50))
           .hasMessageContaining("the row has no values");
     }
+  }
+
+  @Test
+  @ExpectedToFail("the sample ends after 128 KiB")
+  void readsATupleAfterMoreEmptyOnesThanTheSampleHolds() {
+    InputFile first = createShard("a", "(5, 6)\n(6, 7)\n");
+    InputFile second = createShard("b", "()\n".repeat(50_000) + "(7, 8)\n");
+
+    assertThat(readEdges(List.of(first, second), RowShape.EDGE, ReadOptions.DEFAULT, 1 << 20))
+        .hasSize(3);
   }
 
   @Test
