@@ -84,7 +84,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A clock step after a replacement gives `DATA_LOST` for complete newer shards | Open for forward steps: [forward-step-refuses-newer-shards](forward-step-refuses-newer-shards.md). A backward step of the leader's machine was seen once, and is untried since. |
 | A worker that is added after a backward step has no record of it, and may list for its host | Fixed while the leader that saw the step records the loss: [correction-after-boot-hid-removal](correction-after-boot-hid-removal.md). Otherwise a known issue. |
 | With `upload = "never"`, a client with another file at the input path may key a run by content that the job does not read | The listing [now waits](restarting-holder-changed-run-key.md). By reading, it remains if the holder returns between the listing's timeout and the job. |
-| A later shard that starts with 40 rows `()` and then has a tuple is refused as "header or data" | Untried since it was seen |
+| A later shard that starts with 40 rows `()` and then has a tuple is refused as "header or data" | Fixed up to 128 KiB of such rows: [empty-tuples-fill-sample](empty-tuples-fill-sample.md) |
 
 ## Algorithms and runtimes
 
@@ -163,7 +163,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Publication with metadata restores, a full disk, a shared file system, or Parquet and k-means outputs under faults, and `ExportTimes.orderAfterReplaced` | Not run by the tester of publication |
 | An export fails just before a killed publisher is declared down, while another host is read-only. The dead machine alone has the highest generation, although two others could complete it: `hasUnconfirmedAttempt` ignores the running attempt. Seen in 1 of 21 rounds. | Untried |
 | `DownloadTable` ignores a download of the generation's own job unless an earlier one is recorded, so after its machine's crash `--init` may read an older, unrecorded download of another job | Untried |
-| `checkOrderIsCertain` is skipped with any `--columns`, also with names that two comments list in different orders, and the last one wins | Untried |
+| `checkOrderIsCertain` is skipped with any `--columns`, also with names that two comments list in different orders, and the last one wins | Fixed: [unknown-label-reverses-edges](unknown-label-reverses-edges.md) |
 | A revert that always fails repeats `revokeClaims` every 5 s, which undoes unfinished renames of sibling staging areas, perhaps of a running export or download | Untried |
 | A drained host counts as down. If it is not in the attempt's `absent_hosts`, an export may complete where it should fail. | Untried |
 | Not run on the latest output fixes: metadata restores, `job.json` as a result part, `--init` through links, ENOSPC, S3 | Untried |
