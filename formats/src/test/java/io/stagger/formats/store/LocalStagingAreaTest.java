@@ -153,6 +153,27 @@ class LocalStagingAreaTest {
     assertOnlyOutput("new");
   }
 
+  /** Each retry of a failing revert creates and deletes a staging area of the same target. */
+  @ParameterizedTest
+  @CsvSource({"true, 1", "true, 2", "false, 1", "false, 2"})
+  void aRevocationDuringACheckDoesNotFailThePublisher(boolean hasExchange, int checkNumber)
+      throws IOException {
+    publishMarker("old");
+    StagingArea paused = stageMarker("new", hasExchange);
+    var checkCount = new AtomicInteger();
+
+    paused.replaceTarget(_ -> {
+      if (checkCount.incrementAndGet() == checkNumber) {
+        stageMarker("revert", hasExchange).delete();
+      }
+    });
+    stageMarker("revert", hasExchange).delete();
+    paused.delete();
+
+    assertThat(checkCount).hasValueGreaterThanOrEqualTo(checkNumber);
+    assertOnlyOutput("new");
+  }
+
   @Test
   void aReaderDoesNotRestoreAnOutputThatWasReplaced() throws IOException {
     publishMarker("old");

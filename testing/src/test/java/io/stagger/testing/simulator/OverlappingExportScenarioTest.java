@@ -296,6 +296,57 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  @ExpectedToFail("The export ends before the leader knows that a publisher cannot revert")
+  void aFailureDirectlyAfterACrashLeavesAWholeOutput() throws IOException {
+    failDirectlyAfterPublisherCrash();
+
+    assertHighestGenerationIsWhole();
+  }
+
+  @Test
+  void aFailureDirectlyAfterACrashLeavesAWholeOutputOnceTheMachineReturns() throws IOException {
+    failDirectlyAfterPublisherCrash();
+
+    restartStoppedWorkers();
+
+    assertHighestGenerationIsWhole();
+  }
+
+  /** In the second attempt, host-1 fails while the crashed host-3 still counts as responsive. */
+  private void failDirectlyAfterPublisherCrash() throws IOException {
+    String exportId = overwriteUntilCheckpoint();
+    cluster.listWorkers().get(3).losePower();
+    cluster.listWorkers().get(3).startIfStopped();
+    simulator.runUntil(
+        () ->
+            cluster.findLeader().getState().getJobs().listRunningStages().stream()
+                .anyMatch(stage ->
+                    stage.getAssignment().hasCheckpoint()
+                        && stage.getAttempt().getNextSequence() > 0),
+        Duration.ofSeconds(30));
+    Files.delete(mountHost(1).resolve("out/job.json"));
+    simulator.runUntil(() -> hasNewOutput(3), Duration.ofSeconds(5));
+    cluster.listWorkers().get(3).losePower();
+    awaitEnd(exportId);
+    Files.writeString(mountHost(1).resolve("out/job.json"), "{\"globalRounds\": 1}");
+    simulator.runFor(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void anExportThatFailsOnOneMachineAfterADrainLeavesAWholeOutput() throws IOException {
+    String exportId = overwriteUntilCheckpoint();
+    cluster.listWorkers().get(2).losePower();
+    Files.delete(mountHost(1).resolve("out/job.json"));
+    client.call(service -> service.drainWorker("worker-3"));
+    cluster.listWorkers().get(2).startIfStopped();
+
+    assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertHighestGenerationIsWhole();
+  }
+
+  @Test
   void aFailureRestoresTheEarlierOutputIfTheMachineThatIsDownHasMissedTheExport()
       throws IOException {
     cluster.listWorkers().get(3).losePower();
