@@ -4,28 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
-import io.stagger.client.model.DownloadReport;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.ExportSubmission;
 import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
 import io.stagger.client.model.OpenResult;
-import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.ExportTimes;
 import io.stagger.formats.output.InputProtection;
 import io.stagger.formats.output.OutputFormat;
-import io.stagger.formats.output.OutputGenerations;
-import io.stagger.formats.output.OutputGenerations.Generation;
-import io.stagger.formats.output.ReplacementPolicy;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.formats.output.StagedOutput;
-import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -203,37 +195,14 @@ final class ResultExporter {
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1e3);
   }
 
-  /** The other machines keep the generation, and must not use it while this one is down. */
   private void recordDownload(Instant submitTime) {
-    if (FileAccess.isS3Location(output.location())) {
-      return;
-    }
-    try {
-      Path directory = Path.of(output.location());
-      Generation generation = OutputGenerations.findGeneration(directory).orElse(null);
-      if (generation == null || generation.isCopy()) {
-        return;
-      }
-      Path jobFile = directory.resolve(StagedOutput.JOB_FILE);
-      var report =
-          new DownloadReport(
-              JobSubmitter.resolveLocation(output.location()),
-              OutputGenerations.computePathHash(output.location()),
-              job.id(),
-              Files.isRegularFile(jobFile)
-                  && ReplacementPolicy.hasJobId(
-                      new String(Files.readAllBytes(jobFile), UTF_8), job.id()),
-              generation.getOwnHost());
-      ApiRequest request =
-          ApiRequest.of(
-                  "POST",
-                  "/v1/generations/%s/downloads/%s",
-                  generation.number(),
-                  submitTime.toEpochMilli())
-              .withJson(report);
-      watcher.retryThroughOutage(job, () -> leader.sendRequest(request));
-    } catch (IOException e) {
-      throw InputFile.createReadError(output.location(), e);
+    if (!FileAccess.isS3Location(output.location())) {
+      watcher.retryThroughOutage(
+          job,
+          () -> {
+            new DownloadReporter(leader, output.location()).reportDownload(job.id(), submitTime);
+            return job;
+          });
     }
   }
 

@@ -37,6 +37,9 @@ public interface ClusterService {
   /** Marks the result of a complete job as exported, so that it may expire. */
   CompletableFuture<Void> confirmExport(String jobId);
 
+  /** Returns the highest recorded generation at {@code location} or {@code pathHash}, or 0. */
+  CompletableFuture<Long> getOutputGeneration(String location, long pathHash);
+
   /** Records that a download replaces a generation. */
   CompletableFuture<Void> recordDownload(RecordDownload download);
 

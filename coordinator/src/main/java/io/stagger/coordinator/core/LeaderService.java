@@ -20,6 +20,7 @@ import io.stagger.coordinator.proto.WorkerState;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.runtime.EventLoop;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -188,6 +189,17 @@ final class LeaderService implements ClusterService {
   @Override
   public CompletableFuture<Void> confirmExport(String jobId) {
     return runCommand(_ -> LogEntry.newBuilder().setConfirmExport(jobId));
+  }
+
+  @Override
+  public CompletableFuture<Long> getOutputGeneration(String location, long pathHash) {
+    return runQuery(leader ->
+        leader.getTerm().getState().getOutputs().listForHost("", 0).stream()
+            .filter(
+                output -> output.getPathHash() == pathHash || output.getLocation().equals(location))
+            .mapToLong(PublishedOutput::getGeneration)
+            .max()
+            .orElse(0));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.stagger.coordinator.http;
 import io.stagger.api.StaggerException;
 import io.stagger.client.model.DownloadReport;
 import io.stagger.client.model.ExportSubmission;
+import io.stagger.client.model.GenerationQuery;
 import io.stagger.client.model.JobSubmission;
 import io.stagger.client.model.ListingSubmission;
 import io.stagger.client.model.LookupSubmission;
@@ -38,6 +39,7 @@ final class JobRoutes {
     router.addCommand("POST /v1/jobs/*/exported", service::confirmExport);
     router.addRoute("POST /v1/listings", this::submitListing);
     router.addRoute("POST /v1/output-lookups", this::submitLookup);
+    router.addRoute("POST /v1/generation-queries", this::queryGeneration);
     router.addRoute("POST /v1/generations/*/downloads/*", this::recordDownload);
     router.addRoute(
         "GET /v1/jobs/*/timeline",
@@ -88,6 +90,14 @@ final class JobRoutes {
   private Response submitLookup(Request request) throws IOException {
     return respondWithJob(
         service.submitJob(JobSpecs.convertLookup(request.readJson(LookupSubmission.class))));
+  }
+
+  private Response queryGeneration(Request request) throws IOException {
+    GenerationQuery query = request.readJson(GenerationQuery.class);
+    String location = requireField("location", query.location());
+    long generation =
+        ServiceCalls.awaitReply(service.getOutputGeneration(location, query.pathHash()));
+    return Response.ofJson(new GenerationQuery.Result(generation));
   }
 
   private Response recordDownload(Request request) throws IOException {

@@ -125,6 +125,11 @@ final class FakeClusterService implements ClusterService {
   }
 
   @Override
+  public CompletableFuture<Long> getOutputGeneration(String location, long pathHash) {
+    return runCall(() -> 0L);
+  }
+
+  @Override
   public CompletableFuture<Void> recordDownload(RecordDownload download) {
     return recordCommand("record download " + download.getGeneration());
   }

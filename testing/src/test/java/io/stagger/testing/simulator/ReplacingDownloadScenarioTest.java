@@ -180,15 +180,35 @@ class ReplacingDownloadScenarioTest extends CoordinatorScenario {
         .containsEntry(OutputLookup.LOCATION, disks.getPath() + "/later");
   }
 
-  /** A client reports only a download that replaces a {@code _GENERATION}. */
+  /** Host 2 has an output of {@code --local}, which is older than the download on host 3. */
   @Test
-  @ExpectedToFail("The first download has removed the generation that a report must name.")
+  @ExpectedToFail("A download of the generation's own job is recorded only after another record.")
+  void aDownloadOfTheSameResultOutdatesAnUnreportedOutput() throws IOException {
+    String unreportedMillis = Long.toString(downloadTime.toEpochMilli());
+    publishDownload(getOutput(2));
+    downloadResult(3, sourceJobId);
+    stopHosts(3);
+
+    assertThat(runLookup("out").getSchemasMap())
+        .doesNotContainEntry(OutputLookup.EXPORT_MILLIS, unreportedMillis);
+  }
+
+  @Test
+  void theLeaderFindsAGenerationByLocationOrPathHash() throws IOException {
+    String location = getOutput(0).toString();
+    long pathHash = OutputGenerations.computePathHash(location);
+
+    assertThat(queryGeneration(location, 0)).isEqualTo(generation);
+    assertThat(queryGeneration("/link", pathHash)).isEqualTo(generation);
+    assertThat(queryGeneration("/other", 1)).isZero();
+  }
+
+  @Test
   void aSecondDownloadOnAnAbsentHostOutdatesTheGeneration() throws IOException {
     downloadResult(3, sourceJobId);
-    downloadTime = downloadTime.plusSeconds(1);
-    Files.write(getOutput(3).resolve("centroids.npy"), new byte[2]);
-    Files.writeString(
-        getOutput(3).resolve("job.json"), ExportTimes.setSubmitTime("{\"id\": 2}", downloadTime));
+    long recordedGeneration = queryGeneration(getOutput(3).toString(), 0);
+    downloadResult(
+        getOutput(3), OTHER_JOB_ID, new Generation(recordedGeneration, List.of("host-3"), false));
     stopHosts(3);
 
     assertLacksDownload("out");
@@ -213,7 +233,10 @@ class ReplacingDownloadScenarioTest extends CoordinatorScenario {
   }
 
   private void downloadResult(Path output, String jobId) throws IOException {
-    Generation replaced = OutputGenerations.findGeneration(output).orElseThrow();
+    downloadResult(output, jobId, OutputGenerations.findGeneration(output).orElseThrow());
+  }
+
+  private void downloadResult(Path output, String jobId, Generation replaced) throws IOException {
     downloadTime = downloadTime.plusSeconds(1);
     RecordDownload report =
         RecordDownload.newBuilder()
@@ -228,7 +251,15 @@ class ReplacingDownloadScenarioTest extends CoordinatorScenario {
     client.call(service -> service.recordDownload(report).thenApply(_ -> report));
     // The simulation of the call may have mounted another host's disk.
     disks.mountHost(replaced.getOwnHost());
-    Files.move(output, output.resolveSibling("replaced"));
+    publishDownload(output);
+  }
+
+  private long queryGeneration(String location, long pathHash) {
+    return client.call(service -> service.getOutputGeneration(location, pathHash));
+  }
+
+  private void publishDownload(Path output) throws IOException {
+    Files.move(output, output.resolveSibling("replaced-" + downloadTime.toEpochMilli()));
     Files.write(Files.createDirectory(output).resolve("centroids.npy"), new byte[1]);
     Files.writeString(
         output.resolve("job.json"), ExportTimes.setSubmitTime("{\"id\": 1}", downloadTime));
