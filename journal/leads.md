@@ -150,7 +150,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `pagerank --rounds --warm-start OUTPUT` ignores `OUTPUT/ranks/_MANIFEST` for an absent machine or a missing table, while the error recommends a `_MANIFEST`. With a machine down, `--warm-start OUTPUT/ranks` runs at once | A known issue, reproduced in the simulator for an absent machine: [warm-start-ignores-table-manifest](warm-start-ignores-table-manifest.md). The missing table is untried. |
 | `pagerank --rounds` from an output that a download has replaced on one machine fails with "give each shard its own file name", which does not name the cause | Untried since it was seen once |
 | `--init 'OUTPUT/cent*.npy'` on a client without a copy says that the path does not exist | Untried since it was seen once |
-| `--local --overwrite`, a second download over the first, and a download on a machine that missed the export leave no record, so `--init` would read older centroids after that machine's crash | Present for the first two, and a known issue: [download-on-absent-host](download-on-absent-host.md). The third is untried. |
+| `--local --overwrite`, a second download over the first, and a download on a machine that missed the export leave no record, so `--init` would read older centroids after that machine's crash | Fixed for downloads, and a known issue for `--local`: [second-download-unreported](second-download-unreported.md) |
 | A download is recorded before it publishes, so a killed or failed one refuses k-means while a machine is down | Narrowed to its own machine, by reading: [deleted-download-blocks-night](deleted-download-blocks-night.md) |
 | A deleted night on shared storage is selected again, and refuses k-means, if every member joined later or missed it and one former member is down or drained | Untried; from reading |
 | `recordJobEnd` raises `PublishedOutput.version` after a failed export. Machines that joined between the publication and that failure then count as participants | Untried; from reading |
@@ -161,11 +161,11 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | An export that completes without a failing machine can put the whole result on one machine, and the client gets no warning | Untried since it was seen |
 | `OutputParts.isTableRenamed` takes any empty directory for the renamed table if any host, not only this one, wrote no part | Untried; from reading |
 | Publication with metadata restores, a full disk, a shared file system, or Parquet and k-means outputs under faults, and `ExportTimes.orderAfterReplaced` | Not run by the tester of publication |
-| An export fails just before a killed publisher is declared down, while another host is read-only. The dead machine alone has the highest generation, although two others could complete it: `hasUnconfirmedAttempt` ignores the running attempt. Seen in 1 of 21 rounds. | Untried |
-| `DownloadTable` ignores a download of the generation's own job unless an earlier one is recorded, so after its machine's crash `--init` may read an older, unrecorded download of another job | Untried |
+| An export fails just before a killed publisher is declared down, while another host is read-only. The dead machine alone has the highest generation, although two others could complete it: `hasUnconfirmedAttempt` ignores the running attempt. Seen in 1 of 21 rounds. | Present, and a known issue: [export-fails-before-crash-is-detected](export-fails-before-crash-is-detected.md) |
+| `DownloadTable` ignores a download of the generation's own job unless an earlier one is recorded, so after its machine's crash `--init` may read an older, unrecorded download of another job | Present, and a known issue: [second-download-unreported](second-download-unreported.md) |
 | `checkOrderIsCertain` is skipped with any `--columns`, also with names that two comments list in different orders, and the last one wins | Fixed: [unknown-label-reverses-edges](unknown-label-reverses-edges.md) |
-| A revert that always fails repeats `revokeClaims` every 5 s, which undoes unfinished renames of sibling staging areas, perhaps of a running export or download | Untried |
-| A drained host counts as down. If it is not in the attempt's `absent_hosts`, an export may complete where it should fail. | Untried |
+| A revert that always fails repeats `revokeClaims` every 5 s, which undoes unfinished renames of sibling staging areas, perhaps of a running export or download | The publisher starts again: [export-fails-before-crash-is-detected](export-fails-before-crash-is-detected.md) |
+| A drained host counts as down. If it is not in the attempt's `absent_hosts`, an export may complete where it should fail. | It completes with a whole output: [export-fails-before-crash-is-detected](export-fails-before-crash-is-detected.md) |
 | Not run on the latest output fixes: metadata restores, `job.json` as a result part, `--init` through links, ENOSPC, S3 | Untried |
 | The tester's script for an export with a failing host exits with 0 if it misses its trigger | Untried |
 
