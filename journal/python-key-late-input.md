@@ -12,27 +12,29 @@ The same mistake hid a file that landed after that listing, was read, and was de
 
 ## Fix
 
-The job's `inputVersions` state what it read. An input that matches them is unchanged. The submission's listing counts only if it exists and, for the main
-input and the vertex list, has the content that the job read. A repeated call waits until the job has read an input without a fingerprint. A dataset without one must be older
+The job's `inputVersions` state what it read. An input that matches them is unchanged. The submission's listing counts only if it exists and has the content
+that the job read. A repeated call [waits](python-repeat-conflicts-while-queued.md) until the job has listed its inputs. A dataset without a fingerprint must be older
 than the job.
 
-Two simpler designs were rejected by reading. A fingerprint "missing" makes every retry of a valid job a `CONFLICT`. `inputVersions` alone do not match the
+Two simpler designs were rejected by reading. A fingerprint "missing" makes every retry of a valid job a `CONFLICT`. `inputVersions` alone did not match the
 listing of a side input that is a job's output, because the job skips its `job.json`.
 
 ## Vertex values
 
-A job skips every `job.json` among vertex values, such as `teleport`, and a listing does not. So the client ignored a difference between the two. An
+A job skips every `job.json` among vertex values, such as `teleport`, and a listing did not. So the client ignored a difference between the two. An
 independent tester (model), client fixes, showed that a repeat then returned ranks from a file that had been deleted.
 
-If the two differ, `Client._lacks_job_file` now lists `job.json` at each depth of the location. Without one, the job has read other files than the
-submission found. A single listing of the top directory was rejected by reading: a parent directory of an output would always give `CONFLICT`.
-The cost is one more listing for a repeat whose `teleport` is an output, and two for each directory level after a late file.
+The first fix searched for a `job.json` with a listing at each depth of the location, and trusted the difference only without one. That proved nothing
+if the location had a `job.json`, was a glob that can match one or a single file, or if a host was down. A job's output that was missing at the
+submission also gave a false `CONFLICT`.
 
-## Open
+Now `POST /v1/listings` takes a `role`, with which `HostLister` applies the job's own rules. The client compares all inputs alike, and the search is
+deleted. A flag that only skips `job.json` was rejected by reading: from an output that is a PageRank warm start, a job reads only `ranks`, so a file
+beside that table would have given every repeat of a job with `rounds` a false `CONFLICT`.
 
-The difference still proves nothing if the location has a `job.json`, if its last name can match one, if it is a single file (every glob below a file lists that file), or if a host is down. A file that exists only while
-the job reads it is then not detected. A job's output that was missing at the submission gives a false `CONFLICT`. Both tests are expected to fail.
-A listing option that skips `job.json` should fix both, needs a change of the HTTP API, and is untried.
+The cost is one optional field of the HTTP API. It is stored as an input option, so no Raft transition changes. On three machines, with the job queued
+behind four others, the earlier client returned the output after the deletion of a late file, also with a host down, and after a single file was replaced
+and restored. It raised `CONFLICT` for a late output. The new client answered all four correctly.
 
 ## Test
 

@@ -9,10 +9,13 @@ It returned the right output after 122 s. A call that starts after `DOWN` takes 
 
 `Client._check_unchanged` reads the absent hosts before the listing, and again only after its refusal at `DeferredFailures.HOST_TIMEOUT`.
 
-## Open
+## Fix
 
-Untried: read the workers' states while the listing waits, and replace the listing when another host is absent.
+While the listing for an accepted job waits, `_check_listing_hosts` reads the workers' states once a second. If another host is absent, it cancels the
+listing, and the call lists again without that host, as it did after the refusal. An error of these requests is ignored, so the wait still outlasts an outage.
+
+The second listing is not watched: a further host that goes down during it gives `OUTCOME_UNKNOWN` after 2 minutes, as before.
 
 ## Test
 
-`test_repeated_call_does_not_wait_for_a_host_that_is_declared_down`, expected to fail.
+`test_repeated_call_does_not_wait_for_a_host_that_is_declared_down`.

@@ -17,7 +17,7 @@ def compare_input(submitted_fingerprints, listing, version):
         fingerprints=submitted_fingerprints, inputVersions={"input": READ_VERSION}
     )
     current = {LOCATION: listing, VERSION_PREFIX + LOCATION: version}
-    return _has_same_input(job, "input", LOCATION, current, lambda _: False)
+    return _has_same_input(job, "input", LOCATION, current)
 
 
 @pytest.mark.parametrize("submitted_fingerprints", [{}, SUBMITTED_LISTING])
@@ -47,9 +47,6 @@ def test_late_input_is_unchanged_while_a_host_is_down_and_another_has_no_shard()
     assert compare_input({}, "2.0 a=1 b=2 d=0", "other 0a 0b")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Worker states are read only between listings"
-)
 def test_repeated_call_does_not_wait_for_a_host_that_is_declared_down(
     client, tmp_path, monkeypatch
 ):

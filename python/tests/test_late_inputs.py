@@ -74,28 +74,48 @@ def test_side_input_is_compared_with_the_files_that_the_job_has_read(
         run_job()
 
 
-@pytest.mark.parametrize(
-    ("suffix", "is_absent"),
-    [
-        ("", False),
-        ("/runs/01", False),
-        ("/runs/01/*", False),
-        ("/runs/01/job.json", False),
-        ("/runs/01/*.csv", True),
-        pytest.param(
-            "/runs/01/a.csv",
-            True,
-            marks=pytest.mark.xfail(strict=True, reason="Every glob below a file lists that file"),
-        ),
-        ("/seeds/", True),
-    ],
-)
-def test_job_file_is_found_at_any_depth(client, tmp_path, suffix, is_absent):
-    for name in ["runs/01/job.json", "runs/01/a.csv", "seeds/day=1/a.csv"]:
-        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / name).write_text("1,1.0\n")
+@pytest.mark.parametrize("suffix", ["", "/runs/01", "/runs/01/*", "/runs/01/*.csv", "/runs/"])
+def test_listing_of_vertex_values_skips_a_job_file_at_any_depth(client, tmp_path, suffix):
+    (tmp_path / "runs/01").mkdir(parents=True)
+    (tmp_path / "runs/01/a.csv").write_text("1,1.0\n")
+    request = stagger.define_pagerank(dataset="graph", teleport=f"{tmp_path}{suffix}")
+    expected = client._compute_fingerprints(request)
+    (tmp_path / "runs/01/job.json").write_text("{}")
 
-    assert client._lacks_job_file(f"{tmp_path}{suffix}") == is_absent
+    assert f"{tmp_path}{suffix}".removesuffix("/") in expected
+    assert client._compute_fingerprints(request) == expected
+
+
+def test_listing_rejects_an_unknown_role(client, tmp_path):
+    with pytest.raises(stagger.StaggerError, match=r"INVALID_INPUT.*role"):
+        client._send_request("POST", "/v1/listings", {"location": str(tmp_path), "role": "other"})
+
+
+def test_warm_start_is_compared_only_by_the_rank_table(client, tmp_path):
+    edges, start = tmp_path / "edges.csv", tmp_path / "start"
+    edges.write_text("1,2\n2,1\n")
+    client.run_job(stagger.define_pagerank(edges), start)
+    (start / "notes.txt").write_text("not read")
+    request = stagger.JobRequest(
+        "pagerank", "graph", edges, parameters={"rounds": 1}, vertex_values={"warm-start": start}
+    )
+    run_job = partial(client.run_job, request, tmp_path / "output", key="output-as-warm-start")
+
+    assert run_job().job.id == run_job().job.id
+
+
+def test_repeated_call_attaches_to_a_queued_job_after_a_file_has_landed(
+    client, tmp_path, monkeypatch
+):
+    (tmp_path / "edges").mkdir()
+    (tmp_path / "edges/a.csv").write_text("1,2\n2,1\n")
+    request = stagger.define_pagerank(tmp_path / "edges")
+    write_before_submission(client, monkeypatch, tmp_path / "edges/b.csv", "2,3\n")
+    job = client.submit_job(request, key="queued")
+    queued_job = job.model_copy(update={"state": "QUEUED", "accepted": False, "inputVersions": {}})
+    monkeypatch.setattr(client, "list_jobs", lambda: [queued_job])
+
+    assert client.run_job(request, tmp_path / "output", key="queued").job.id == job.id
 
 
 def test_output_is_an_unchanged_side_input(client, tmp_path):
@@ -108,9 +128,6 @@ def test_output_is_an_unchanged_side_input(client, tmp_path):
     assert run_job().job.id == run_job().job.id
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="The difference may be a skipped job.json"
-)
 def test_side_input_with_a_job_file_is_compared_with_the_files_that_the_job_has_read(
     client, tmp_path, monkeypatch
 ):
@@ -129,9 +146,6 @@ def test_side_input_with_a_job_file_is_compared_with_the_files_that_the_job_has_
         run_job()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=stagger.StaggerError, reason="A listing has the job.json that a job skips"
-)
 def test_output_that_was_missing_at_submission_is_an_unchanged_side_input(
     client, tmp_path, monkeypatch
 ):

@@ -105,6 +105,25 @@ def test_other_output_format_conflicts(client, tmp_path, edges, algorithm, first
     assert run_job(output_format=second, overwrite=True).job.id == job_id
 
 
+def test_repeated_call_finds_a_later_attempt_after_a_deletion(client, tmp_path, edges):
+    request = stagger.define_pagerank(tmp_path / "late.csv")
+    run_job = partial(client.run_job, request, tmp_path / "output", key="deleted", overwrite=True)
+    with pytest.raises(stagger.JobFailedError) as failure:
+        run_job()
+    edges.rename(tmp_path / "late.csv")
+    second_job = run_job().job
+    client.delete_job(failure.value.job.id)
+
+    assert second_job.idempotency_key == "deleted/2"
+    assert run_job().job.id == second_job.id
+
+
+def test_callers_key_with_a_number_is_no_later_attempt(client, edges):
+    client.submit_job(stagger.define_pagerank(edges), key="numbered/2")
+
+    assert client._find_attempt("numbered", set()) == ("numbered", None)
+
+
 def test_coordinator_that_has_stopped_leading_forwards_no_request(client, cluster, monkeypatch):
     leader_url = client._connection._find_leader()
     follower_url = next(url for url in client._connection._urls if url != leader_url)

@@ -9,7 +9,7 @@ import warnings
 from collections.abc import Callable, Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import replace
-from fnmatch import fnmatchcase
+from functools import partial
 from pathlib import Path
 from typing import Any, ClassVar, Literal
 from urllib.parse import quote
@@ -20,12 +20,13 @@ from stagger.connection import LOG, NOT_ACCEPTED_CODES, LeaderConnection
 from stagger.errors import JobFailedError, StaggerError
 from stagger.fingerprints import (
     ARGUMENTS,
+    BASE_KEY,
     VERSION_PREFIX,
     check_arguments,
     check_fingerprints,
     compute_argument_digest,
     encode_listing,
-    has_all_input_states,
+    has_listed_all_inputs,
     has_same_fields,
     list_listing_requests,
 )
@@ -52,6 +53,10 @@ DELETED_INPUT_MESSAGE = re.compile(r" does not exist on any worker| is empty: it
 
 ProgressCallback = Callable[[JobStatus], object]
 OutputFormat = Literal["parquet", "tsv"]
+
+
+class _HostDownError(StaggerError):
+    """A host was declared down during a listing."""
 
 
 class Client:
@@ -302,12 +307,13 @@ class Client:
     ) -> JobStatus:
         if key is None:
             return self._submit_job(request, None, deadline_seconds, {})
-        key, job = self._find_attempt(key, expired_ids)
+        base_key = key
+        key, job = self._find_attempt(base_key, expired_ids)
         if job and ARGUMENTS in job.fingerprints:
             check_arguments(job, request)
-            # An input that was missing at the submission is comparable once the job has read it.
+            # A queued job reads the files that exist when it starts, not those of its submission.
             job = self._wait_until(
-                job, lambda status: has_all_input_states(status, request), on_progress
+                job, lambda status: has_listed_all_inputs(status, request), on_progress
             )
             self._check_unchanged(job, request)
             return job
@@ -315,7 +321,10 @@ class Client:
             # The cluster compares the arguments of a job without fingerprints.
             with _guard_existing_job(job):
                 return self._submit_job(strip_final_slashes(request), key, deadline_seconds, {})
-        return self._submit_job(request, key, deadline_seconds, self._compute_fingerprints(request))
+        fingerprints = self._compute_fingerprints(request)
+        if key != base_key:
+            fingerprints[BASE_KEY] = base_key
+        return self._submit_job(request, key, deadline_seconds, fingerprints)
 
     def _check_unchanged(self, job: JobStatus, request: JobRequest) -> None:
         """Raise CONFLICT for a changed request. An accepted job needs no host that is down."""
@@ -324,45 +333,27 @@ class Client:
         check_arguments(job, request)
         with _guard_existing_job(job):
             absent_hosts = self._list_absent_hosts() if job.accepted else set()
+            on_progress = partial(self._check_listing_hosts, absent_hosts) if job.accepted else None
             try:
-                fingerprints = self._compute_fingerprints(request, absent_hosts)
-            except JobFailedError as error:
+                fingerprints = self._compute_fingerprints(request, absent_hosts, on_progress)
+            except (JobFailedError, _HostDownError) as error:
                 if error.code != "REFUSED" or not job.accepted:
                     raise
                 # A host may have been declared down during the listing.
-                absent_hosts = self._list_absent_hosts()
-                fingerprints = self._compute_fingerprints(request, absent_hosts)
-            check_fingerprints(
-                job,
-                request,
-                fingerprints,
-                lambda location: not absent_hosts and self._lacks_job_file(location),
-            )
+                fingerprints = self._compute_fingerprints(request, self._list_absent_hosts())
+            check_fingerprints(job, request, fingerprints)
 
-    def _lacks_job_file(self, location: str) -> bool:
-        """Return whether listings prove that the input `location` has no job.json at any depth."""
-        last_name = location.rpartition("/")[2]
-        if "{" in last_name or fnmatchcase(JOB_FILE, last_name):
-            return False
-        pattern = location.removesuffix("/")
-        try:
-            while not self._has_files(f"{pattern}/{JOB_FILE}"):
-                pattern += "/*"
-                if not self._has_files(f"{pattern}/*"):
-                    return True
-        except JobFailedError:
-            return False
-        return False
-
-    def _has_files(self, location: str) -> bool:
-        document = self._send_request("POST", "/v1/listings", {"location": location})
-        try:
-            self._poll_job(JobStatus.model_validate(document))
-        except JobFailedError as error:
-            if DELETED_INPUT_MESSAGE.search(error.message):
-                return False
-            raise
-        return True
+    def _check_listing_hosts(self, absent_hosts: set[str], listing: JobStatus) -> None:
+        """Cancel `listing` if it may be waiting for a host that is not in `absent_hosts`."""
+        if listing.has_ended:
+            return
+        hosts = set()
+        # The wait for `listing` outlasts an outage that fails these requests.
+        with suppress(StaggerError):
+            if hosts := self._list_absent_hosts() - absent_hosts:
+                self.cancel_job(listing.id)
+        if hosts:
+            raise _HostDownError("REFUSED", f"the hosts {sorted(hosts)} are down")
 
     def _list_absent_hosts(self) -> set[str]:
         workers = self._send_request("GET", "/v1/cluster")["workers"]
@@ -383,14 +374,18 @@ class Client:
         return self._submit_job(request, key, deadline_seconds, self._compute_fingerprints(request))
 
     def _compute_fingerprints(
-        self, request: JobRequest, absent_hosts: Collection[str] = ()
+        self,
+        request: JobRequest,
+        absent_hosts: Collection[str] = (),
+        on_progress: ProgressCallback | None = None,
     ) -> dict[str, str]:
         fingerprints = {ARGUMENTS: compute_argument_digest(request)}
         for body in list_listing_requests(request, absent_hosts):
             location = body["location"]
             document = self._send_request("POST", "/v1/listings", body)
             try:
-                listing = self._poll_job(JobStatus.model_validate(document))
+                listing = JobStatus.model_validate(document)
+                listing = self._poll_job(listing, on_progress=on_progress)
                 fingerprints[location] = encode_listing(listing, lacks_hosts=bool(absent_hosts))
                 if versions := (listing.model_extra or {}).get("inputVersions"):
                     fingerprints[VERSION_PREFIX + location] = versions["input"]
@@ -410,13 +405,21 @@ class Client:
     def _find_attempt(self, key: str, expired_ids: set[str]) -> tuple[str, JobStatus | None]:
         """Return the first of `key`, `key/2` and so on that can give a result, and its job."""
         jobs = {job.idempotency_key: job for job in self.list_jobs()}
+        usable_jobs = {
+            job_key: job
+            for job_key, job in jobs.items()
+            if job.state not in ("FAILED", "CANCELLED") and job.id not in expired_ids
+        }
         attempt_key, attempt_number = key, 1
-        while (job := jobs.get(attempt_key)) and (
-            job.state in ("FAILED", "CANCELLED") or job.id in expired_ids
-        ):
+        while attempt_key in jobs and attempt_key not in usable_jobs:
             attempt_number += 1
             attempt_key = f"{key}/{attempt_number}"
-        return attempt_key, job
+        if attempt_key not in jobs:
+            # The deletion of a job frees its key, although a later attempt may exist.
+            for job in usable_jobs.values():
+                if job.fingerprints.get(BASE_KEY) == key:
+                    return job.idempotency_key, job
+        return attempt_key, jobs.get(attempt_key)
 
     def _export_result(
         self, job: JobStatus, location: str, output_format: OutputFormat, overwrite: bool

@@ -3,7 +3,7 @@
 import hashlib
 import json
 import re
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from datetime import datetime
 from typing import Any
 
@@ -14,6 +14,8 @@ from stagger.jobs import JobRequest, encode_request
 from stagger.status import JobStatus
 
 ARGUMENTS = "arguments"
+# `KEY` in a job that `run_job` has named `KEY/N`. A caller's own key may have the same form.
+BASE_KEY = "baseKey"
 VERSION_PREFIX = "version "
 HOST_DIGEST_PREFIX = "hostDigest "
 HOST_DIGEST = re.compile(r" (\S+)=([0-9a-f]+)")
@@ -34,8 +36,13 @@ def list_listing_requests(
 ) -> list[dict[str, str]]:
     """Return the body of `POST /v1/listings` for each input that determines the result."""
     listings = []
+    vertex_values = _encode_identity(request)["vertexValues"]
     for source in _encode_inputs(request).values():
         listing = {"location": source["location"]}
+        if request.algorithm == "pagerank" and source == vertex_values.get("warm-start"):
+            listing["role"] = "pagerank-warm-start"
+        elif source in vertex_values.values():
+            listing["role"] = "vertex-values"
         hosts = [source["options"].get("accept-lost-shards"), *sorted(absent_hosts)]
         if any(hosts):
             listing["acceptLostShards"] = ",".join(filter(None, hosts))
@@ -84,12 +91,9 @@ def _decode_listing(fingerprint: str) -> tuple[str, dict[str, str]]:
     return HOST_DIGEST.sub("", fingerprint), dict(HOST_DIGEST.findall(fingerprint))
 
 
-def has_all_input_states(job: JobStatus, request: JobRequest) -> bool:
-    """Return whether each input has a fingerprint from the submission, or has been read."""
-    return all(
-        source["location"] in job.fingerprints or name in _get_read_versions(job)
-        for name, source in _encode_inputs(request).items()
-    )
+def has_listed_all_inputs(job: JobStatus, request: JobRequest) -> bool:
+    """Return whether `job` has recorded which files of each input it reads."""
+    return _encode_inputs(request).keys() <= _get_read_versions(job).keys()
 
 
 def check_arguments(job: JobStatus, request: JobRequest) -> None:
@@ -98,18 +102,11 @@ def check_arguments(job: JobStatus, request: JobRequest) -> None:
         raise _describe_conflict(job, "other arguments")
 
 
-def check_fingerprints(
-    job: JobStatus,
-    request: JobRequest,
-    fingerprints: dict[str, str],
-    lacks_job_file: Callable[[str], bool],
-) -> None:
+def check_fingerprints(job: JobStatus, request: JobRequest, fingerprints: dict[str, str]) -> None:
     """Raise CONFLICT if an input differs. A deleted input has none, and `job` needs none."""
     for name, source in _encode_inputs(request).items():
         location = source["location"]
-        if location in fingerprints and not _has_same_input(
-            job, name, location, fingerprints, lacks_job_file
-        ):
+        if location in fingerprints and not _has_same_input(job, name, location, fingerprints):
             raise _describe_conflict(job, f"an earlier state of {location}")
     name = f"dataset {request.dataset}"
     if name in fingerprints and not _has_same_dataset(job, name, fingerprints[name]):
@@ -123,13 +120,7 @@ def _has_same_dataset(job: JobStatus, name: str, create_time: str) -> bool:
     return TypeAdapter(datetime).validate_python(create_time) <= job.submit_time
 
 
-def _has_same_input(
-    job: JobStatus,
-    name: str,
-    location: str,
-    fingerprints: dict[str, str],
-    lacks_job_file: Callable[[str], bool],
-) -> bool:
+def _has_same_input(job: JobStatus, name: str, location: str, fingerprints: dict[str, str]) -> bool:
     """Compare with the submission's listing, unless `job` has read other files than it found."""
     current, current_version = fingerprints[location], fingerprints.get(VERSION_PREFIX + location)
     submitted_version = job.fingerprints.get(VERSION_PREFIX + location)
@@ -138,12 +129,10 @@ def _has_same_input(
         return True
     if _matches_remaining_hosts(read_version, current_version, current):
         return True
-    # A job skips the job.json among vertex values, and a listing does not.
     has_read_other_files = (
         read_version is not None
         and submitted_version is not None
         and _get_content_digest(read_version) != _get_content_digest(submitted_version)
-        and (name in ("input", "vertices") or lacks_job_file(location))
     )
     if location not in job.fingerprints or has_read_other_files:
         return False

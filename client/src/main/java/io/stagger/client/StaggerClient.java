@@ -208,7 +208,8 @@ public final class StaggerClient {
                     resolved,
                     hosts,
                     directories,
-                    uploadMode == UploadMode.AUTO && JobSubmitter.hasLocalCopy(resolved)));
+                    uploadMode == UploadMode.AUTO && JobSubmitter.hasLocalCopy(resolved),
+                    /* role= */ null));
     JobStatus submitted = leader.sendRequest(request, JobStatus.class);
     JobStatus listing = watcher.waitForLookup(submitted);
     ErrorDetail error = listing.error();

@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param acceptLostShards the value of the input option {@code accept-lost-shards}
  * @param checksumDirectories whose files the input's version identifies by content, not by time
  * @param uploadable as in {@link JobSubmission.Input}
+ * @param role {@code vertex-values} or {@code pagerank-warm-start}, to list only the files that a
+ *     job reads from such a side input
  */
 public record ListingSubmission(
     @Nullable String location,
     @Nullable String acceptLostShards,
     @Nullable List<String> checksumDirectories,
-    boolean uploadable) {}
+    boolean uploadable,
+    @Nullable String role) {}

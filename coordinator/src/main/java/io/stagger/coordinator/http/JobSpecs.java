@@ -15,6 +15,7 @@ import io.stagger.client.model.LookupSubmission;
 import io.stagger.client.model.Sync;
 import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.formats.location.ChecksumDirectories;
+import io.stagger.formats.location.ListingRoles;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.OutputLookup;
@@ -194,6 +195,9 @@ final class JobSpecs {
     }
     if (listing.checksumDirectories() != null) {
       input.putAllOptions(ChecksumDirectories.formatOptions(listing.checksumDirectories()));
+    }
+    if (listing.role() != null) {
+      input.putAllOptions(ListingRoles.formatOptions(listing.role()));
     }
     return createListing(input).toBuilder()
         .addAllUploadableLocations(listing.uploadable() ? List.of(input.getLocation()) : List.of())

@@ -9,6 +9,7 @@ import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.ChecksumDirectories;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.location.ListingRoles;
 import io.stagger.formats.location.LocationListing;
 import io.stagger.formats.output.ExportTimes;
 import io.stagger.formats.output.RankTables;
@@ -177,7 +178,8 @@ final class HostLister {
       LocationListing listing = listLocation(spec, onDirectory);
       found = new ArrayList<>(listing.getFiles());
       checksumDirectories.removeJobFiles(spec.getLocation(), found);
-      if (rules.assignment().getSpec().getVertexValuesMap().containsValue(spec)) {
+      if (rules.assignment().getSpec().getVertexValuesMap().containsValue(spec)
+          || ListingRoles.isVertexValues(spec.getOptionsMap())) {
         input.setIsJobOutput(StagedOutput.removeJobFile(found) || namesRankOutput(spec));
       }
       Map<String, String> mainOptions = rules.assignment().getSpec().getInput().getOptionsMap();
@@ -233,9 +235,11 @@ final class HostLister {
   /** A client that cannot see a PageRank output names its directory, which may have added files. */
   private boolean namesRankOutput(InputSpec spec) {
     JobSpec job = rules.assignment().getSpec();
-    return job.getAlgorithm().equals("pagerank")
-        && job.containsVertexValues(InputListing.WARM_START)
-        && spec.equals(job.getVertexValuesOrThrow(InputListing.WARM_START))
+    boolean isWarmStart =
+        job.getAlgorithm().equals("pagerank")
+            && job.containsVertexValues(InputListing.WARM_START)
+            && spec.equals(job.getVertexValuesOrThrow(InputListing.WARM_START));
+    return (isWarmStart || ListingRoles.isPageRankWarmStart(spec.getOptionsMap()))
         && isLocalPath(spec)
         && Files.isRegularFile(Path.of(spec.getLocation(), StagedOutput.JOB_FILE))
         && files.isVisible(spec.getLocation() + RankTables.TABLE_SUFFIX);
