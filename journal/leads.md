@@ -41,12 +41,12 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A dataset or algorithm name has no length limit | Fixed: [submission-fields-unchecked](submission-fields-unchecked.md) |
 | A keyed HTTP export gets `CONFLICT` when it is repeated after its result has expired (two testers) | Fixed: [export-key-after-expiry](export-key-after-expiry.md) |
 | More than 20 concurrent output lookups expire a lookup's centroids before its client opens the lease | Fixed: [lookup-expired-before-download](lookup-expired-before-download.md) |
-| Python fingerprints the input at submission, so files that land while the job is queued give its retry `CONFLICT` | Untried |
-| After `job delete` of a failed `KEY`, Python's `_find_attempt` submits `KEY` beside a running `KEY/2` | Untried |
+| Python fingerprints the input at submission, so files that land while the job is queued give its retry `CONFLICT` | Fixed: [python-repeat-conflicts-while-queued](python-repeat-conflicts-while-queued.md) |
+| After `job delete` of a failed `KEY`, Python's `_find_attempt` submits `KEY` beside a running `KEY/2` | Fixed: [python-deleted-key-hides-attempt](python-deleted-key-hides-attempt.md) |
 | `job result --round latest` of a cancelled job says "has no committed round", and the manual does not say there that a job's end deletes it | Untried since it was seen once |
 | Python found no leader for 8 s after a leader's kill, with Airflow, SeaweedFS and seven nodes on three cores | Untried since it was seen once. The tester suspects CPU starvation. |
 | A custom job whose intermediate models have no result parts gives a `--round latest` output with only `job.json` | Untried |
-| A repeated `run_job` raises `CONFLICT` while its job is still queued, if a file landed after the submission; a later repeat succeeds. `has_all_input_states` waits only for an input that was missing. | Untried since it was seen once |
+| A repeated `run_job` raises `CONFLICT` while its job is still queued, if a file landed after the submission; a later repeat succeeds. | Fixed: [python-repeat-conflicts-while-queued](python-repeat-conflicts-while-queued.md) |
 | If the submission's listing failed with `INVALID_INPUT` or `DATA_LOST` but the job succeeded, a repeated `run_job` with a shard holder down raises a false `CONFLICT` | Fixed by reading, if each other host has a shard of its own: [python-late-input-misses-deleted-shard](python-late-input-misses-deleted-shard.md) |
 | After an election with most of its hosts down and two failure domains up, an overdue job can end `COMPLETE`. Elections less than 2 minutes apart each restart its age. | Untried: [clock-step-expires-deadline](clock-step-expires-deadline.md) |
 | A repeated `run` with an unfinished job nests `retryLookupRequest` in `retryThroughRefusal`, so an outage during its listing is retried for 10 minutes instead of 5 | Untried |

@@ -14,6 +14,7 @@ It returned the right output after 122 s. A call that starts after `DOWN` takes 
 While the listing for an accepted job waits, `_check_listing_hosts` reads the workers' states once a second. If another host is absent, it cancels the
 listing, and the call lists again without that host, as it did after the refusal. An error of these requests is ignored, so the wait still outlasts an outage.
 
+On three machines, a repeat just after the loss of one took 130.5 s before and 10.9 s after (one run each).
 The second listing is not watched: a further host that goes down during it gives `OUTCOME_UNKNOWN` after 2 minutes, as before.
 
 ## Test
