@@ -66,8 +66,14 @@ abstract class AlgorithmCommand extends JobHostCommand {
         : findWarmStartOutput(locations).map(FoundOutput::location);
   }
 
-  Optional<FoundOutput> findWarmStartOutput(List<String> locations) {
-    return outputFinder.findOutput(locations, false);
+  boolean dependsOnWarmStart() {
+    return true;
+  }
+
+  private Optional<FoundOutput> findWarmStartOutput(List<String> locations) {
+    return dependsOnWarmStart()
+        ? outputFinder.findOutput(locations, false)
+        : outputFinder.findOptionalOutput(locations);
   }
 
   /** A repeated command whose job is accepted must not end as refused. */

@@ -7,10 +7,12 @@ import io.stagger.client.JobOutput;
 import io.stagger.client.JobRequest;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
+import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.StagedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -32,8 +34,10 @@ public final class JobFile {
     }
     try {
       return parseJob(StagedOutput.readJobFile(files, location));
-    } catch (IOException e) {
+    } catch (NoSuchFileException e) {
       return Optional.empty();
+    } catch (IOException e) {
+      throw InputFile.createReadError(name, e);
     }
   }
 
@@ -43,15 +47,10 @@ public final class JobFile {
     if (localJob.isPresent() || FileAccess.isS3Location(location)) {
       return localJob;
     }
-    Optional<String> json =
-        finder
-            .findOptionalOutput(List.of(resolveName(location, StagedOutput.JOB_FILE)))
-            .map(FoundOutput::jobJson);
-    try {
-      return json.isPresent() ? parseJob(json.get().getBytes(UTF_8)) : Optional.empty();
-    } catch (IOException e) {
-      return Optional.empty();
-    }
+    return finder
+        .findOptionalOutput(List.of(resolveName(location, StagedOutput.JOB_FILE)))
+        .map(FoundOutput::jobJson)
+        .flatMap(json -> parseJob(json.getBytes(UTF_8)));
   }
 
   /** Also finds the job of an S3 output whose replacement was killed. */
@@ -67,9 +66,13 @@ public final class JobFile {
     }
   }
 
-  private static Optional<JobStatus> parseJob(byte[] json) throws IOException {
-    return Optional.ofNullable(Json.parse(json, JobStatus.class))
-        .filter(job -> job.idempotencyKey() != null);
+  private static Optional<JobStatus> parseJob(byte[] json) {
+    try {
+      return Optional.ofNullable(Json.parse(json, JobStatus.class))
+          .filter(job -> job.idempotencyKey() != null);
+    } catch (IOException e) {
+      return Optional.empty();
+    }
   }
 
   /**

@@ -1,14 +1,11 @@
 package io.stagger.cli.job;
 
 import io.stagger.api.StaggerException;
-import io.stagger.client.FoundOutput;
 import io.stagger.client.JobInput;
 import io.stagger.client.JobRequest;
 import io.stagger.client.model.Sync;
 import io.stagger.formats.ReadOptions;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -58,10 +55,8 @@ public final class PageRankCommand extends GraphCommand {
 
   /** A result to a tolerance does not depend on its warm start. */
   @Override
-  Optional<FoundOutput> findWarmStartOutput(List<String> locations) {
-    return roundCount == null
-        ? outputFinder.findOptionalOutput(locations)
-        : super.findWarmStartOutput(locations);
+  boolean dependsOnWarmStart() {
+    return roundCount != null;
   }
 
   @Override

@@ -6,11 +6,13 @@ import io.stagger.cli.console.TextFormat;
 import io.stagger.client.JobRequest;
 import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
+import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.StagedOutput;
 import java.io.File;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -48,7 +50,7 @@ final class WarmStarts {
             }
           }
         } catch (StaggerException e) {
-          if (e.getCode() != ErrorCode.INVALID_INPUT) {
+          if (e.getCode() != ErrorCode.INVALID_INPUT || InputFile.isReadError(e)) {
             throw e;
           }
           printRejection(location, e);
@@ -56,7 +58,10 @@ final class WarmStarts {
       }
     }
     return createRequest(
-        command, findLatestResult(template, date, command::findWarmStartOnWorkers).orElse(""));
+        command,
+        findLatestResult(
+                template, date, command.dependsOnWarmStart(), command::findWarmStartOnWorkers)
+            .orElse(""));
   }
 
   /** An output has a copy of its initial centroids, which outlives a change of their source. */
@@ -85,21 +90,46 @@ final class WarmStarts {
   /**
    * Replaces {@link #PREVIOUS_DATE} by the latest date before {@code date} that has a result.
    *
+   * @param affectsResult whether a date that is unreadable fails the search instead of being
+   *     skipped
    * @param workerSearch returns the first of its locations that the workers have as an output
    */
   static Optional<String> findLatestResult(
-      String template, LocalDate date, Function<List<String>, Optional<String>> workerSearch) {
+      String template,
+      LocalDate date,
+      boolean affectsResult,
+      Function<List<String>, Optional<String>> workerSearch) {
     FileAccess files = FileAccess.createUnrestricted();
     List<String> locations =
         IntStream.rangeClosed(1, MAX_AGE_DAYS)
             .mapToObj(age -> template.replace(PREVIOUS_DATE, date.minusDays(age).toString()))
             .toList();
-    List<String> missing =
-        locations.stream().takeWhile(location -> !isUsable(files, location)).toList();
+    String parent =
+        template.substring(0, template.lastIndexOf('/', template.indexOf(PREVIOUS_DATE)) + 1);
+    List<String> missing = new ArrayList<>();
+    StaggerException readError = null;
+    for (String location : locations) {
+      try {
+        if (isUsable(files, parent, location)) {
+          break;
+        }
+        missing.add(location);
+      } catch (StaggerException e) {
+        missing.add(location);
+        if (affectsResult && InputFile.isReadError(e)) {
+          readError = e;
+          break;
+        }
+        printRejection(location, e);
+      }
+    }
     Optional<String> onWorkers =
         missing.isEmpty() || FileAccess.isS3Location(template)
             ? Optional.empty()
             : workerSearch.apply(missing);
+    if (readError != null && onWorkers.isEmpty()) {
+      throw readError;
+    }
     Optional<String> latest =
         onWorkers.or(() -> locations.stream().skip(missing.size()).findFirst());
     System.err.println(
@@ -127,13 +157,28 @@ final class WarmStarts {
   }
 
   /** The input checks reject what an interrupted export has left, which is no result. */
-  private static boolean isUsable(FileAccess files, String location) {
-    try {
-      StagedOutput.restoreLocalOutput(location);
-      return files.isVisible(location) && isComplete(files, location);
-    } catch (StaggerException e) {
-      printRejection(location, e);
-      return false;
+  private static boolean isUsable(FileAccess files, String parent, String location) {
+    StagedOutput.restoreLocalOutput(location);
+    // Below a parent that only the workers can read, absent dates are forbidden too.
+    if (!files.isForbidden(parent + ".")) {
+      checkReadable(files, location);
+    }
+    return files.isVisible(location) && isComplete(files, location);
+  }
+
+  private static void checkReadable(FileAccess files, String location) {
+    Optional<String> forbidden =
+        Stream.concat(
+                Stream.of(location),
+                Stream.of(StagedOutput.JOB_FILE, "centroids.npy", "centroids")
+                    .filter(_ -> new File(location).isDirectory())
+                    .map(name -> JobFile.resolveName(location, name)))
+            .filter(files::isForbidden)
+            .findFirst();
+    if (forbidden.isPresent()) {
+      throw InputFile.createReadError(
+          forbidden.get(),
+          new IOException("access is denied or fails, and the warm start depends on it"));
     }
   }
 

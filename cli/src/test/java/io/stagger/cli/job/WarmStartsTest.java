@@ -80,9 +80,44 @@ class WarmStartsTest {
     Path staging = directory.resolve("2027-01-02/_stagger-staging-1/content/ranks");
     Files.writeString(Files.createDirectories(staging).resolve("part-00000.tsv"), "1\t0.5\n");
 
-    assertThat(
-            WarmStarts.findLatestResult(
-                directory + "/{previous-date}", LocalDate.of(2027, 1, 3), _ -> Optional.empty()))
-        .hasValue(complete.toString());
+    assertThat(findLatestResult(directory, true, "")).hasValue(complete.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2027-01-02", "2027-01-02/job.json", "2027-01-02/centroids.npy"})
+  void anUnreadableNightIsSkippedOnlyIfItCannotAffectTheResult(String name, @TempDir Path directory)
+      throws IOException {
+    Path older = Files.createDirectory(directory.resolve("2027-01-01"));
+    Files.writeString(older.resolve("part-0.tsv"), "1\t1.0\n");
+    Path unreadable = directory.resolve(name);
+    Files.createDirectories(unreadable.getParent());
+    // Unlike missing permissions, a link to itself also fails for root.
+    Files.createSymbolicLink(unreadable, unreadable);
+
+    assertThatThrownBy(() -> findLatestResult(directory, true, older.toString()))
+        .hasMessageContaining("cannot read " + unreadable);
+    assertThat(findLatestResult(directory, false, "")).hasValue(older.toString());
+    for (String date : List.of("2027-01-02", "2027-01-03")) {
+      String workerOutput = directory + "/" + date;
+      assertThat(findLatestResult(directory, true, workerOutput)).hasValue(workerOutput);
+    }
+  }
+
+  @Test
+  void aParentThatOnlyTheWorkersCanReadPermitsAColdStart(@TempDir Path directory)
+      throws IOException {
+    Path parent = directory.resolve("nights");
+    Files.createSymbolicLink(parent, parent);
+
+    assertThat(findLatestResult(parent, true, "")).isEmpty();
+  }
+
+  private static Optional<String> findLatestResult(
+      Path parent, boolean affectsResult, String workerOutput) {
+    return WarmStarts.findLatestResult(
+        parent + "/{previous-date}",
+        LocalDate.of(2027, 1, 4),
+        affectsResult,
+        locations -> Optional.of(workerOutput).filter(locations::contains));
   }
 }

@@ -4,6 +4,7 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.zip.CRC32C;
 
 /**
@@ -42,5 +43,11 @@ public record InputFile(String name, long size, int fingerprint, Opener opener) 
         "cannot read %s: %s (%s)"
             .formatted(location, cause.getMessage(), cause.getClass().getSimpleName()),
         cause);
+  }
+
+  /** Returns whether {@code error} is an I/O error, which is no evidence that a file is absent. */
+  public static boolean isReadError(StaggerException error) {
+    return error.getCause() instanceof IOException
+        && !(error.getCause() instanceof NoSuchFileException);
   }
 }

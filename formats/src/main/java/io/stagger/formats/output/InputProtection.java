@@ -6,6 +6,7 @@ import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.store.StagingArea;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.Optional;
 
@@ -64,6 +65,11 @@ public final class InputProtection {
               : !FileAccess.isS3Location(output);
       return mayOverlap && files.isVisible(output) ? files.listFiles(input) : List.of();
     } catch (StaggerException e) {
+      if (FileAccess.isS3Location(input)
+          && InputFile.isReadError(e)
+          && !(e.getCause() instanceof AccessDeniedException)) {
+        throw e;
+      }
       // Only other machines see the input, or the job fails with this error before it has a result.
       return List.of();
     }

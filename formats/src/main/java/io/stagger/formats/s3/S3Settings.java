@@ -6,6 +6,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -193,6 +194,8 @@ final class S3Settings {
         .circuitBreakerEnabled(false)
         // A truncated listing arrives as the cause of an XML parse error.
         .retryOnRootCauseInstanceOf(IOException.class)
+        // The SDK parses a truncated Last-Modified header before S3ResponseValidator sees it.
+        .retryOnExceptionOrCauseInstanceOf(DateTimeException.class)
         .retryOnExceptionOrCauseInstanceOf(RetryableException.class)
         .build();
   }

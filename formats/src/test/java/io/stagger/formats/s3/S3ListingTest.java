@@ -9,6 +9,7 @@ import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.file.SourceInputStream;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.output.InputProtection;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -66,6 +67,25 @@ class S3ListingTest {
 
     assertThat(readInput(location))
         .isEqualTo(List.of("1\t2\n", "3\t4\n").subList(0, expectedCount));
+  }
+
+  @Test
+  void retriesAResponseThatEndsInsideADate() throws IOException {
+    server.setResponseFilter((request, response) ->
+        request.contains("attempt=1;") ? "HTTP/1.1 200 OK\r\nLast-Modified: Sat, 09 Ja" : response);
+
+    assertThat(readInput("links/part-0.tsv")).containsExactly("1\t2\n");
+  }
+
+  @Test
+  void aFailedListingDoesNotPermitAnOutputToReplaceTheInput() {
+    server.setResponseFilter((_, _) -> ScriptedS3Server.createResponse("400 Bad Request", "", ""));
+    var files = new FileAccess(List.of("s3://"), List.of(), environment);
+
+    assertThatThrownBy(() ->
+            InputProtection.checkInputSurvives(
+                files, "s3://bucket/l*/part-*", true, "s3://bucket/links"))
+        .hasMessageContaining("cannot read");
   }
 
   @ParameterizedTest
