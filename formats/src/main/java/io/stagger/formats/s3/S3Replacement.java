@@ -32,6 +32,9 @@ final class S3Replacement {
   /** A small object with unique content. */
   private static final String TOMBSTONE_NAME = "tombstone";
 
+  /** Is deleted before the table markers, so that a late copy cannot recreate one. */
+  private static final String MARKER_SOURCE_NAME = "table-marker";
+
   /** Tells a job that reads only one table that its directory is being changed. */
   private static final Pattern TABLE_MARKER =
       Pattern.compile("[^/]+/" + PublicationClaim.FILE_NAME + "-\\d{18}");
@@ -44,6 +47,7 @@ final class S3Replacement {
   private final S3Location content;
   private final S3Location backup;
   private final S3Location tombstone;
+  private final S3Location markerSource;
   private final S3TargetState earlier;
   private final Map<String, Long> contentSizes;
 
@@ -68,6 +72,7 @@ final class S3Replacement {
     content = staging.resolveName(CONTENT_DIRECTORY);
     backup = staging.resolveName(BACKUP_DIRECTORY);
     tombstone = staging.resolveName(TOMBSTONE_NAME);
+    markerSource = staging.resolveName(MARKER_SOURCE_NAME);
     parts = selectNames(contentSizes.keySet(), PART_NAME.asMatchPredicate());
     arrays =
         selectNames(
@@ -92,8 +97,9 @@ final class S3Replacement {
     return json.stripTrailing() + bits.replace('0', ' ').replace('1', '\t') + "\n";
   }
 
-  /** Stages what {@link #rollBack} needs. Does not change the output. */
+  /** Stages what {@link #addContent} and {@link #rollBack} need. Does not change the output. */
   void saveBackup() throws IOException {
+    writes.objects().putEmptyObject(markerSource);
     writes.putText(tombstone, UUID.randomUUID().toString());
     if (earlier.jobFile().isPresent()) {
       writes.putText(backup.resolveName(MARKER_NAME), makeUnique(earlier.jobFile().get().text()));
@@ -115,10 +121,7 @@ final class S3Replacement {
       }
     }
     sendConcurrently(
-        tableMarkers,
-        name ->
-            writes.copySmallObject(
-                staging.resolveName(S3StagingArea.INTACT_NAME), target.resolveName(name)));
+        tableMarkers, name -> writes.copySmallObject(markerSource, target.resolveName(name)));
     sendConcurrently(
         Stream.concat(parts.stream(), arrays.stream()).toList(),
         name -> copyObject(content, contentSizes, name, target.resolveName(addSuffix(name))));
@@ -179,6 +182,7 @@ final class S3Replacement {
 
   private void deleteObjects(Collection<String> names) throws IOException {
     sendConcurrently(selectNames(names, name -> !isTableMarker(name)), this::deleteObject);
+    writes.deleteObject(markerSource);
     sendConcurrently(selectNames(names, S3Replacement::isTableMarker), this::deleteObject);
   }
 

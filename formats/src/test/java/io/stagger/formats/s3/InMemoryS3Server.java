@@ -32,6 +32,7 @@ final class InMemoryS3Server implements AutoCloseable {
   static final String UPLOAD_PREFIX = "#upload/";
 
   private final Map<String, String> objects;
+  private final Map<String, String> copySourcesByKey = new TreeMap<>();
   private final Runnable afterRequest;
   private final HttpServer server;
   private final FileAccess files;
@@ -61,6 +62,18 @@ final class InMemoryS3Server implements AutoCloseable {
   /** {@code filter} gets the method and the key, may block, and returns false for an error. */
   void setRequestFilter(Predicate<String> filter) {
     requestFilter = filter;
+  }
+
+  /** Repeats each copy to a key that contains {@code keyPart}, as a delayed duplicate does. */
+  void repeatCopies(String keyPart) {
+    synchronized (objects) {
+      copySourcesByKey.forEach((key, sourceKey) -> {
+        String content = objects.get(sourceKey);
+        if (key.contains(keyPart) && content != null) {
+          objects.put(key, content);
+        }
+      });
+    }
   }
 
   void rejectConditionalRequests() {
@@ -113,10 +126,11 @@ final class InMemoryS3Server implements AutoCloseable {
     }
     boolean isWrite = exchange.getRequestMethod().equals("PUT");
     String source = exchange.getRequestHeaders().getFirst("x-amz-copy-source");
+    if (source != null) {
+      copySourcesByKey.put(key, URLDecoder.decode(source, UTF_8).replaceFirst("/?bucket/", ""));
+    }
     String content =
-        source != null
-            ? objects.get(URLDecoder.decode(source, UTF_8).replaceFirst("/?bucket/", ""))
-            : (isWrite ? body : current);
+        source != null ? objects.get(copySourcesByKey.get(key)) : (isWrite ? body : current);
     if (content == null) {
       return createError(404, "NoSuchKey");
     }

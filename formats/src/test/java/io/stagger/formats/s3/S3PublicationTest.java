@@ -140,6 +140,38 @@ class S3PublicationTest {
     assertThat(findJob("out/_stagger-staging-a/content/")).contains("new");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateCopyLeavesNoTableMarkerInAWholeOutput(boolean rollsBack) {
+    resetObjects(true);
+    StagedOutput staged = stageJob(first, "new", true, "a");
+    first.setRequestFilter(request -> {
+      first.repeatCopies("/_stagger-incomplete-");
+      return !(rollsBack && request.startsWith("PUT out/t/part-00001"));
+    });
+
+    assertThat(tryPublish(() -> staged, "new")).isEqualTo(!rollsBack);
+
+    assertThat(findJob("out/")).contains(rollsBack ? "old" : "new");
+    assertThat(listKeys()).noneMatch(key -> key.contains("_stagger"));
+  }
+
+  @Test
+  @ExpectedToFail("the tombstone exists until the staging area is deleted")
+  void aLateCopyLeavesNoTombstoneInPlaceOfAnEarlierArray() throws IOException {
+    resetObjects(true);
+    try (var server = new InMemoryS3Server(objects, () -> {})) {
+      server.setRequestFilter(_ -> {
+        server.repeatCopies("out/b.npy");
+        return true;
+      });
+
+      tryPublish(() -> stageJob(server, "new", true, "a"), "new");
+    }
+
+    assertThat(listKeys()).contains("out/job.json").doesNotContain("out/b.npy");
+  }
+
   @Test
   void replacesAnOutputOnAServerWithoutConditionalRequests() {
     resetObjects(true);
