@@ -264,6 +264,39 @@ class DroppedRowTest {
     assertThat(readText(header + "\n5,6\n", Map.of())).containsExactly("6|5");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# Columns: dst, src\nSimigo report\t\n\t\n",
+        "# dst src\nSimigo report\n",
+        "# Edges: dst, src\nSimigo report\n",
+        "# Columns: target page, source page\nSimigo report\n",
+        "# dst src\nSource data\n",
+        "# dst src\nReport\tJanuary\n",
+        "Simigo report\t\n\t\n# Columns: dst, src\n"
+      })
+  void rejectsATitleThatWouldHideAReversedCommentHeader(String prefix) {
+    String text = prefix + "5\t6\n6\t7\n";
+
+    assertThatThrownBy(() -> readText(text, Map.of()))
+        .hasMessageContaining("may be a header or a title");
+    assertThat(readText(text, Map.of("columns", "2,1"))).containsExactly("6|5", "7|6");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " & ",
+      value = {
+        "# src dst & Simigo report & 5|6",
+        "# Target graph & page link & 5|6",
+        "# Joined on: dst, src & source target & 5|6",
+        "# Columns: dst, src & target source & 6|5"
+      })
+  void readsAHeaderThatHidesNoColumnOrder(String comment, String header, String expectedEdge) {
+    assertThat(readText(comment + "\n" + header + "\n5\t6\n", Map.of()))
+        .containsExactly(expectedEdge);
+  }
+
   @Test
   void rejectsANoteThatWouldMoveAnUnfamiliarWeightColumn() {
     InputFile file = createFile("# Unique on: cost, src, dst\n5,6,7\n6,7,9\n");

@@ -110,6 +110,34 @@ final class CommentHeader {
     }
   }
 
+  /**
+   * Throws if a comment reorders the columns, and the row of {@code headerNames}, which takes
+   * precedence, may be a title with as many words as there are columns.
+   */
+  void checkHeaderHidesNoOrder(OpenSplit file, @Nullable RowShape shape, List<String> headerNames) {
+    List<String> names = listNames();
+    if ((reordersColumns(names, shape) || isPermutation(names, options.columnNames()))
+        && options.columns().isEmpty()
+        && (ColumnNames.areRecognizedNames(names)
+            || hasSourceAndTarget(names)
+            || streamHeaders().anyMatch(comment -> HEADER_LABEL.matcher(comment).lookingAt()))
+        && !ColumnNames.areRecognizedNames(headerNames)
+        && !hasSourceAndTarget(headerNames)
+        && !toLowerCase(headerNames).containsAll(toLowerCase(names))) {
+      throw file.createError(
+          "the first row, %s, may be a header or a title, since a comment names the columns %s; remove one of them, or pass %s with 1-based indexes"
+              .formatted(
+                  headerNames.stream().limit(20).toList(),
+                  names.stream().limit(20).toList(),
+                  options.formatOption("columns", "COLUMNS")));
+    }
+  }
+
+  private static boolean hasSourceAndTarget(List<String> names) {
+    return names.stream()
+        .anyMatch(source -> names.stream().anyMatch(target -> isSourceAndTarget(source, target)));
+  }
+
   /** Returns whether every comment that lists the names has a label that may not declare them. */
   boolean hasUnknownLabel() {
     return streamHeaders().allMatch(CommentHeader::startsWithUnknownLabel);

@@ -182,7 +182,10 @@ final class TextLayout {
     List<String> defaultNames =
         commentNames.containsAll(options.columnNames()) ? commentNames : options.columnNames();
     boolean hasHeaderNames = verdict == Verdict.HEADER && !startsWithCounts(columnCount);
-    if (!hasHeaderNames) {
+    if (hasHeaderNames) {
+      new CommentHeader(sample.listCommentsAboveSecondLine(), dialect, columnCount, options)
+          .checkHeaderHidesNoOrder(file, shape, rows.getFirst().listTexts());
+    } else {
       commentHeader.checkOrderIsCertain(file, shape);
     }
     List<String> names = hasHeaderNames ? listHeaderNames(dataRows, columnCount) : defaultNames;

@@ -16,12 +16,14 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The first lines of a text file that are neither blank nor comments, and the comments above them.
  */
 final class TextSample {
   private static final int MAX_BYTES = 128 * 1024;
+  private static final int MAX_COMMENT_COUNT = 1000;
   private static final int UTF8_BOM = 0xEFBBBF;
 
   /**
@@ -48,6 +50,7 @@ final class TextSample {
   private final ReadOptions options;
   private final List<Line> lines = new ArrayList<>();
   private final List<String> leadingComments = new ArrayList<>();
+  private final List<String> commentsBelowFirstLine = new ArrayList<>();
   private long textStart;
   private boolean isUnderlined;
 
@@ -76,6 +79,8 @@ final class TextSample {
           && !Boolean.FALSE.equals(options.hasComments())) {
         if (lines.isEmpty()) {
           leadingComments.add(text.strip());
+        } else if (lines.size() == 1 && commentsBelowFirstLine.size() < MAX_COMMENT_COUNT) {
+          commentsBelowFirstLine.add(text.strip());
         }
       } else if (!text.chars().allMatch(character -> " \t,;\r\n".indexOf(character) >= 0)) {
         if (lines.size() == 1 && UNDERLINE.matcher(text).matches()) {
@@ -192,6 +197,10 @@ final class TextSample {
 
   List<String> listLeadingComments() {
     return leadingComments;
+  }
+
+  List<String> listCommentsAboveSecondLine() {
+    return Stream.concat(leadingComments.stream(), commentsBelowFirstLine.stream()).toList();
   }
 
   /** Returns the fields of each line. A line with malformed quotes has none. */
