@@ -131,6 +131,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A failed rollback, or a crash between two renames, deletes the earlier output | Fixed: [local-overwrite-between-renames](local-overwrite-between-renames.md) |
 | An older export on the workers finishes last | Fixed: [overlapping-exports-on-workers](overlapping-exports-on-workers.md) |
 | A restarted S3 export races with its earlier attempt | Fixed: [s3-export-complete-without-rows](s3-export-complete-without-rows.md) |
+| A late S3 copy leaves a table marker or a stray array in a complete output | The marker is fixed, and the array is a known issue: [s3-late-table-marker](s3-late-table-marker.md) |
 | Two S3 exports without `--overwrite` both succeed | Fixed: [s3-overlapping-exports](s3-overlapping-exports.md) |
 | A restarted export replaces another job's output | Fixed: [resumed-export-replaced-another-job](resumed-export-replaced-another-job.md) |
 | A cut response to a copy or a HEAD counts as an answer | Fixed: [s3-truncated-response](s3-truncated-response.md) |
