@@ -3,6 +3,7 @@ package io.stagger.coordinator.core;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.formats.output.OutputLookup;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.WorkerInfo;
@@ -162,11 +163,14 @@ final class BrokenLinkPolicy {
   }
 
   private boolean isSufficient(JobRecord job, List<WorkerInfo> fewer, List<WorkerInfo> more) {
+    // A lookup treats a host without a member as down, and would miss its outputs.
     boolean needsAllHosts =
-        !job.getAccepted()
-            && (jobIdsNeedingAllHosts.contains(job.getId())
-                || job.getStagesList().stream()
-                    .anyMatch(stage -> stage.getCheckpoint().getNeedsAllHosts()));
+        (job.getSpec().getListingOnly()
+                && OutputLookup.parseOptions(job.getSpec().getInput().getOptionsMap()).isPresent())
+            || (!job.getAccepted()
+                && (jobIdsNeedingAllHosts.contains(job.getId())
+                    || job.getStagesList().stream()
+                        .anyMatch(stage -> stage.getCheckpoint().getNeedsAllHosts())));
     return WorkerTable.countFailureDomains(fewer) >= BlockClient.DURABLE_COPY_COUNT
         && (!needsAllHosts
             || LateWorkerPolicy.countHosts(fewer) == LateWorkerPolicy.countHosts(more))

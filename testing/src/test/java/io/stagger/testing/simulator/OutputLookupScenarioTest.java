@@ -42,6 +42,21 @@ class OutputLookupScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void includesBothEndsOfAHealedLink() throws IOException {
+    cluster.listWorkers().subList(4, 8).forEach(SimulatedCluster.WorkerSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(15));
+    cluster.getNetwork().cutLink("host-0", "host-1");
+    cluster.getNetwork().cutLink("host-1", "host-0");
+    assertCompletesCorrectly(submitJob(workload.createSpec()));
+    cluster.getNetwork().healLinks();
+
+    writeOutput("host-1", "latest", 8);
+    assertThat(getResult(runLookup()).getEntries(0).getBlock().getLength()).isEqualTo(8);
+    writeOutput("host-0", "missing", 10);
+    assertThat(getResult(runLookup()).getEntries(0).getBlock().getLength()).isEqualTo(10);
+  }
+
+  @Test
   void skipsALocationWhoseHighestGenerationLacksTheCentroids() throws IOException {
     Files.delete(disks.mountHost("host-2").resolve("latest/centroids.npy"));
 
