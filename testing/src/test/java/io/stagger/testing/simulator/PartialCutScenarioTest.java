@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartialCutScenarioTest extends CoordinatorScenario {
   private final List<String> stepDownHosts = new ArrayList<>();
@@ -21,6 +22,15 @@ class PartialCutScenarioTest extends CoordinatorScenario {
   @Test
   void importCompletesAlthoughTwoWorkersCannotReachEachOther() {
     startCluster(4, 1L << 32);
+    cutLink("host-0", "host-1");
+
+    assertCompletesCorrectly(submitJob(workload.createSpec().setDeadlineMillis(60_000)));
+  }
+
+  @Test
+  @ExpectedToFail("Links are tracked by worker, so each attempt excludes only a few workers.")
+  void importCompletesAlthoughTwoHostsWithManyWorkersCannotReachEachOther() {
+    startCluster(32, 4, 1L << 32);
     cutLink("host-0", "host-1");
 
     assertCompletesCorrectly(submitJob(workload.createSpec().setDeadlineMillis(60_000)));
