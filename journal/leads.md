@@ -163,7 +163,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `OutputParts.isTableRenamed` takes any empty directory for the renamed table if any host, not only this one, wrote no part | Untried; from reading |
 | Publication with metadata restores, a full disk, a shared file system, or Parquet and k-means outputs under faults, and `ExportTimes.orderAfterReplaced` | Not run by the tester of publication |
 | An export fails just before a killed publisher is declared down, while another host is read-only. The dead machine alone has the highest generation, although two others could complete it: `hasUnconfirmedAttempt` ignores the running attempt. Seen in 1 of 21 rounds. | Present, and a known issue: [export-fails-before-crash-is-detected](export-fails-before-crash-is-detected.md) |
-| `DownloadTable` ignores a download of the generation's own job unless an earlier one is recorded, so after its machine's crash `--init` may read an older, unrecorded download of another job | Present, and a known issue: [second-download-unreported](second-download-unreported.md) |
+| `DownloadTable` ignores a download of the generation's own job unless an earlier one is recorded, so after its machine's crash `--init` may read an older, unrecorded download of another job | Fixed: [second-download-unreported](second-download-unreported.md) |
 | `checkOrderIsCertain` is skipped with any `--columns`, also with names that two comments list in different orders, and the last one wins | Fixed: [unknown-label-reverses-edges](unknown-label-reverses-edges.md) |
 | A revert that always fails repeats `revokeClaims` every 5 s, which undoes unfinished renames of sibling staging areas, perhaps of a running export or download | The publisher starts again: [export-fails-before-crash-is-detected](export-fails-before-crash-is-detected.md) |
 | A drained host counts as down. If it is not in the attempt's `absent_hosts`, an export may complete where it should fail. | It completes with a whole output: [export-fails-before-crash-is-detected](export-fails-before-crash-is-detected.md) |

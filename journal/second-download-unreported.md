@@ -22,6 +22,8 @@ A worker that watches its outputs would not help, since it is down before the re
 An earlier release's client does send requests, but they name only a staging directory with a random name beside the output. Its downloads to `PARENT/out` and `PARENT/other` look the same.
 Treating both as replacements would refuse valid warm starts from every output in `PARENT` after one crash.
 
-A consequence: after such an unreported output on one machine, a download of G's own job on a second one is [not recorded](same-result-download-blocks-night.md). If the second crashes, the lookup takes the unreported output.
-`ReplacingDownloadScenarioTest.aDownloadOfTheSameResultOutdatesAnUnreportedOutput` is expected to fail. This case can be fixed: a record could advance G's time instead of replacing G.
-It needs a new transition and a new rule in the lookup, and was not attempted, for lack of time.
+## A download of the same result after such an output
+
+A download of G's own job was [not recorded](same-result-download-blocks-night.md). After its machine's crash, the lookup took an older, unreported output of another machine.
+It is now recorded with `has_same_result`, which advances G's time instead of replacing G. No release's log has such entries. These records count towards the limit of 1,000 downloads.
+`ReplacingDownloadScenarioTest.aDownloadOfTheSameResultOutdatesAnUnreportedOutput` and a script on four machines failed before, and pass.

@@ -58,13 +58,13 @@ final class DownloadTable {
         output
             .map(found -> found.getSourceJobId().equals(request.getJobId()))
             .orElse(request.getReplacesSameJob());
-    // The generation has the same result, so only an earlier download of it needs to be outdated.
-    if (hasSameJob
-        && downloads.stream()
-            .noneMatch(other -> other.getGeneration() == download.getGeneration())) {
-      return;
-    }
-    downloads.add(download);
+    // After another job's download, the generation stays replaced.
+    boolean hasSameResult =
+        hasSameJob
+            && downloads.stream()
+                .filter(other -> other.getGeneration() == download.getGeneration())
+                .allMatch(MissedPublication::getHasSameResult);
+    downloads.add(download.toBuilder().setHasSameResult(hasSameResult).build());
     if (downloads.size() > MAX_DOWNLOADS) {
       downloads.removeFirst();
     }

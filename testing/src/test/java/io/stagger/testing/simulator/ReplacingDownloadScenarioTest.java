@@ -182,7 +182,6 @@ class ReplacingDownloadScenarioTest extends CoordinatorScenario {
 
   /** Host 2 has an output of {@code --local}, which is older than the download on host 3. */
   @Test
-  @ExpectedToFail("A download of the generation's own job is recorded only after another record.")
   void aDownloadOfTheSameResultOutdatesAnUnreportedOutput() throws IOException {
     String unreportedMillis = Long.toString(downloadTime.toEpochMilli());
     publishDownload(getOutput(2));
@@ -191,6 +190,7 @@ class ReplacingDownloadScenarioTest extends CoordinatorScenario {
 
     assertThat(runLookup("out").getSchemasMap())
         .doesNotContainEntry(OutputLookup.EXPORT_MILLIS, unreportedMillis);
+    assertFindsGeneration();
   }
 
   @Test

@@ -170,6 +170,15 @@ public final class OutputLookupStage extends RuntimeStage {
         }
         return copy.setIsUsable(generation.isPresent() && isVisible).build();
       }
+      if (generation.isPresent()) {
+        exportMillis =
+            Math.max(
+                exportMillis,
+                missedPublications
+                    .findSameResultDownload(output.orElseThrow(), generation.get())
+                    .map(MissedPublication::getSubmitMillis)
+                    .orElse(0L));
+      }
       boolean hasCentroids = !listCentroidFiles(location).isEmpty();
       if (generation.isPresent() || (exportMillis != 0 && lacksWholeArray(location))) {
         copy.setExportMillis(exportMillis)

@@ -52,7 +52,17 @@ public final class MissedPublications {
     return findPublication(
         assignment.getReplacingDownloadsList(),
         output,
-        download -> download.getGeneration() >= generation.number());
+        download ->
+            !download.getHasSameResult() && download.getGeneration() >= generation.number());
+  }
+
+  /** Finds a download of the result of {@code generation} that an absent host may have. */
+  public Optional<MissedPublication> findSameResultDownload(Path output, Generation generation)
+      throws IOException {
+    return findPublication(
+        assignment.getReplacingDownloadsList(),
+        output,
+        download -> download.getHasSameResult() && download.getGeneration() == generation.number());
   }
 
   /** Finds the publication that is or contains {@code location}, if every member has missed it. */
