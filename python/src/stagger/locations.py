@@ -11,6 +11,8 @@ from stagger.errors import StaggerError
 
 Location = str | os.PathLike[str]
 S3_SCHEME = "s3://"
+# PyArrow reports an S3 response with a truncated header as a success without content.
+S3_ATTEMPT_COUNT = 3
 
 
 def resolve_location(location: Location) -> str:
@@ -47,6 +49,46 @@ def open_filesystem(location: str) -> tuple[fs.FileSystem, str]:
         retry_strategy=fs.AwsDefaultS3RetryStrategy(max_attempts=11),
     )
     return filesystem, location.removeprefix(S3_SCHEME)
+
+
+def read_file(filesystem: fs.FileSystem, path: str) -> bytes:
+    """Return the content of `path`. Repeats an S3 request whose response has no content."""
+    if not isinstance(filesystem, fs.S3FileSystem):
+        with filesystem.open_input_file(path) as file:
+            return bytes(file.read())
+    is_empty = True
+    for _ in range(S3_ATTEMPT_COUNT):
+        with filesystem.open_input_file(path) as file:
+            size = file.size()
+            if size <= 0:
+                continue
+            is_empty = False
+            # PyArrow's byte count does not show whether it has written to the buffer.
+            sentinel = os.urandom(min(size, 16))
+            buffer = bytearray(size)
+            buffer[-len(sentinel) :] = sentinel
+            if file.readinto(buffer) == size and not buffer.endswith(sentinel):
+                return bytes(buffer)
+    if is_empty:
+        return b""
+    raise OSError(f"{S3_ATTEMPT_COUNT} responses for {S3_SCHEME}{path} were truncated")
+
+
+def read_modified_nanos(filesystem: fs.FileSystem, path: str) -> int | None:
+    """Return the modification time of the non-empty file `path`, or None if it is missing."""
+    for _ in range(S3_ATTEMPT_COUNT):
+        entry = filesystem.get_file_info(path)
+        if not entry.is_file or (entry.size and entry.mtime_ns):
+            break
+    modified_nanos: int | None = entry.mtime_ns
+    return modified_nanos
+
+
+def list_entries(filesystem: fs.FileSystem, selector: fs.FileSelector) -> list[fs.FileInfo]:
+    """On S3, return the longest of several listings, since a truncated page ends a listing."""
+    attempt_count = S3_ATTEMPT_COUNT if isinstance(filesystem, fs.S3FileSystem) else 1
+    listings = [list(filesystem.get_file_info(selector)) for _ in range(attempt_count)]
+    return max(reversed(listings), key=len)
 
 
 @contextmanager

@@ -14,11 +14,25 @@ import pyarrow as pa
 from pyarrow import csv, fs, parquet
 
 from stagger.errors import StaggerError
-from stagger.locations import Location, open_filesystem, resolve_location, translate_io_errors
+from stagger.locations import (
+    Location,
+    list_entries,
+    open_filesystem,
+    read_file,
+    read_modified_nanos,
+    resolve_location,
+    translate_io_errors,
+)
 from stagger.recovery import JOB_FILE, find_staged_output
 from stagger.status import JobStatus
 
-PART_NAME = re.compile(r"part-\d+\.(tsv|parquet)")
+PART_NAME = re.compile(r"(?P<id>part-\d+\.(?P<format>tsv|parquet))(?i:\.(gz|gzip|zst|zstd|bz2))?")
+CODECS_BY_MAGIC = {
+    b"\x1f\x8b": "gzip",
+    b"\x28\xb5\x2f\xfd": "zstd",
+    b"P*M\x18": "zstd",
+    b"BZh": "bz2",
+}
 
 
 class Output:
@@ -50,11 +64,13 @@ class Output:
         """
         with self._guard_read():
             part_names = self._list_parts(name)
-            table = pa.concat_tables(map(self._read_part, part_names))
+            parts = [part for part in map(self._read_part, part_names) if part is not None]
             is_on_workers = self._filesystem.get_file_info(f"{self._path}/_GENERATION").is_file
-        if is_on_workers:
-            self._check_row_count(name, len(table))
-        if part_names[0].endswith(".tsv"):
+        if not parts:
+            raise StaggerError("NOT_FOUND", f"{self.location} has no table {name!r}")
+        table = pa.concat_tables(parts)
+        self._check_row_count(name, len(table), is_on_workers=is_on_workers)
+        if ".tsv" in part_names[0]:
             return _decode_tsv_table(table, parses_ids=ids != "string")
         if ids == "string":
             table = table.set_column(0, "id", table["id"].cast(pa.string()))
@@ -88,8 +104,13 @@ class Output:
     @translate_io_errors()
     def check_format(self, output_format: str) -> None:
         """Raise CONFLICT if the output was exported with another `output_format`."""
-        entries = self._filesystem.get_file_info(fs.FileSelector(self._path, recursive=True))
-        formats = {entry.extension for entry in entries if PART_NAME.fullmatch(entry.base_name)}
+        entries = list_entries(
+            self._filesystem, fs.FileSelector(self._path, allow_not_found=True, recursive=True)
+        )
+        if not entries:
+            raise FileNotFoundError(self.location)
+        matches = (PART_NAME.fullmatch(entry.base_name) for entry in entries)
+        formats = {match["format"] for match in matches if match}
         if not formats and self.job.algorithm == "kmeans":
             # Only the format "parquet" adds a table to the array of labels.
             formats = {"tsv"}
@@ -117,7 +138,7 @@ class Output:
     def _get_version(self) -> tuple[int | None, bytes] | None:
         """Each export to S3 has other bytes in job.json, and each local one has another time."""
         try:
-            modified_nanos = self._filesystem.get_file_info(f"{self._path}/{JOB_FILE}").mtime_ns
+            modified_nanos = read_modified_nanos(self._filesystem, f"{self._path}/{JOB_FILE}")
             return modified_nanos, self._read_file(JOB_FILE)
         except StaggerError:
             return None
@@ -129,33 +150,45 @@ class Output:
             message = f"{self.location} has no {JOB_FILE} of a Stagger job"
             raise StaggerError("NOT_FOUND", message) from error
 
-    def _check_row_count(self, name: str, row_count: int) -> None:
+    def _check_row_count(self, name: str, row_count: int, *, is_on_workers: bool) -> None:
         metrics = self.job.metrics
         expected_count = metrics.get("vertexCount", metrics.get("pointCount"))
-        if row_count != expected_count:
+        if is_on_workers and row_count != expected_count:
             raise StaggerError(
                 "NOT_FOUND",
                 f"{self.location} was written on the workers' disks, and has {row_count} rows of "
                 f"{name!r} where the job has {expected_count}; copy every machine's parts into it",
             )
+        if expected_count is not None and row_count < expected_count:
+            raise StaggerError(
+                "NOT_FOUND",
+                f"{self.location} has {row_count} rows of {name!r} where the job has "
+                f"{expected_count}; a part is missing or truncated",
+            )
 
     def _list_parts(self, name: str) -> list[str]:
         selector = fs.FileSelector(f"{self._path}/{name}", allow_not_found=True)
-        part_names = sorted(
-            f"{name}/{entry.base_name}"
-            for entry in self._filesystem.get_file_info(selector)
-            if entry.size and PART_NAME.fullmatch(entry.base_name)
-        )
-        if not part_names:
-            raise StaggerError("NOT_FOUND", f"{self.location} has no table {name!r}")
-        return part_names
+        entries = list_entries(self._filesystem, selector)
+        names_by_id: dict[str, str] = {}
+        # An interrupted compression leaves both files. The uncompressed one sorts first.
+        for base_name in sorted(entry.base_name for entry in entries if entry.size):
+            if match := PART_NAME.fullmatch(base_name):
+                names_by_id.setdefault(match["id"], f"{name}/{base_name}")
+        return list(names_by_id.values())
 
-    def _read_part(self, name: str) -> pa.Table:
-        content = pa.BufferReader(self._read_file(name))
-        if name.endswith(".parquet"):
-            return parquet.ParquetFile(content).read()
+    def _read_part(self, name: str) -> pa.Table | None:
+        content = self._read_file(name)
+        if not name.endswith((".tsv", ".parquet")):
+            content = _decompress_part(content)
+        if not content:
+            return None
+        is_parquet = ".parquet" in name
+        if not content.endswith(b"PAR1" if is_parquet else b"\n"):
+            raise StaggerError("UNAVAILABLE", f"{self.location}/{name} is truncated")
+        if is_parquet:
+            return parquet.ParquetFile(pa.BufferReader(content)).read()
         return csv.read_csv(
-            content,
+            pa.BufferReader(content),
             csv.ReadOptions(column_names=["id", "value"]),
             csv.ParseOptions(delimiter="\t", newlines_in_values=True),
             csv.ConvertOptions(column_types={"id": pa.binary(), "value": pa.string()}),
@@ -163,8 +196,7 @@ class Output:
 
     def _read_file(self, name: str) -> bytes:
         try:
-            with self._filesystem.open_input_file(f"{self._path}/{name}") as file:
-                return bytes(file.read())
+            return read_file(self._filesystem, f"{self._path}/{name}")
         except (FileNotFoundError, NotADirectoryError):
             raise StaggerError("NOT_FOUND", f"{self.location} has no {name}") from None
 
@@ -196,10 +228,17 @@ def find_latest_visible_output(parent: Location, *, before: str | None = None) -
     """Return the complete output in `parent` on this machine that sorts last before `before`."""
     location = resolve_location(parent)
     filesystem, path = open_filesystem(location)
-    entries = filesystem.get_file_info(fs.FileSelector(path, allow_not_found=True))
+    entries = list_entries(filesystem, fs.FileSelector(path, allow_not_found=True))
     names = [entry.base_name for entry in entries if before is None or entry.base_name < before]
     outputs = (find_output(f"{location}/{name}") for name in sorted(names, reverse=True))
     return next(filter(None, outputs), None)
+
+
+def _decompress_part(content: bytes) -> bytes:
+    for magic, codec in CODECS_BY_MAGIC.items():
+        if content.startswith(magic):
+            return bytes(pa.CompressedInputStream(pa.BufferReader(content), codec).read())
+    return content
 
 
 def _decode_tsv_table(table: pa.Table, *, parses_ids: bool) -> pd.DataFrame:

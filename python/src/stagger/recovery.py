@@ -6,7 +6,7 @@ import os
 import uuid
 from pathlib import Path
 
-from stagger.locations import S3_SCHEME, open_filesystem
+from stagger.locations import S3_SCHEME, open_filesystem, read_file
 
 JOB_FILE = "job.json"
 CLAIM_FILE = "_stagger-incomplete"
@@ -23,8 +23,7 @@ def _find_new_s3_output(location: str) -> str | None:
     if filesystem.get_file_info(f"{path}/{JOB_FILE}").is_file:
         return None
     try:
-        with filesystem.open_input_file(f"{path}/{CLAIM_FILE}") as file:
-            claim = json.loads(file.read() or "{}")
+        claim = json.loads(read_file(filesystem, f"{path}/{CLAIM_FILE}") or "{}")
     except FileNotFoundError:
         return None
     if not claim.get("replacedJobFile"):
