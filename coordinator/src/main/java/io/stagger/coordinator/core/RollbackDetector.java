@@ -55,11 +55,11 @@ final class RollbackDetector {
     // A deposed leader is behind its workers too, but no majority confirms it.
     term.awaitCurrentState(() -> {
       if (!isStopped.getAsBoolean() && !isKnown(heartbeat)) {
-        List<JobRecord> exports = listOutdatedExports(heartbeat.getSeenPosition());
-        exports.forEach(this::failExport);
+        List<JobRecord> jobs = listOutdatedJobs(heartbeat.getSeenPosition());
+        jobs.forEach(this::failJob);
         markInventoriesOutdated();
         // The report lets the worker register, and ends its evidence, so it follows these entries.
-        if (exports.isEmpty() && hasCommittedOutdatedInventories) {
+        if (jobs.isEmpty() && hasCommittedOutdatedInventories) {
           reportRollback(sender, heartbeat);
         }
       }
@@ -114,28 +114,33 @@ final class RollbackDetector {
 
   /**
    * Lists the active overwrites that may have ended in the lost history up to {@code seen}. Their
-   * permission does not cover the outputs that were published after that end.
+   * permission does not cover the outputs that were published after that end. Also lists the
+   * unaccepted jobs, which would read their input again, and could give a confirmed id a second
+   * result.
    */
-  private List<JobRecord> listOutdatedExports(HistoryPosition seen) {
+  private List<JobRecord> listOutdatedJobs(HistoryPosition seen) {
     if (term.getState().containsPosition(seen)) {
       return List.of();
     }
     return term.getState().getJobs().listActiveJobs().stream()
         .filter(job -> {
           ExportOptions options = ExportOptions.parse(job.getSpec().getExport().getOptionsMap());
-          return options.isPublishedByWorkers()
-              && options.overwrite()
-              && JobTable.parseScope(job) < seen.getNextScope();
+          return job.getSpec().hasExport()
+              ? options.isPublishedByWorkers() && options.overwrite()
+              : !job.getAccepted() && !job.getSpec().getListingOnly();
         })
+        .filter(job -> JobTable.parseScope(job) < seen.getNextScope())
         .toList();
   }
 
-  private void failExport(JobRecord export) {
+  private void failJob(JobRecord job) {
     aborter.failJob(
-        export,
+        job,
         FailureKind.FAILURE_KIND_JOB_ERROR,
-        "the metadata was rolled back, so %s may hold an output that is newer than this export; check it, and export again to replace it"
-            .formatted(export.getSpec().getExport().getLocation()));
+        job.getSpec().hasExport()
+            ? "the metadata was rolled back, so %s may hold an output that is newer than this export; check it, and export again to replace it"
+                .formatted(job.getSpec().getExport().getLocation())
+            : "the metadata was rolled back, so this job may already have run on input that has since changed; submit it again");
   }
 
   private boolean isKnown(Heartbeat heartbeat) {

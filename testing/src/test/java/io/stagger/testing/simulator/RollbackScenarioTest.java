@@ -76,6 +76,19 @@ class RollbackScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void aRestoreFailsAnUnacceptedJobThatARestartResumes() {
+    String jobId = submitJob(workload.createSpec());
+    Backup backup = cluster.getConsensus().takeBackup();
+    restoreCluster(backup);
+    assertCompletesCorrectly(jobId);
+    simulator.runFor(Duration.ofSeconds(5));
+
+    restoreCluster(backup);
+
+    assertThat(awaitEnd(jobId).getFailure().getMessage()).contains("rolled back");
+  }
+
+  @Test
   void idsIncreaseAcrossARollback() {
     completeJob();
     Backup backup = cluster.getConsensus().takeBackup();
