@@ -5,6 +5,7 @@ import static io.stagger.formats.TestFiles.readEdges;
 import static io.stagger.formats.TestFiles.readPoints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
@@ -13,6 +14,8 @@ import io.stagger.formats.file.InputFile;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -131,6 +134,58 @@ class AmbiguousInputTest {
 
     allowRefusal(() ->
         assertThat(readEdges(file, RowShape.EDGE, Map.of(), 100)).containsExactly("5|6", "6|7"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# Columns:\tdst\tsrc",
+        "# Columns = dst src",
+        "# Columns: target page, source page\n# crawled on Monday"
+      })
+  void readsTheNamesAfterAKnownLabel(String comments) {
+    InputFile file = createFile(comments + "\n5\t6\n6\t7\n");
+
+    assertThat(readEdges(file, RowShape.EDGE, Map.of(), 100)).containsExactly("6|5", "7|6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# Joined on dst, then on src",
+        "# by dst, then src",
+        "# dst ascending, src descending"
+      })
+  void takesNoNamesFromANoteWithEqualWordCounts(String comment) {
+    InputFile file = createFile(comment + "\n5\t6\n6\t7\n");
+
+    allowRefusal(() ->
+        assertThat(readEdges(file, RowShape.EDGE, Map.of(), 100)).containsExactly("5|6", "6|7"));
+  }
+
+  @Test
+  void doesNotIgnoreTheNamesAfterALabelWithPunctuation() {
+    InputFile file = createFile("# Columns (TSV): dst src\n5\t6\n6\t7\n");
+
+    allowRefusal(() ->
+        assertThat(readEdges(file, RowShape.EDGE, Map.of(), 100)).containsExactly("6|5", "7|6"));
+  }
+
+  @Test
+  void rejectsALastCommentThatReversesAnEarlierHeader() {
+    InputFile file = createFile("# Columns: source target\n# dst src\n5\t6\n6\t7\n");
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 100))
+        .hasMessageContaining("different orders");
+  }
+
+  @Test
+  @ExpectedToFail("Prose with one word for each column looks like a second header.")
+  void readsACommentedHeaderBelowProseWithItsNames() {
+    InputFile file = createFile("# src -> dst\n# src dst weight\n5\t6\t1\n6\t7\t1\n");
+
+    assertThat(readEdges(file, RowShape.EDGE, Map.of("columns", "src,dst"), 100))
+        .containsExactly("5|6", "6|7");
   }
 
   /** An error that names the ambiguity is as right as the intended meaning. */

@@ -9,6 +9,7 @@ import io.stagger.formats.file.OpenSplit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ final class CommentHeader {
               + "|(index|(primary|unique|partition)[ _-]keys?)(: |=))");
 
   private static final Pattern LABEL = Pattern.compile("[^,;|\\t]*(:\\s|=)");
+
+  private static final Pattern PROSE_WORD = Pattern.compile("(?i)\\b(then|(asc|desc)ending)\\b");
 
   /** The only labels that are known to declare the columns, such as "Columns:" or "Each line:". */
   private static final Pattern HEADER_LABEL =
@@ -58,7 +61,10 @@ final class CommentHeader {
     int bestIndex = -1;
     long bestScore = 0;
     for (int index = 0; index < comments.size(); index++) {
-      long score = scoreNames(splitComment(dialect, comments.get(index), columnCount), options);
+      List<String> names = splitComment(dialect, comments.get(index), columnCount);
+      boolean declaresEdge =
+          HEADER_LABEL.matcher(comments.get(index)).lookingAt() && hasSourceAndTarget(names);
+      long score = Math.max(declaresEdge ? 1 : 0, scoreNames(names, options));
       if (score >= bestScore) {
         bestIndex = index;
         bestScore = score;
@@ -156,6 +162,7 @@ final class CommentHeader {
   private boolean mayBeNote(String comment) {
     return !HEADER_LABEL.matcher(comment).lookingAt()
         && (LABEL.matcher(comment).lookingAt()
+            || PROSE_WORD.matcher(comment).find()
             || listNames(comment).stream()
                     .filter(name -> !ColumnNames.VALUE.matchesName(name))
                     .mapToInt(name -> name.split("[\\s:]+", -1).length)
@@ -171,8 +178,7 @@ final class CommentHeader {
     List<Integer> otherIndexes = findSelectedIndexes(otherNames);
     return (otherIndexes.size() == indexes.size() && !otherIndexes.equals(indexes))
         || (ColumnNames.areRecognizedNames(otherNames)
-            && reordersColumns(otherNames, shape)
-            && !reordersColumns(names, shape))
+            && reordersColumns(otherNames, shape) != reordersColumns(names, shape))
         || (reordersColumns(names, shape) && isPermutation(otherNames, names));
   }
 
@@ -239,7 +245,11 @@ final class CommentHeader {
     if (ROW_ORDER.matcher(comment).lookingAt()) {
       return List.of();
     }
-    String words = comment.replaceFirst("^[#%]+([\\w ]+: )?", "");
+    Matcher label = HEADER_LABEL.matcher(comment);
+    String words =
+        label.lookingAt()
+            ? comment.substring(label.end()).stripLeading()
+            : comment.replaceFirst("^[#%]+([\\w ()/.-]+: )?", "");
     boolean isPythonList = words.matches("\\s*[\\[(]'.*'[\\])]\\s*");
     String text = isPythonList ? words.replaceAll("^\\s*.|.\\s*$|'", "") : words;
     // Spaces come last, since they also split "x, y" into as many words.
