@@ -156,8 +156,10 @@ public final class RunCommand extends JobHostCommand {
     return exitCode;
   }
 
-  /** A lost contact must not state that nothing was accepted while a remaining step has a job. */
-  private static JobStatus getOutcome(
+  /**
+   * A lost contact must not state that nothing was accepted while a remaining step may have a job.
+   */
+  private JobStatus getOutcome(
       FutureTask<JobStatus> task, List<RunStep> remainingSteps, List<JobStatus> history)
       throws ExecutionException, InterruptedException {
     try {
@@ -167,17 +169,20 @@ public final class RunCommand extends JobHostCommand {
           remainingSteps.stream()
               .flatMap(step -> step.findUnfinishedJob(history).stream())
               .findFirst();
-      if (unfinishedJob.isPresent()
+      if ((unfinishedJob.isPresent() || (concurrent && remainingSteps.size() > 1))
           && e.getCause() instanceof StaggerException cause
           && (cause.getCode() == ErrorCode.UNAVAILABLE
               || cause.getCode() == ErrorCode.UNAUTHENTICATED)) {
         throw new ExecutionException(
             new StaggerException(
                 ErrorCode.OUTCOME_UNKNOWN,
-                "the outcome of job %s with the idempotency key %s is unknown: %s. Repeat the command"
+                "the outcome of %s is unknown: %s. Repeat the command"
                     .formatted(
-                        unfinishedJob.get().id(),
-                        unfinishedJob.get().idempotencyKey(),
+                        unfinishedJob
+                            .map(job ->
+                                "job %s with the idempotency key %s"
+                                    .formatted(job.id(), job.idempotencyKey()))
+                            .orElse("the concurrent jobs"),
                         cause.getMessage()),
                 e));
       }

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,6 +37,19 @@ class RunCommandTest {
             new RunCommand().runSteps(steps, () -> new JobRunner(client, null), Instant.now()))
         .cause()
         .hasFieldOrPropertyWithValue("code", expectedCode);
+  }
+
+  @Test
+  void aFailedRequestBesideAConcurrentStepIsAnUnknownOutcome() {
+    StaggerClient client = createClient("run/other/v2-0/1", "COMPLETE");
+    List<RunStep> steps = List.of(createStep("first"), createStep("second"));
+    var command = new RunCommand();
+    command.concurrent = true;
+
+    assertThatThrownBy(
+            () -> command.runSteps(steps, () -> new JobRunner(client, null), Instant.now()))
+        .cause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
   }
 
   /** The server lists one job and then rejects the token, which fails without a retry delay. */
