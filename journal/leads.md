@@ -254,3 +254,15 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A dashboard whose own coordinator is paused shows it as `UP` and leader, because `api.js` waits 30 s | Untried since it was seen once |
 | Stragglers are listed as 1.1x and 1.6x slow, although the threshold is 1.8 | Untried since it was seen once |
 | `JobActivity.recordSummary` never lowers the live `rounds` or `errorBound` after a restart from an earlier checkpoint | Untried |
+| `LateWorkerPolicy.selectDispensable` may omit a host from a lookup after 1.5 s of silence, which would hide its download | Untried; from reading |
+| `getOutputGeneration` ignores `ReportedOutputs`, so a second download after a restore may go unreported | Untried; from reading |
+| A host that first starts in a later term repeats `recordRollback`, so hosts that have reported and stopped may count as unreported | Untried; from reading |
+| `OutputLookupStage.describeCopy` ignores read errors, so a night that no running holder can read may be skipped | Untried; from reading |
+| After a restore, workers that missed the lost history may run a queued job before another reports the rollback | Untried; from reading |
+| An export on the workers omits one end of a healed link, so an output there without a generation may survive `--overwrite` | Untried; from reading |
+| Streamed k-means with one full disk stalls for 20 s on `OutOfMemoryError`, until the worker restarts | Untried since it was seen |
+| An upload that is paused beyond its lease exits with 2 instead of 3 | Untried since it was seen |
+| A corrupt gzip part with an intact trailer fails a PageRank warm start, while a corrupt bzip2 part is skipped | Untried since it was seen |
+| `cluster drain A B` cannot be repeated after A's removal | Untried since it was seen |
+| Late S3 requests leave k-means arrays in a PageRank output that has replaced them | Untried since it was seen |
+| After all jobs are deleted, chained `--rounds` nights on the workers need `--overwrite` | Untried since it was seen |

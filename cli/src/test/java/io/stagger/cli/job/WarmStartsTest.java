@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WarmStartsTest {
   @Test
@@ -110,6 +111,16 @@ class WarmStartsTest {
     Files.createSymbolicLink(parent, parent);
 
     assertThat(findLatestResult(parent, true, "")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("The workers' search finds only outputs on the workers, so it proves no absence.")
+  void aNightBelowAnUnreadableParentIsNotSkipped(@TempDir Path directory) throws IOException {
+    Path parent = directory.resolve("nights");
+    Files.createSymbolicLink(parent, parent);
+
+    assertThatThrownBy(() -> findLatestResult(parent, true, parent + "/2027-01-01"))
+        .hasMessageContaining("cannot read");
   }
 
   private static Optional<String> findLatestResult(
