@@ -52,8 +52,7 @@ public final class ClusterCommands {
     @Override
     public Integer call() throws IOException, InterruptedException {
       ClusterDirectory cluster = ClusterDirectory.open(getClusterPath());
-      List<Node> nodes =
-          cluster.listNodes().stream().filter(node -> node.findProcess().isPresent()).toList();
+      List<Node> nodes = cluster.listRunningNodes();
       new NodeLauncher(cluster, false).stopNodes(nodes);
       return printResult(
           Map.of("stopped", nodes.stream().map(Node::id).toList()),

@@ -146,7 +146,7 @@ final class StartCommand extends ClusterCommand {
   private static void killNodes(ClusterDirectory cluster) {
     try {
       cluster
-          .listNodes()
+          .listRunningNodes()
           .forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -19,7 +19,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The directory that {@code --cluster} names. Settings come from {@code cluster.properties}, which
@@ -30,6 +33,7 @@ public record ClusterDirectory(Path path) {
   private static final String MACHINE_FILE = "machine.properties";
   private static final String FORMAT_VERSION = "1";
   private static final String LOOPBACK_HOST = "127.0.0.1";
+  private static final Pattern NODE_ID = Pattern.compile("(coordinator|.*worker)-(\\d{1,9})");
 
   /** Linux gives loopback connections the source 127.0.0.1, so none takes a port of this host. */
   private static final String SECONDARY_LOOPBACK_HOST = "127.0.0.2";
@@ -251,6 +255,24 @@ public record ClusterDirectory(Path path) {
       }
     }
     return nodes.stream().filter(node -> !Files.exists(node.getRemovalMarker())).toList();
+  }
+
+  /** Lists the nodes with a process on this machine, even if the settings no longer name them. */
+  public List<Node> listRunningNodes() throws IOException {
+    List<Node> nodes = new ArrayList<>(listNodes());
+    if (Files.exists(path.resolve("nodes"))) {
+      try (Stream<Path> entries = Files.list(path.resolve("nodes"))) {
+        for (Path directory : entries.filter(Files::isDirectory).sorted().toList()) {
+          Matcher id = NODE_ID.matcher(directory.getFileName().toString());
+          if (id.matches() && nodes.stream().noneMatch(node -> node.id().equals(id.group()))) {
+            Node.Role role =
+                id.group(1).equals("coordinator") ? Node.Role.COORDINATOR : Node.Role.WORKER;
+            nodes.add(getNode(id.group(), role, Integer.parseInt(id.group(2))));
+          }
+        }
+      }
+    }
+    return nodes.stream().filter(node -> node.findProcess().isPresent()).toList();
   }
 
   public Node getWorker(Settings settings, int index) throws IOException {
