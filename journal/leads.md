@@ -215,7 +215,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | One machine counts as two failure domains | Fixed: [one-machine-two-failure-domains](one-machine-two-failure-domains.md) |
 | A drain survives a new disk, and cannot be undone | Fixed: a new disk ends it, as does a removal: [replacement-inherits-drain](replacement-inherits-drain.md) |
 | `curl` rejects a replacement coordinator's new host name | Fixed in the manual's steps for a replacement |
-| A cloned machine starts under the original's identity | Untried since it was seen. Jobs stayed correct then, and no election was forced. |
+| A cloned machine starts under the original's identity | Open if its coordinator wins an election: [cloned-coordinator-leads](cloned-coordinator-leads.md) |
 | `cluster wait` counts drained workers, and `/metrics` omits failed exports | The first is fixed: [wait-counts-drained-workers](wait-counts-drained-workers.md). The manual lists no gauge for exports. |
 | Clients with an old `client.json` find no leader while a moved coordinator leads | Untried. The manual says to distribute the change. |
 | An import may erase the record of a replaced machine's lost shards, if that machine still runs undrained | Fixed: [old-worker-hides-lost-shards](old-worker-hides-lost-shards.md) |

@@ -15,4 +15,5 @@
 - **Open:** an added holder that starts later still fails the job: `aRestoredJobWaitsForAnAddedHolderThatStartsLate`. An unbounded wait would hold, for ever, each restored job whose input the lost history has deleted.
 - **Open:** nothing reveals the rollback while all workers that have returned have empty disks. If they were a block's holders in the backup, the job fails with a false `DATA_LOST`: `aRestoredJobWaitsForAHolderIfAllReturnedWorkersHaveEmptyDisks` is expected to fail.
   The leader has the same log and registrations as after a restart that lost two disks, so only the first rejected option could fix it. No block is deleted, and a new job has the right result: `aDatasetSurvivesARestoreWhoseFirstWorkersHaveEmptyDisks`.
+  An independent tester (model), operator, saw it once on real processes, without a control. A dataset's two holders were drained after the backup, lost their disks, and started with the restored coordinators, before the other two members of the backup. The accepted job failed within seconds, and a new job completed once those two were up.
 - **Test:** in `SurplusCopyScenarioTest`, `aRestoredJobWaitsForAHolderThatTheBackupDoesNotName`, `aRestoredJobFailsOnceTheLastUnreportedWorkerIsRemoved`, `aRestoredDatasetIsNotLostBeforeAllWorkersHaveReported` and `aRestoredResultIsNotLostBeforeAllWorkersHaveReported` failed before. The first lacked the initial centroids that its final check assumes, and now has them.
