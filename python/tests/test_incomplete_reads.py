@@ -69,6 +69,14 @@ def test_truncated_part_raises(output, suffix, content):
         output.read_table("ranks")
 
 
+@pytest.mark.parametrize(("algorithm", "name"), [(b"kmeans", "cluster-sizes"), (b"custom", "top")])
+def test_summary_table_may_have_fewer_rows(job_json, tmp_path, algorithm, name):
+    (tmp_path / "job.json").write_bytes(job_json.replace(b"pagerank", algorithm))
+    (tmp_path / name).mkdir()
+    (tmp_path / name / "part-00000.tsv").write_text("0\t4\n")
+    assert len(stagger.Output(tmp_path).read_table(name)) == 1
+
+
 @pytest.fixture
 def pending_truncations(job_json, monkeypatch):
     """For each next response of a mock S3 server, whether it ends after its status line."""

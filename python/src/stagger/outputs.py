@@ -159,7 +159,11 @@ class Output:
                 f"{self.location} was written on the workers' disks, and has {row_count} rows of "
                 f"{name!r} where the job has {expected_count}; copy every machine's parts into it",
             )
-        if expected_count is not None and row_count < expected_count:
+        # Other tables, such as cluster-sizes or a custom job's, may have fewer rows.
+        algorithm = self.job.algorithm
+        is_vertex_table = algorithm in ("pagerank", "wcc", "bfs", "sssp")
+        has_all_rows = is_vertex_table or (algorithm, name) == ("kmeans", "assignments")
+        if has_all_rows and expected_count is not None and row_count < expected_count:
             raise StaggerError(
                 "NOT_FOUND",
                 f"{self.location} has {row_count} rows of {name!r} where the job has "
