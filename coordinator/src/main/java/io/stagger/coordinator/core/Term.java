@@ -95,6 +95,7 @@ final class Term {
       LogEntry.Builder entry, Consumer<EntryReply> onApplied, Consumer<Throwable> onFailure) {
     entry
         .setFormatVersion(ClusterState.FORMAT_VERSION)
+        .setMetadataVersion(ClusterState.METADATA_VERSION)
         .setTimeMillis(loop.currentTimeMillis())
         .setFirstScope(firstScope);
     log.appendEntry(

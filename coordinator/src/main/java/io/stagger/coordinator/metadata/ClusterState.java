@@ -20,6 +20,9 @@ public final class ClusterState {
   /** The version of the formats of log entries and snapshots. */
   public static final int FORMAT_VERSION = 1;
 
+  /** The version of the transitions that new log entries select. Earlier releases wrote 0. */
+  public static final int METADATA_VERSION = 1;
+
   private final WorkerTable workers = new WorkerTable();
   private final BlockTable blocks = new BlockTable(workers);
   private final JobTable jobs = new JobTable(blocks);
@@ -29,18 +32,20 @@ public final class ClusterState {
   private final ScopeAllocator scopes = new ScopeAllocator();
   private final ShardHistory shards = new ShardHistory(scopes);
   private long entryMillis;
+  private int metadataVersion;
 
   public static ClusterState fromSnapshot(Snapshot snapshot) {
     checkFormatVersion(snapshot.getFormatVersion());
     ClusterState state = new ClusterState();
+    state.setMetadataVersion(snapshot.getMetadataVersion());
     state.scopes.restoreSnapshot(snapshot);
     snapshot.getWorkersList().forEach(state.workers::putWorker);
     snapshot.getRemovedWorkersList().forEach(state.workers::addTombstone);
     snapshot.getJobsList().forEach(job -> state.jobs.putJob(job.toBuilder()));
     snapshot.getDatasetsList().forEach(state::addDataset);
     snapshot.getLeasesList().forEach(state::putLease);
-    snapshot.getBlocksList().forEach(state.blocks::restoreHolders);
     state.outputs.restoreSnapshot(snapshot);
+    snapshot.getBlocksList().forEach(state.blocks::restoreHolders);
     state.shards.restoreSnapshot(snapshot);
     return state;
   }
@@ -57,6 +62,7 @@ public final class ClusterState {
     return outputs
         .addToSnapshot(scopes.addToSnapshot(shards.createSnapshot()))
         .setFormatVersion(FORMAT_VERSION)
+        .setMetadataVersion(metadataVersion)
         .addAllWorkers(workers.listWorkers())
         .addAllRemovedWorkers(workers.listTombstones())
         .addAllJobs(jobs.listJobs())
@@ -64,6 +70,20 @@ public final class ClusterState {
         .addAllLeases(leases.values())
         .addAllBlocks(blocks.snapshotHolders())
         .build();
+  }
+
+  /** Returns the highest version of an applied entry, including the one that is being applied. */
+  public int getMetadataVersion() {
+    return metadataVersion;
+  }
+
+  void setMetadataVersion(int version) {
+    if (version > METADATA_VERSION) {
+      throw new IllegalStateException(
+          "metadata has version %d, but this release reads at most version %d"
+              .formatted(version, METADATA_VERSION));
+    }
+    metadataVersion = version;
   }
 
   public WorkerTable getWorkers() {

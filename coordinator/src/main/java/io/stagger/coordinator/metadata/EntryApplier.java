@@ -27,6 +27,9 @@ public final class EntryApplier {
   public EntryReply applyEntry(LogEntry entry) {
     ClusterState.checkFormatVersion(entry.getFormatVersion());
     state.beginEntry(entry.getTimeMillis(), entry.getFirstScope());
+    if (entry.getMetadataVersion() > state.getMetadataVersion()) {
+      upgradeState(entry.getMetadataVersion());
+    }
     EntryReply.Builder reply = EntryReply.newBuilder();
     ReportedOutputs reports = state.getOutputs().getReports();
     try {
@@ -85,11 +88,17 @@ public final class EntryApplier {
         case RECORD_DOWNLOAD -> state.getOutputs().recordDownload(entry.getRecordDownload());
         case RECORD_HISTORY ->
             HistoryRetention.recordHistory(state.getJobs(), entry.getRecordHistory());
+        case UPGRADE_METADATA, DELETE_OUTPUT -> {}
         case COMMAND_NOT_SET -> throw new IllegalStateException("log entry has an unknown command");
       }
     } catch (StaggerException e) {
       reply.setErrorCode(e.getCode().name()).setErrorMessage(String.valueOf(e.getMessage()));
     }
     return reply.build();
+  }
+
+  /** Converts the state of an earlier release, before the first entry of {@code version}. */
+  private void upgradeState(int version) {
+    state.setMetadataVersion(version);
   }
 }

@@ -39,6 +39,23 @@ final class ReportedOutputs {
     unreportedHosts.addAll(workers.listHosts());
   }
 
+  /** Lists the hosts that may have outputs which the restored metadata lacks. */
+  List<String> listUnreportedHosts() {
+    return List.copyOf(unreportedHosts);
+  }
+
+  /** Returns the lowest generation that is newer than the last rollback. */
+  long getRollbackScope() {
+    return rollbackScope;
+  }
+
+  /** Removes the reports that entries of metadata version 0 have stored, and returns them. */
+  List<PublishedOutput> takeStoredReports() {
+    List<PublishedOutput> outputs = List.copyOf(reportsByOutput.keySet());
+    reportsByOutput.clear();
+    return outputs;
+  }
+
   void removeReportedHosts(WorkerTable workers) {
     if (!unreportedHosts.isEmpty()) {
       workers.listWorkers().stream()
