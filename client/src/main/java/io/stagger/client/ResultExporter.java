@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.api.result.ResultCodec;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.ExportSubmission;
 import io.stagger.client.model.JobState;
@@ -13,6 +14,7 @@ import io.stagger.client.model.OpenResult;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.ExportTimes;
+import io.stagger.formats.output.GenerationGuard;
 import io.stagger.formats.output.InputProtection;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.ResultWriter;
@@ -23,8 +25,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -156,17 +160,23 @@ final class ResultExporter {
                 staged.getStagingLocation(),
                 OutputFormat.parse(output.options()),
                 result.resultScale())) {
-      if (result.blockIndexes().isEmpty() && result.job().state() != JobState.COMPLETE) {
+      // The model of a custom job may have no result parts before its last round.
+      var hasResult = new AtomicBoolean(result.job().state() == JobState.COMPLETE);
+      ParallelTransfer.transferAll(
+          result.blockIndexes(),
+          index -> {
+            MemorySegment block = readBlock(result, index);
+            if (!hasResult.get() && !ResultCodec.decode(block).isEmpty()) {
+              hasResult.set(true);
+            }
+            writer.writeBlock(index, block);
+            return index;
+          });
+      if (!hasResult.get()) {
         throw new StaggerException(
             ErrorCode.NOT_FOUND,
             "job %s has not committed a round with a result".formatted(job.id()));
       }
-      ParallelTransfer.transferAll(
-          result.blockIndexes(),
-          index -> {
-            writer.writeBlock(index, readBlock(result, index));
-            return index;
-          });
       writer.finish();
       String openTime = result.openTime();
       return publishOutput(
@@ -209,12 +219,9 @@ final class ResultExporter {
   private JobStatus publishOutput(
       StagedOutput staged, JobStatus exportedRound, Instant submitTime) {
     JobStatus status = addExportTime(exportedRound);
-    String jobJson =
-        ExportTimes.setSubmitTime(
-            Json.formatIndented(status) + "\n",
-            ExportTimes.orderAfterReplaced(output.location(), submitTime));
+    String jobJson = ExportTimes.setSubmitTime(Json.formatIndented(status) + "\n", submitTime);
     recordDownload(submitTime);
-    staged.publish(jobJson.getBytes(UTF_8));
+    staged.publish(jobJson.getBytes(UTF_8), Set.of(), new GenerationGuard(output.location()));
     if (status.state() == JobState.COMPLETE) {
       // If this request is lost, the cluster keeps the result until its job is deleted.
       leader.trySendRequest(ApiRequest.of("POST", "/v1/jobs/%s/exported", job.id()));

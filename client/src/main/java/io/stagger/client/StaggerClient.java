@@ -9,6 +9,7 @@ import io.stagger.client.model.EmbeddedApi;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.ListingSubmission;
+import io.stagger.formats.output.GenerationGuard;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.StagedOutput;
 import java.net.URI;
@@ -242,6 +243,7 @@ public final class StaggerClient {
   public static void checkOutput(JobOutput output) {
     OutputFormat.parse(output.options());
     if (!output.isOnWorkers()) {
+      new GenerationGuard(output.location()).checkDirectory();
       StagedOutput.checkTarget(output.location(), output.overwrite());
     }
   }

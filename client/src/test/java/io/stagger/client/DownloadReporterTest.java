@@ -8,9 +8,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.client.model.CoordinatorStatus;
 import io.stagger.client.model.DownloadReport;
 import io.stagger.client.model.Json;
-import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,40 +34,10 @@ class DownloadReporterTest {
   private boolean hasQueryEndpoint = true;
 
   @Test
-  void reportsASecondDownload() throws IOException {
-    writeGeneration(7);
-
-    exportResult();
-    exportResult();
-
-    assertThat(reports).containsExactly("7 on publisher", "7 on 127.0.0.1");
-  }
-
-  @Test
   void reportsADownloadOnAMachineWithoutAPart() {
     exportResult();
 
     assertThat(reports).containsExactly("7 on 127.0.0.1");
-  }
-
-  @Test
-  void reportsADownloadOverACopyWithItsOwnHost() throws IOException {
-    writeGeneration(9);
-    Files.writeString(output.resolve("_INODE"), "0\n");
-
-    exportResult();
-
-    assertThat(reports).containsExactly("7 on 127.0.0.1");
-  }
-
-  @Test
-  void reportsTheHigherOfTheReplacedAndTheRecordedGeneration() throws IOException {
-    writeGeneration(5);
-    exportResult();
-    writeGeneration(9);
-    exportResult();
-
-    assertThat(reports).containsExactly("7 on publisher", "9 on publisher");
   }
 
   @Test
@@ -97,12 +65,6 @@ class DownloadReporterTest {
     exportResult();
 
     assertThat(output.resolve("job.json")).exists();
-  }
-
-  private void writeGeneration(long generation) throws IOException {
-    Files.writeString(output.resolve("_GENERATION"), generation + "\n");
-    Files.writeString(output.resolve("_GENERATION_HOSTS"), "publisher\nother\n");
-    Files.writeString(output.resolve("job.json"), "{\"globalRounds\": 1}");
   }
 
   private void exportResult() {

@@ -49,21 +49,6 @@ class DownloadTimeTest {
     assertThat(readExportTime(output)).isEqualTo(EXPORT_JOB_TIME);
   }
 
-  /** The leader of a local job has the client's clock. */
-  @Test
-  void followsTheOutputOnTheWorkersThatItReplaces(@TempDir Path output) throws IOException {
-    Instant replacedTime = Instant.parse("2001-01-01T00:01:00Z");
-    Files.writeString(output.resolve("_GENERATION"), "1\n");
-    Files.writeString(
-        output.resolve("job.json"),
-        ExportTimes.setSubmitTime("{\"globalRounds\": 1}", replacedTime));
-
-    createClient(EXPORT_JOB_TIME)
-        .exportResult("job-1", new JobOutput(output.toString(), Map.of(), true));
-
-    assertThat(readExportTime(output)).isAfter(replacedTime);
-  }
-
   private static Instant readExportTime(Path output) throws IOException {
     return ExportTimes.findSubmitTime(Files.readString(output.resolve("job.json"))).orElseThrow();
   }

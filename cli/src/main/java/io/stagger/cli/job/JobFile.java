@@ -25,7 +25,10 @@ public final class JobFile {
 
   /** Returns the job that wrote {@code location}, unless its file is missing or foreign. */
   public static Optional<JobStatus> findJob(String location) {
-    FileAccess files = FileAccess.createUnrestricted();
+    return findJob(FileAccess.createUnrestricted(), location);
+  }
+
+  static Optional<JobStatus> findJob(FileAccess files, String location) {
     String name = resolveName(location, StagedOutput.JOB_FILE);
     if (FileAccess.isS3Location(name)
         ? !files.isVisible(name)

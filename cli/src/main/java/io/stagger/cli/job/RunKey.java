@@ -156,6 +156,13 @@ final class RunKey {
   private List<Object> describeInput(String location, boolean includesListing) {
     JobStatus listing = listsOnWorkers ? listInput(location, List.of()) : null;
     if (listing == null) {
+      // A holder may return before the job starts, with other files than the client's.
+      if (listsOnWorkers && step.command().submissionOptions.uploadMode == UploadMode.NEVER) {
+        throw new StaggerException(
+            ErrorCode.PATH_NOT_VISIBLE,
+            "%s does not exist on any worker, or is outside the workers' allowed roots, and upload is 'never'"
+                .formatted(location));
+      }
       return describeFiles(location, includesListing ? List.of() : listRewrittenOutputs());
     }
     long digest = StaggerClient.getInputDigest(listing).orElseThrow();

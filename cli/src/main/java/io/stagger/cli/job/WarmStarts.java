@@ -60,7 +60,11 @@ final class WarmStarts {
     return createRequest(
         command,
         findLatestResult(
-                template, date, command.dependsOnWarmStart(), command::findWarmStartOnWorkers)
+                FileAccess.createUnrestricted(),
+                template,
+                date,
+                command.dependsOnWarmStart(),
+                command::findWarmStartOnWorkers)
             .orElse(""));
   }
 
@@ -95,11 +99,11 @@ final class WarmStarts {
    * @param workerSearch returns the first of its locations that the workers have as an output
    */
   static Optional<String> findLatestResult(
+      FileAccess files,
       String template,
       LocalDate date,
       boolean affectsResult,
       Function<List<String>, Optional<String>> workerSearch) {
-    FileAccess files = FileAccess.createUnrestricted();
     List<String> locations =
         IntStream.rangeClosed(1, MAX_AGE_DAYS)
             .mapToObj(age -> template.replace(PREVIOUS_DATE, date.minusDays(age).toString()))
@@ -158,12 +162,31 @@ final class WarmStarts {
 
   /** The input checks reject what an interrupted export has left, which is no result. */
   private static boolean isUsable(FileAccess files, String parent, String location) {
-    StagedOutput.restoreLocalOutput(location);
     // Below a parent that only the workers can read, absent dates are forbidden too.
-    if (!files.isForbidden(parent + ".")) {
-      checkReadable(files, location);
+    if (files.isForbidden(parent + ".")) {
+      return files.isVisible(location) && isComplete(files, location);
     }
-    return files.isVisible(location) && isComplete(files, location);
+    checkReadable(files, location);
+    // An overwrite on S3 may start or end between two requests.
+    for (String checked = null; ; ) {
+      String current = recoverOutput(files, location);
+      if (current.equals(checked)) {
+        return false;
+      }
+      if (files.isVisible(current) && isComplete(files, current)) {
+        return true;
+      }
+      checked = current;
+    }
+  }
+
+  /** Unlike {@link StagedOutput#recoverOutput}, fails if a hidden output cannot be moved back. */
+  private static String recoverOutput(FileAccess files, String location) {
+    try {
+      return files.getStagingArea(location, "").recoverOutput().orElse(location);
+    } catch (IOException | IllegalArgumentException e) {
+      throw InputFile.createReadError(location, e);
+    }
   }
 
   private static void checkReadable(FileAccess files, String location) {
@@ -191,7 +214,7 @@ final class WarmStarts {
 
   /** Without a {@code job.json}, the location is either plain files or an interrupted export. */
   private static boolean isComplete(FileAccess files, String location) {
-    return JobFile.findJob(location)
+    return JobFile.findJob(files, location)
         .map(job -> job.state() == JobState.COMPLETE && hasCentroids(files, location, job))
         .orElseGet(() ->
             Stream.of(

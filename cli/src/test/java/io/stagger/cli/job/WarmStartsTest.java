@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.api.StaggerException;
 import io.stagger.client.FoundOutput;
+import io.stagger.formats.location.FileAccess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,6 +127,7 @@ class WarmStartsTest {
   private static Optional<String> findLatestResult(
       Path parent, boolean affectsResult, String workerOutput) {
     return WarmStarts.findLatestResult(
+        FileAccess.createUnrestricted(),
         parent + "/{previous-date}",
         LocalDate.of(2027, 1, 4),
         affectsResult,

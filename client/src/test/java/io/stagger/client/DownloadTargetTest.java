@@ -1,0 +1,59 @@
+package io.stagger.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stagger.api.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Only an export to the workers replaces an output on the workers. */
+class DownloadTargetTest {
+  private static final String EARLIER_JOB_JSON = "{\"globalRounds\": 1}";
+
+  @TempDir Path output;
+
+  @Test
+  void refusesADirectoryWithAGenerationBeforeTheJobRuns() {
+    writeGeneration();
+
+    assertThatThrownBy(() -> StaggerClient.checkOutput(createOutput(false)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT)
+        .hasMessageContaining("stagger output delete");
+    StaggerClient.checkOutput(createOutput(true));
+  }
+
+  @Test
+  void refusesAGenerationThatAppearsDuringTheExport() {
+    StaggerClient client =
+        FakeLeader.createClient(path -> {
+          if (path.endsWith("/exports")) {
+            writeGeneration();
+          }
+          return FakeLeader.formatJob("COMPLETE").getBytes(UTF_8);
+        });
+
+    assertThatThrownBy(() -> client.exportResult("job-1", createOutput(false)))
+        .hasMessageContaining("stagger output delete");
+    assertThat(output.resolve("job.json")).hasContent(EARLIER_JOB_JSON);
+  }
+
+  private JobOutput createOutput(boolean onWorkers) {
+    return new JobOutput(output.toString(), Map.of("on-workers", "" + onWorkers), true);
+  }
+
+  private void writeGeneration() {
+    try {
+      Files.writeString(output.resolve("_GENERATION"), "7\n");
+      Files.writeString(output.resolve("job.json"), EARLIER_JOB_JSON);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
