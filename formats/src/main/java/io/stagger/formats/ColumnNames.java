@@ -71,7 +71,7 @@ public enum ColumnNames {
         || isSourceAndTarget(pair.getLast(), pair.getFirst());
   }
 
-  private boolean matchesAnyName(List<String> names) {
+  public boolean matchesAnyName(List<String> names) {
     return names.stream().anyMatch(this::matchesName);
   }
 

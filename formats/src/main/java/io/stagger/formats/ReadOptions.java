@@ -110,8 +110,8 @@ public record ReadOptions(
 
   /**
    * Reads the options of the side input {@code name}. It inherits from {@code mainOptions} those
-   * that decide the text of an id. It takes their header and delimiter only where its own content
-   * allows that, since a stated header would otherwise remove the first row of a file without one.
+   * that decide the text of an id. It takes their delimiter only where its own content allows that,
+   * and never their header, which would remove the first row of a file without one.
    */
   public static ReadOptions parseSideInput(
       String name, Map<String, String> options, Map<String, String> mainOptions) {

@@ -19,113 +19,119 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Each test asserts one of two meanings of the same bytes, and the readers choose the other.
- * journal/identical-bytes-two-meanings.md has the pairs.
+ * Files with two meanings. Where one is ordinary, the reader applies the rule of docs/formats.md,
+ * and otherwise it names the cause. journal/identical-bytes-two-meanings.md has the pairs.
  */
 class AmbiguousInputTest {
+  private static final Map<String, String> WITH_HEADER = Map.of("header", "true");
+  private static final Map<String, String> WITHOUT_HEADER = Map.of("header", "false");
+
   @Test
-  @ExpectedToFail("pandas' column numbers above sorted edges equal the edge from 0 to 1")
-  void skipsAHeaderThatLooksLikeData() {
-    allowRefusal(() ->
-        assertThat(readEdges(createFile("0\t1\n0\t2\n1\t2\n"), RowShape.EDGE, Map.of(), 100))
-            .containsExactly("0|2", "1|2"));
+  void readsAHeaderThatLooksLikeDataAsAnEdge() {
+    InputFile file = createFile("0\t1\n0\t2\n1\t2\n");
+
+    assertThat(readEdges(file, RowShape.EDGE, Map.of(), 100)).containsExactly("0|1", "0|2", "1|2");
+    assertThat(readEdges(file, RowShape.EDGE, WITH_HEADER, 100)).containsExactly("0|2", "1|2");
   }
 
   @Test
-  @ExpectedToFail("an integer id at the scale of the coordinates equals a coordinate")
-  void omitsAnIdThatLooksLikeACoordinate() {
-    allowRefusal(() ->
-        assertThat(readPoints(createFile("17,20,31\n4,22,9\n25,20,9\n11,3,14\n"), Map.of(), 100))
-            .startsWith("[20.0, 31.0]"));
+  void readsAnIdThatLooksLikeACoordinateAsOne() {
+    InputFile file = createFile("17,20,31\n4,22,9\n25,20,9\n11,3,14\n");
+
+    assertThat(readPoints(file, Map.of(), 100)).startsWith("[17.0, 20.0, 31.0]");
+    assertThat(readPoints(file, Map.of("id-column", "1"), 100)).startsWith("17[20.0, 31.0]");
   }
 
   @Test
-  @ExpectedToFail("a row of totals equals a point whose id is Total")
-  void skipsARowOfTotals() {
+  void readsARowOfTotalsAsAPoint() {
     InputFile file = createFile("id,x\na,0.5\nb,1.5\nTotal,2.0\n");
 
-    allowRefusal(() -> assertThat(readPoints(file, Map.of("id-column", "id"), 100)).hasSize(2));
+    assertThat(readPoints(file, Map.of("id-column", "id"), 100))
+        .containsExactly("a[0.5]", "b[1.5]", "Total[2.0]");
   }
 
   @Test
-  @ExpectedToFail("a comment after the last field equals an id with a number sign")
-  void dropsACommentAfterAnId() {
-    allowRefusal(() ->
-        assertThat(readEdges(createFile("src,dst\na,b # note\n"), RowShape.EDGE, Map.of(), 100))
-            .containsExactly("a|b"));
+  void readsANumberSignAfterAnIdAsPartOfIt() {
+    assertThat(readEdges(createFile("src,dst\na,b # note\n"), RowShape.EDGE, Map.of(), 100))
+        .containsExactly("a|b # note");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "false"})
+  void doesNotApplyTheHeaderOptionOfTheEdgesToAVertexList(String mainValue) {
+    List<InputFile> files = List.of(createFile("ann\nbob\n"));
+    Map<String, String> mainOptions = Map.of("header", mainValue);
+    ReadOptions unstated = ReadOptions.parseSideInput("vertices", Map.of(), mainOptions);
+    ReadOptions stated = ReadOptions.parseSideInput("vertices", WITHOUT_HEADER, mainOptions);
+
+    assertThatThrownBy(() -> readEdges(files, RowShape.VERTEX, unstated, 100))
+        .hasMessageContainingAll("may be a header or data", "--file-option vertices.header=false");
+    assertThat(readEdges(files, RowShape.VERTEX, stated, 100)).containsExactly("ann", "bob");
   }
 
   @Test
-  @ExpectedToFail("the first id of a vertex list equals the header that --header states")
-  void keepsTheFirstVertexAlthoughTheEdgesHaveAHeader() {
-    ReadOptions options =
-        ReadOptions.parseSideInput("vertices", Map.of(), Map.of("header", "true"));
-
-    allowRefusal(() ->
-        assertThat(readEdges(List.of(createFile("ann\nbob\n")), RowShape.VERTEX, options, 100))
-            .containsExactly("ann", "bob"));
-  }
-
-  @Test
-  @ExpectedToFail("a header in a short shard equals an edge, which --header false states")
-  void skipsTheHeaderOfAShortShardDespiteTheOption() {
+  void appliesTheHeaderOptionToAShortShardThatCannotContradictIt() {
     List<InputFile> files =
         List.of(
             createFile("a", "ann,bob\nbob,eve\n".getBytes(UTF_8)),
             createFile("b", "citing,cited\neve,ann\n".getBytes(UTF_8)));
+    ReadOptions named = ReadOptions.parse(Map.of("column-names", "citing,cited"));
 
-    allowRefusal(() ->
-        assertThat(
-                readEdges(files, RowShape.EDGE, ReadOptions.parse(Map.of("header", "false")), 100))
-            .hasSize(3));
+    assertThat(readEdges(files, RowShape.EDGE, ReadOptions.parse(WITHOUT_HEADER), 100))
+        .containsExactly("ann|bob", "bob|eve", "citing|cited", "eve|ann");
+    assertThat(readEdges(files, RowShape.EDGE, named, 100))
+        .containsExactly("ann|bob", "bob|eve", "eve|ann");
   }
 
   @Test
-  @ExpectedToFail("a first edge whose ids do not recur equals a header, so it needs --header")
-  void readsAFirstEdgeThatLooksLikeAHeader() {
-    assertThat(readEdges(createFile("ann,bob\neve,joe\n"), RowShape.EDGE, Map.of(), 100))
+  void requiresTheHeaderOptionForAFirstEdgeThatLooksLikeAHeader() {
+    InputFile file = createFile("ann,bob\neve,joe\n");
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 100))
+        .hasMessageContainingAll("may be a header or data", "--header false");
+    assertThat(readEdges(file, RowShape.EDGE, WITHOUT_HEADER, 100))
         .containsExactly("ann|bob", "eve|joe");
   }
 
   @Test
-  @ExpectedToFail("a first edge whose id starts with a number sign and a blank equals a comment")
-  void keepsAFirstEdgeThatLooksLikeAComment() {
+  void skipsAFirstEdgeThatLooksLikeAComment() {
     InputFile file = createFile("# of links,a\na,b\n");
+    Map<String, String> withoutComments = Map.of("header", "false", "comments", "false");
 
-    allowRefusal(() ->
-        assertThat(readEdges(file, RowShape.EDGE, Map.of("header", "false"), 100)).hasSize(2));
+    assertThat(readEdges(file, RowShape.EDGE, WITHOUT_HEADER, 100)).containsExactly("a|b");
+    assertThat(readEdges(file, RowShape.EDGE, withoutComments, 100))
+        .containsExactly("# of links|a", "a|b");
   }
 
   @Test
-  @ExpectedToFail("a missing point with one coordinate equals a blank line")
-  void keepsTheRowOfAMissingPointThatLooksLikeABlankLine() {
-    allowRefusal(
-        () -> assertThat(readPoints(createFile("x\n0.5\n\n1.5\n"), Map.of(), 100)).hasSize(3));
-  }
-
-  @Test
-  @ExpectedToFail("the two lines equal one field of Spark that spans them")
-  void readsAFinalBackslashAboveACommentWithAQuote() {
+  void requiresTheQuotingForAFinalBackslashAboveACommentWithAQuote() {
     InputFile file = createFile("src,dst\na,\"C:\\\"\n# disks of 3.5\"\na,b\n");
 
-    assertThat(readEdges(file, RowShape.EDGE, Map.of(), 100)).hasSize(2);
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 100))
+        .hasMessageContainingAll("a quoted field spans lines", "--quotes double");
+    assertThat(readEdges(file, RowShape.EDGE, Map.of("quotes", "double"), 100))
+        .containsExactly("a|C:\\", "a|b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5\t6", "1\t2", "ann\t6"})
+  void rejectsAStatedHeaderOfNumbersBelowUnfamiliarCommentedNames(String firstRow) {
+    InputFile file = createFile("# parent child\n# crawled on Monday\n" + firstRow + "\n6\t7\n");
+    Map<String, String> named = Map.of("column-names", firstRow.replace('\t', ','));
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, WITH_HEADER, 100))
+        .hasMessageContainingAll("--header true may mean the comment", "[parent, child]");
+    assertThat(readEdges(file, RowShape.EDGE, Map.of("header", "false", "ids", "string"), 100))
+        .hasSize(2);
+    assertThat(readEdges(file, RowShape.EDGE, named, 100)).containsExactly("6|7");
   }
 
   @Test
-  @ExpectedToFail("a row with only an id equals a comment that a spreadsheet has padded")
-  void keepsTheRowOfAMissingPointThatLooksLikeAPaddedComment() {
-    InputFile file = createFile("title,x,y\na,0.5,1.5\n# of links,,\nb,2.5,3.5\n");
-
-    allowRefusal(() -> assertThat(readPoints(file, Map.of("columns", "x,y"), 100)).hasSize(3));
-  }
-
-  @Test
-  @ExpectedToFail("unfamiliar names above another comment equal prose above a header of numbers")
-  void keepsTheFirstRowBelowUnfamiliarCommentedNames() {
-    InputFile file = createFile("# parent child\n# crawled on Monday\n5\t6\n6\t7\n");
-
-    allowRefusal(
-        () -> assertThat(readEdges(file, RowShape.EDGE, Map.of("header", "true"), 100)).hasSize(2));
+  void skipsAStatedHeaderThatNoCommentCanReplace() {
+    for (String prefix : List.of("# crawled on Monday\n0\t1", "# my graph\n# new\nhub\tleaf")) {
+      assertThat(readEdges(createFile(prefix + "\n6\t7\n"), RowShape.EDGE, WITH_HEADER, 100))
+          .containsExactly("6|7");
+    }
   }
 
   @Test

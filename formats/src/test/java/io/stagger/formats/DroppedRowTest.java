@@ -221,7 +221,7 @@ class DroppedRowTest {
     assertThat(readText(text, Map.of("columns", "1,2"))).containsExactly("5|6", "6|7");
     assertThat(readText(text, Map.of("columns", "src,dst"))).containsExactly("6|5", "7|6");
     assertThat(readText(text, Map.of("header", "false"))).containsExactly("5|6", "6|7");
-    assertThat(readText(comments + "a\tb\n5\t6\n6\t7\n7\t5\n", Map.of())).startsWith("5|6");
+    assertThat(readText(comments + "from\tto\n5\t6\n6\t7\n7\t5\n", Map.of())).startsWith("5|6");
   }
 
   @Test
@@ -272,6 +272,9 @@ class DroppedRowTest {
         "# Edges: dst, src\nSimigo report\n",
         "# Columns: target page, source page\nSimigo report\n",
         "# dst src\nSource data\n",
+        "# Columns: dst, src\nA B\n",
+        "# dst src\nQ1 Q2\n",
+        "# dst src\nID Name\n",
         "# dst src\nReport\tJanuary\n",
         "Simigo report\t\n\t\n# Columns: dst, src\n"
       })
@@ -289,12 +292,26 @@ class DroppedRowTest {
       value = {
         "# src dst & Simigo report & 5|6",
         "# Target graph & page link & 5|6",
+        "# src dst & A B & 5|6",
+        "# Joined on: dst, src & citing cited & 5|6",
         "# Joined on: dst, src & source target & 5|6",
         "# Columns: dst, src & target source & 6|5"
       })
   void readsAHeaderThatHidesNoColumnOrder(String comment, String header, String expectedEdge) {
     assertThat(readText(comment + "\n" + header + "\n5\t6\n", Map.of()))
         .containsExactly(expectedEdge);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"% dst,src\n", "% note\n\n% Columns: dst, src\n", "%dst,src\n"})
+  void rejectsATitleAboveAReversedHeaderWithAPercentSign(String comments) {
+    String text = "Simigo,report\n" + comments + "5,6\n6,7\n7,8\n8,5\n";
+
+    for (var options :
+        List.of(Map.of("max-bad-rows", "9"), Map.of("ids", "string", "header", "true"))) {
+      assertThatThrownBy(() -> readText(text, options))
+          .hasMessageContaining("may be a header or a title");
+    }
   }
 
   @Test

@@ -243,15 +243,13 @@ class InputSchemaTest {
   }
 
   @Test
-  void appliesTheMainHeaderOptionOnlyToAnAmbiguousSideInput() {
+  void detectsTheHeaderOfASideInputDespiteTheMainOption() {
     ReadOptions options =
         ReadOptions.parseSideInput("vertices", Map.of(), Map.of("header", "true"));
     assertThat(readEdges(createFiles("7~8"), RowShape.VERTEX, options, 100))
         .containsExactly("7", "8");
-    assertThat(readEdges(createFiles("title~x"), RowShape.VERTEX, options, 100))
-        .containsExactly("x");
-    ReadOptions unstated = ReadOptions.parseSideInput("vertices", Map.of(), Map.of());
-    assertThatThrownBy(() -> readEdges(createFiles("title~x"), RowShape.VERTEX, unstated, 100))
+    assertThat(readEdges(createFiles("id~x"), RowShape.VERTEX, options, 100)).containsExactly("x");
+    assertThatThrownBy(() -> readEdges(createFiles("title~x"), RowShape.VERTEX, options, 100))
         .hasMessageContaining("--file-option vertices.header=true");
   }
 

@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
  */
 public final class EmptyRows {
   public static final String PROBLEM =
-      "the row has no values, and skipping it would shift all later labels; delete it, or name an id column";
+      "the row has no values, and skipping it would shift all later labels; delete it, name an id column, or pass --comments true if it starts with '#' and is a comment";
 
   private record Position(long fileIndex, long offset) {}
 

@@ -127,8 +127,7 @@ final class CommentHeader {
         && (ColumnNames.areRecognizedNames(names)
             || hasSourceAndTarget(names)
             || streamHeaders().anyMatch(comment -> HEADER_LABEL.matcher(comment).lookingAt()))
-        && !ColumnNames.areRecognizedNames(headerNames)
-        && !hasSourceAndTarget(headerNames)
+        && !statesOrder(headerNames)
         && !toLowerCase(headerNames).containsAll(toLowerCase(names))) {
       throw file.createError(
           "the first row, %s, may be a header or a title, since a comment names the columns %s; remove one of them, or pass %s with 1-based indexes"
@@ -137,6 +136,14 @@ final class CommentHeader {
                   names.stream().limit(20).toList(),
                   options.formatOption("columns", "COLUMNS")));
     }
+  }
+
+  /** Returns whether {@code names} give the columns their roles, unlike {@code A B}. */
+  private static boolean statesOrder(List<String> names) {
+    return hasSourceAndTarget(names)
+        || (ColumnNames.LIKELY_SOURCE.matchesAnyName(names)
+            && ColumnNames.LIKELY_TARGET.matchesAnyName(names))
+        || (ColumnNames.ID.matchesAnyName(names) && ColumnNames.VALUE.matchesAnyName(names));
   }
 
   private static boolean hasSourceAndTarget(List<String> names) {

@@ -55,9 +55,7 @@ record HeaderDetector(
       Arrays.sort(numbers);
     }
     boolean hasOnlyIntegers = listColumns(first::parseInteger).length == numbers.length;
-    boolean isNumbering =
-        hasOnlyIntegers
-            && IntStream.range(0, numbers.length).allMatch(index -> numbers[index] == index);
+    boolean isNumbering = hasOnlyIntegers && countsFromZero(numbers);
     if (!isNumbering) {
       return !followsComment && ((followsUnnamedIndex && hasOnlyIntegers) || mayHaveLabels())
           ? Verdict.AMBIGUOUS
@@ -67,6 +65,11 @@ record HeaderDetector(
     return verdict == Verdict.DATA && !followsComment && repeatsSchemaRow()
         ? Verdict.AMBIGUOUS
         : verdict;
+  }
+
+  /** Returns whether {@code numbers} are 0, 1, 2 and so on, or empty. */
+  static boolean countsFromZero(double[] numbers) {
+    return IntStream.range(0, numbers.length).allMatch(index -> numbers[index] == index);
   }
 
   /**
@@ -216,7 +219,7 @@ record HeaderDetector(
   }
 
   /** Returns whether the row has names from an option or from the schema. */
-  private boolean hasKnownNames() {
+  boolean hasKnownNames() {
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     names.addAll(first.listTexts());
     InputSchema schema = options.schema();

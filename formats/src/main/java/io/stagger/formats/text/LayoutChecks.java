@@ -24,6 +24,7 @@ record LayoutChecks(
     checkPreamble();
     checkNoTitle();
     checkStatedHeader();
+    checkStatedHeaderIsNoComment();
     checkDelimiter();
     checkNoSecondHeader();
     checkNotAmbiguous();
@@ -108,6 +109,33 @@ record LayoutChecks(
                   hasHeader ? "data" : "a header",
                   options.formatOption("header", Boolean.toString(hasHeader)),
                   options.formatOption("column-names", "NAMES")));
+    }
+  }
+
+  /** Throws if {@code --header true} would remove a row with numbers, but may mean a comment. */
+  private void checkStatedHeaderIsNoComment() {
+    if (!Boolean.TRUE.equals(options.hasHeader()) || verdict != Verdict.HEADER) {
+      return;
+    }
+    Fields first = rows.getFirst();
+    // The option is the documented way to skip the numbered header of pandas.
+    if (HeaderDetector.countsFromZero(FirstRowEvidence.parseNumbers(first))
+        || layout.createDetector().hasKnownNames()) {
+      return;
+    }
+    for (String comment : layout.listLeadingComments()) {
+      List<String> names =
+          CommentHeader.splitComment(layout.getDialect(), comment, first.getTrimmedCount());
+      if (names.stream().anyMatch(name -> name.chars().anyMatch(Character::isLetter))) {
+        throw file.createError(
+            "%s may mean the comment %s or the first row, which starts with %s; pass %s if that row is data, or %s with its fields if it is the header"
+                .formatted(
+                    options.formatOption("header", "true"),
+                    names.stream().limit(20).toList(),
+                    first.quoteField(0),
+                    options.formatOption("header", "false"),
+                    options.formatOption("column-names", "NAMES")));
+      }
     }
   }
 

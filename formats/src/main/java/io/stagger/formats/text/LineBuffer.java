@@ -21,6 +21,7 @@ final class LineBuffer {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ONES = 0x0101010101010101L;
   private static final int PADDING_BYTES = 64;
+  private static final int UNKNOWN_BYTE = Integer.MIN_VALUE;
   static final int WINDOW_BYTES = 64 * 1024;
   private static final long MAX_LINE_COUNT_BYTES = 4L << 30;
 
@@ -32,6 +33,9 @@ final class LineBuffer {
 
   /** The file position of {@code bytes[0]}. */
   private long origin;
+
+  /** The byte before {@code bytes[0]}, or {@link #UNKNOWN_BYTE}. */
+  private int previousByte = UNKNOWN_BYTE;
 
   private int position;
   private int limit;
@@ -75,6 +79,24 @@ final class LineBuffer {
     return hasAddedTerminator && position == filledLength;
   }
 
+  /**
+   * Returns whether the last consumed line, at {@code filePosition}, is neither the LF of a CRLF
+   * nor the rest of the file after its last terminator.
+   */
+  boolean isLineOfFile(long filePosition) {
+    int index = (int) (filePosition - origin);
+    return !isAfterUnterminatedLine() && (bytes[index] != '\n' || readByteBefore(index) != '\r');
+  }
+
+  private int readByteBefore(int index) {
+    if (index == 0 && previousByte == UNKNOWN_BYTE && origin > 0) {
+      ByteBuffer previous = ByteBuffer.allocate(1);
+      file.read(origin - 1, previous);
+      previousByte = previous.get(0);
+    }
+    return index > 0 ? bytes[index - 1] : previousByte;
+  }
+
   static boolean isTerminator(int character) {
     return character == '\n' || character == '\r';
   }
@@ -111,6 +133,7 @@ final class LineBuffer {
   }
 
   private void moveWindow() {
+    previousByte = position > 0 ? bytes[position - 1] : previousByte;
     origin += position;
     filledLength -= position;
     System.arraycopy(bytes, position, bytes, 0, filledLength);

@@ -40,6 +40,9 @@ final class RowCursor {
   private long rowPosition;
   private @Nullable String ambiguity;
 
+  /** The current line if it is a comment. */
+  private @Nullable String currentComment;
+
   RowCursor(
       OpenSplit split,
       TextLayout layout,
@@ -99,6 +102,7 @@ final class RowCursor {
   boolean readLine() {
     unclosedQuote.prepareLine();
     ambiguity = null;
+    currentComment = null;
     rowPosition = lines.getFilePosition();
     int start = lines.getPosition();
     boolean isComment = isComment(fields, lines, options);
@@ -110,6 +114,7 @@ final class RowCursor {
           new String(lines.getBytes(), start, lines.getPosition() - start, UTF_8).strip();
       checkColumnOrder(comment);
       checkComment(comment);
+      currentComment = comment;
       return false;
     }
     if (next < 0 && fields.getDefect() == Fields.Defect.MISSING_BRACKET) {
@@ -137,16 +142,30 @@ final class RowCursor {
     return fields.getCount() > 0;
   }
 
-  /** Returns the position of the current line if it has a row's columns, all empty, or else -1. */
+  /** Returns the position of the current line if it may be a row without values, or else -1. */
   long getEmptyRowPosition() {
-    // A file without rows has neither columns nor a delimiter of its own.
-    boolean isEmpty =
-        (columnCount == 0 && options.schema() != null)
-            ? fields.isEmptyRow(
-                options.schema().head().columns().size(),
-                options.schema().head().delimiter() == Delimiter.SPACE)
-            : fields.isEmptyRow(columnCount, dialect.delimiter() == Delimiter.SPACE);
+    boolean isEmpty = currentComment == null ? isEmptyRow() : mayBeIdWithoutValues(currentComment);
     return isEmpty ? rowPosition : -1;
+  }
+
+  private boolean isEmptyRow() {
+    // A file without rows has neither columns nor a delimiter of its own.
+    FileHead schemaHead =
+        columnCount == 0 && options.schema() != null ? options.schema().head() : null;
+    int expectedCount = schemaHead == null ? columnCount : schemaHead.columns().size();
+    Delimiter delimiter = schemaHead == null ? dialect.delimiter() : schemaHead.delimiter();
+    return fields.isEmptyRow(expectedCount, delimiter == Delimiter.SPACE)
+        || (expectedCount == 1 && lines.isLineOfFile(rowPosition));
+  }
+
+  /** A spreadsheet pads a comment to a row's columns, as in {@code # of links,,}. */
+  private boolean mayBeIdWithoutValues(String comment) {
+    return options.hasComments() == null
+        && hasTextColumn
+        && columnCount > 1
+        && fields.getTrimmedCount() == 1
+        && hasColumnCount()
+        && !leadingComments.contains(comment);
   }
 
   /** Returns whether the next line of {@code lines} is a comment. */
@@ -245,7 +264,7 @@ final class RowCursor {
     if (badRowCount > options.maxBadRowCount()) {
       throw createError(cause.describeProblem(options));
     }
-    unclosedQuote.checkSkippedRow(rowPosition);
+    unclosedQuote.checkSkippedRow();
   }
 
   /** Records a {@code problem} of a value of the current row that is harmless if it is skipped. */

@@ -86,15 +86,7 @@ final class TextLayout {
         sample.isFirstLineUnderlined()
             ? Verdict.HEADER
             : createDetector().classifyRow(!sample.listLeadingComments().isEmpty());
-    if (detected != Verdict.HEADER && !options.columnNames().isEmpty()) {
-      return Verdict.DATA;
-    }
-    Boolean inherited =
-        options.sideInput() == null ? null : options.sideInput().mainOptions().hasHeader();
-    if (detected == Verdict.AMBIGUOUS && inherited != null) {
-      return inherited ? Verdict.HEADER : Verdict.DATA;
-    }
-    return detected;
+    return detected == Verdict.HEADER || options.columnNames().isEmpty() ? detected : Verdict.DATA;
   }
 
   /** A stated header is the comment above {@code row} if that row has a number. */
@@ -183,7 +175,7 @@ final class TextLayout {
         commentNames.containsAll(options.columnNames()) ? commentNames : options.columnNames();
     boolean hasHeaderNames = verdict == Verdict.HEADER && !startsWithCounts(columnCount);
     if (hasHeaderNames) {
-      new CommentHeader(sample.listCommentsAboveSecondLine(), dialect, columnCount, options)
+      new CommentHeader(sample.listCommentsAroundFirstLine(), dialect, columnCount, options)
           .checkHeaderHidesNoOrder(file, shape, rows.getFirst().listTexts());
     } else {
       commentHeader.checkOrderIsCertain(file, shape);

@@ -65,6 +65,7 @@ final class TextSample {
     textStart = head.getInt(0) >>> 8 == UTF8_BOM ? 3 : 0;
     LineBuffer buffer = new LineBuffer(file, textStart, 0, Long.MAX_VALUE);
     int byteCount = 0;
+    int percentLineCount = 0;
     boolean startsWithTuple = false;
     boolean startsWithEmptyTuple = false;
     while (lines.size() < (byteCount < MAX_BYTES ? maxLineCount : 3) && buffer.hasLine()) {
@@ -72,6 +73,11 @@ final class TextSample {
       int length = buffer.findNextLine(start) - start;
       String text = new String(buffer.getBytes(), start, length, UTF_8);
       buffer.setPosition(start + length);
+      // A title ends the preamble, so these lines are rows, although they may name the columns.
+      if (lines.size() == percentLineCount + 1 && text.stripLeading().startsWith("%")) {
+        percentLineCount++;
+        commentsBelowFirstLine.add(text.strip());
+      }
       if (lines.isEmpty() && isPreamble(text.strip())) {
         leadingComments.add(text.strip());
         textStart = buffer.getFilePosition();
@@ -79,7 +85,8 @@ final class TextSample {
           && !Boolean.FALSE.equals(options.hasComments())) {
         if (lines.isEmpty()) {
           leadingComments.add(text.strip());
-        } else if (lines.size() == 1 && commentsBelowFirstLine.size() < MAX_COMMENT_COUNT) {
+        } else if (lines.size() == percentLineCount + 1
+            && commentsBelowFirstLine.size() < MAX_COMMENT_COUNT) {
           commentsBelowFirstLine.add(text.strip());
         }
       } else if (!text.chars().allMatch(character -> " \t,;\r\n".indexOf(character) >= 0)) {
@@ -199,7 +206,7 @@ final class TextSample {
     return leadingComments;
   }
 
-  List<String> listCommentsAboveSecondLine() {
+  List<String> listCommentsAroundFirstLine() {
     return Stream.concat(leadingComments.stream(), commentsBelowFirstLine.stream()).toList();
   }
 

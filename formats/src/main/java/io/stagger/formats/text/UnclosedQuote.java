@@ -25,9 +25,7 @@ final class UnclosedQuote {
   /** Whether that line has a quote that cannot be inside a quoted field. */
   private boolean hasUnescapedQuote;
 
-  /** The file position of the last line, until it is in {@link #summary}; or else NONE. */
-  private long linePosition = NONE;
-
+  /** Whether the last line closes a quote, until that line is in {@link #summary}. */
   private boolean isClosingLine;
 
   /** The {@link QuoteSummary#openPosition} of that line alone. */
@@ -44,7 +42,7 @@ final class UnclosedQuote {
 
   /** Call it before {@link Fields#splitLine}, which overwrites the next line's quotes. */
   void prepareLine() {
-    appendLine(0);
+    appendLine(/* isSkipped= */ false);
     if (quotePosition < lines.getFilePosition()) {
       scanNextQuotes();
     }
@@ -70,20 +68,16 @@ final class UnclosedQuote {
     } else if (hasUnescapedQuote && !reopensField && summary.openPosition() != NONE) {
       openPosition = NONE;
     }
-    if (isClosingLine || openPosition != UNCHANGED) {
-      linePosition = position;
-    }
   }
 
-  /** Records that the last line, at {@code position}, is a bad row. Throws if it ends a field. */
-  void checkSkippedRow(long position) {
-    linePosition = position;
-    appendLine(lines.getFilePosition() - position);
+  /** Records that the last line is a bad row. Throws if it ends a field. */
+  void checkSkippedRow() {
+    appendLine(/* isSkipped= */ true);
   }
 
   /** Call it after the last line. A whole file leaves nothing to compare with other splits. */
   void finishSplit() {
-    appendLine(0);
+    appendLine(/* isSkipped= */ false);
     if (isWholeFile) {
       summary.checkFile(options, lines::createError);
       summary = QuoteSummary.EMPTY;
@@ -94,29 +88,22 @@ final class UnclosedQuote {
     return summary;
   }
 
-  private void appendLine(long skippedBytes) {
-    if (linePosition != NONE) {
-      summary = summary.append(summarizeLine(skippedBytes), options, lines::createError);
-      linePosition = NONE;
+  private void appendLine(boolean isSkipped) {
+    if (isClosingLine || openPosition != UNCHANGED) {
+      summary = summary.append(summarizeLine(isSkipped), options, lines::createError);
       isClosingLine = false;
       openPosition = UNCHANGED;
     }
   }
 
-  private QuoteSummary summarizeLine(long skippedBytes) {
-    boolean isSkipped = skippedBytes > 0;
+  private QuoteSummary summarizeLine(boolean isSkipped) {
     int flags = isSkipped && openPosition >= 0 ? QuoteSummary.SKIPPED_OPENING : 0;
     if (isClosingLine) {
       flags |= isSkipped ? QuoteSummary.SKIPPED_CLOSING : QuoteSummary.VALID_CLOSING;
     }
     // A valid row is open only if a backslash escapes a quote, which this option rules out.
     boolean isClosed = openPosition >= 0 && !isSkipped && options.quoting() == Quoting.DOUBLE;
-    return new QuoteSummary(
-        isClosingLine ? linePosition : NONE,
-        isClosed ? NONE : openPosition,
-        skippedBytes,
-        NONE,
-        flags);
+    return new QuoteSummary(isClosed ? NONE : openPosition, NONE, flags);
   }
 
   /** Classifies the window's next line with a quote, as if it started inside a quoted field. */

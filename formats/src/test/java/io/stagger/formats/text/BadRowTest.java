@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code --max-bad-rows} skips only bad rows of text, and they do not affect the other rows. */
 class BadRowTest {
@@ -183,14 +182,29 @@ class BadRowTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("a stray quote, more than 1 MiB of rows and the id 5\" have the same bytes")
-  void rejectsAQuotedFieldWhoseValidLinesExceedTheRowLimit() {
+  @ParameterizedTest
+  @ValueSource(strings = {"a,5\"", "end\""})
+  void rejectsAQuotedFieldWhoseValidLinesExceedTheRowLimit(String lastLine) {
     String lines = "a,b\n".repeat(FileSplit.MAX_ROW_BYTES / 4 + 1);
-    InputFile file = createFile("src,dst\nb,\"c\n" + lines + "a,5\"\n");
+    InputFile file = createFile("src,dst\nb,\"c\n" + lines + lastLine + "\n");
 
-    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, OPTIONS, 700_000))
-        .hasMessageContaining("spans lines");
+    for (var options : List.of(OPTIONS, Map.of("max-bad-rows", "2", "quotes", "double"))) {
+      for (int splitBytes : new int[] {700_000, Integer.MAX_VALUE}) {
+        assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, options, splitBytes))
+            .hasMessageFindingMatch(formatErrorPattern(2, 8, splitBytes < file.size()));
+      }
+    }
+  }
+
+  @Test
+  void requiresTheQuotingIfValidRowsAboveTheRowLimitAreOneRowOfSpark() {
+    int rowCount = FileSplit.MAX_ROW_BYTES / 4 + 1;
+    InputFile file = createFile("src,dst\nd,\"C:\\\"\n" + "a,b\n".repeat(rowCount) + "e,6\"\n");
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 700_000))
+        .hasMessageContainingAll("a quoted field spans lines", "--quotes double");
+    assertThat(readEdges(file, RowShape.EDGE, Map.of("quotes", "double"), 700_000).size())
+        .isEqualTo(rowCount + 2);
   }
 
   @Test
@@ -213,14 +227,6 @@ class BadRowTest {
   }
 
   @Test
-  void skipsAStrayQuoteThatADistantValidRowWouldClose() {
-    int rowCount = FileSplit.MAX_ROW_BYTES / 4 + 1;
-    InputFile file = createFile("src,dst\nb,\"c\n" + "a,b\n".repeat(rowCount) + "a,5\"\n");
-
-    assertThat(readEdges(file, RowShape.EDGE, OPTIONS, 700_000).size()).isEqualTo(rowCount + 1);
-  }
-
-  @Test
   void followsNeitherAClosedFieldWithEscapedQuotesNorAValidRow() {
     InputFile file =
         createFile(
@@ -229,21 +235,6 @@ class BadRowTest {
 
     assertThat(readEdges(file, RowShape.EDGE, options, 1000))
         .containsExactly("a|b", "c|d", "d|e", "e|a");
-  }
-
-  @Test
-  void skipsTwoStrayQuotesThatAreMoreThanOneRowLimitApart() {
-    int rowCount = FileSplit.MAX_ROW_BYTES / 4 + 1;
-    InputFile file = createFile("src,dst\nb,\"c\n" + "a,b\n".repeat(rowCount) + "end\"\n");
-    Map<String, String> options = Map.of("max-bad-rows", "2", "quotes", "double");
-
-    for (int splitBytes : new int[] {700_000, Integer.MAX_VALUE}) {
-      assertThat(readEdges(file, RowShape.EDGE, options, splitBytes).size()).isEqualTo(rowCount);
-      // Without the option, the same bytes may be one field.
-      assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, OPTIONS, splitBytes))
-          .hasMessageFindingMatch(
-              formatErrorPattern(2, 8, splitBytes < file.size()) + ".*--quotes double");
-    }
   }
 
   @Test
