@@ -15,6 +15,7 @@ import io.stagger.client.model.LookupSubmission;
 import io.stagger.client.model.Sync;
 import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.formats.location.ChecksumDirectories;
+import io.stagger.formats.location.FileCount;
 import io.stagger.formats.location.ListingRoles;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.OutputFormat;
@@ -48,6 +49,9 @@ final class JobSpecs {
   private static final Set<String> INPUT_OPTIONS =
       Set.of(
           "accept-lost-shards",
+          FileCount.OPTION,
+          "file-order",
+          "target-separator",
           "columns",
           "delimiter",
           "quotes",
@@ -193,6 +197,9 @@ final class JobSpecs {
     if (listing.acceptLostShards() != null) {
       input.putOptions("accept-lost-shards", listing.acceptLostShards());
     }
+    if (listing.fileCount() != null) {
+      FileCount.parse(input.putOptions(FileCount.OPTION, listing.fileCount()).getOptionsMap());
+    }
     if (listing.checksumDirectories() != null) {
       input.putAllOptions(ChecksumDirectories.formatOptions(listing.checksumDirectories()));
     }
@@ -241,6 +248,7 @@ final class JobSpecs {
   }
 
   private static InputSpec convertInput(JobSubmission.Input input) {
+    FileCount.parse(input.options());
     InputSpec.Builder spec =
         InputSpec.newBuilder()
             .setLocation(requireField("location", input.location()))

@@ -145,7 +145,12 @@ public final class FileAccess {
 
   /** Like {@link #listFiles}, for an input that this process alone reads in full. */
   public List<InputFile> listCompleteInput(String location) {
-    LocationListing listing = listLocation(location);
+    return listCompleteInput(location, FileCount.UNSTATED);
+  }
+
+  /** An exact {@code fileCount} excuses the files that a manifest lists and the location lacks. */
+  public List<InputFile> listCompleteInput(String location, FileCount fileCount) {
+    LocationListing listing = listLocation(location, fileCount, _ -> {});
     listing.checkManifests();
     return listing.getFiles().stream()
         .map(file -> {
@@ -162,13 +167,20 @@ public final class FileAccess {
 
   /** Also passes each local directory to {@code onDirectory}, before it lists its entries. */
   public LocationListing listLocation(String location, Consumer<Path> onDirectory) {
+    return listLocation(location, FileCount.UNSTATED, onDirectory);
+  }
+
+  /** The caller must compare {@code fileCount} with the files of all machines. */
+  public LocationListing listLocation(
+      String location, FileCount fileCount, Consumer<Path> onDirectory) {
     try {
       FileStore store = getStore(location);
       String root = findListingRoot(location);
       if (!store.isVisible(root)) {
         throw StaggerException.invalidInput(location + " does not exist or is not readable");
       }
-      return new LocationListing(store, root, location.substring(root.length()), onDirectory);
+      return new LocationListing(
+          store, root, location.substring(root.length()), fileCount, onDirectory);
     } catch (IOException | IllegalArgumentException e) {
       throw InputFile.createReadError(location, e);
     }

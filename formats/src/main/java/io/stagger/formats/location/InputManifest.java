@@ -4,6 +4,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.formats.store.NameFilter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,11 +26,49 @@ public final class InputManifest {
 
   private final NavigableMap<String, Long> sizesByName = new TreeMap<>();
 
-  private InputManifest() {}
+  /** Names the manifest in messages. */
+  private final String fileName;
+
+  private InputManifest(String fileName) {
+    this.fileName = fileName;
+  }
+
+  /** Throws if {@link #parse} could not read a name back. */
+  static InputManifest of(Map<String, Long> sizesByName) {
+    for (String name : sizesByName.keySet()) {
+      if (name.matches("(?s)\uFEFF.*|.*[\\t\\n\\r].*")) {
+        throw StaggerException.invalidInput(
+            "a manifest cannot list '%s', whose name has a tab, a line break or a byte order mark; rename the file"
+                .formatted(name));
+      }
+    }
+    var manifest = new InputManifest(FILE_NAME);
+    manifest.sizesByName.putAll(sizesByName);
+    return manifest;
+  }
+
+  /** Returns the union of {@code manifests}, which are keyed by location and must be disjoint. */
+  static InputManifest mergeManifests(String fileName, Map<String, InputManifest> manifests) {
+    var union = new InputManifest(fileName);
+    Map<String, String> locationsByName = new HashMap<>();
+    manifests.forEach((location, manifest) -> {
+      for (String name : manifest.sizesByName.keySet()) {
+        String other = locationsByName.put(name, location);
+        // One surviving file would satisfy both manifests.
+        if (other != null) {
+          throw StaggerException.invalidInput(
+              "%s and %s both list %s; give each shard its own file names, and write its manifest before you copy other shards to its directory"
+                  .formatted(other, location, name));
+        }
+      }
+      union.sizesByName.putAll(manifest.sizesByName);
+    });
+    return union;
+  }
 
   /** Parses {@code text}. Errors name {@code source}. */
   public static InputManifest parse(String source, String text) {
-    var manifest = new InputManifest();
+    var manifest = new InputManifest(FILE_NAME);
     for (String line : text.lines().filter(candidate -> !candidate.isBlank()).toList()) {
       Matcher fields = LINE.matcher(line);
       if (!fields.matches()) {
@@ -51,7 +90,7 @@ public final class InputManifest {
   InputManifest selectFiles(NameFilter filter, String root, Path directory) {
     UnaryOperator<String> resolveName =
         name -> FileAccess.resolveName(root, directory.resolve(name).toString());
-    var selected = new InputManifest();
+    var selected = new InputManifest(fileName);
     sizesByName.forEach((name, size) -> {
       Path path = Path.of(name).normalize();
       if (path.isAbsolute() || path.startsWith("..")) {
@@ -74,14 +113,18 @@ public final class InputManifest {
     return text.toString();
   }
 
-  /** Returns the first message of {@link #findMissingFiles(Map, NavigableMap, Map)}. */
-  public static Optional<String> describeMissingFiles(
-      Map<String, InputManifest> manifests,
-      NavigableMap<String, Long> listedSizes,
-      Map<String, Long> aliasSizes) {
-    return findMissingFiles(manifests, listedSizes, aliasSizes).stream()
-        .findFirst()
-        .map(MissingFiles::message);
+  boolean containsFile(String name) {
+    return sizesByName.containsKey(name);
+  }
+
+  /** Throws if the manifest states another size for the file {@code name}. */
+  void checkSize(String name, long size) {
+    long expectedSize = sizesByName.getOrDefault(name, UNKNOWN_SIZE);
+    if (expectedSize != UNKNOWN_SIZE && expectedSize != size) {
+      throw StaggerException.invalidInput(
+          "%s has %d bytes, but the input's %s says %d"
+              .formatted(name, size, fileName, expectedSize));
+    }
   }
 
   /** Returns the message of {@link #findMissingFiles(Map, Map)}. */
@@ -118,26 +161,24 @@ public final class InputManifest {
       if (!sizesByName.containsKey(name)) {
         throw StaggerException.invalidInput(
             "%s is not in the input's %s, which must list the files of all machines"
-                .formatted(name, FILE_NAME));
+                .formatted(name, fileName));
       }
     }
     List<String> missing = new ArrayList<>();
-    sizesByName.forEach((name, expectedSize) -> {
+    for (String name : sizesByName.keySet()) {
       Long size = listedSizes.getOrDefault(name, aliasSizes.get(name));
       if (size == null) {
         missing.add(name);
-      } else if (expectedSize != UNKNOWN_SIZE && !expectedSize.equals(size)) {
-        throw StaggerException.invalidInput(
-            "%s has %d bytes, but the input's %s says %d"
-                .formatted(name, size, FILE_NAME, expectedSize));
+      } else {
+        checkSize(name, size);
       }
-    });
+    }
     return missing.stream()
         .findFirst()
         .map(name ->
             new MissingFiles(
                 "the input lacks %d of the %d files in its %s, such as %s"
-                    .formatted(missing.size(), sizesByName.size(), FILE_NAME, name),
+                    .formatted(missing.size(), sizesByName.size(), fileName, name),
                 missing));
   }
 }

@@ -8,6 +8,7 @@ import io.stagger.formats.file.InputFile;
 import io.stagger.formats.file.SourceInputStream;
 import io.stagger.formats.store.FileStore;
 import io.stagger.formats.store.NameFilter;
+import io.stagger.formats.store.StoreRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -19,18 +20,19 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The files and manifests that one process finds at a location. A manifest exists if the listing
  * has its name, so one that cannot be read is an error.
  */
 public final class LocationListing {
-  private static final Path MANIFEST_PATH = Path.of(InputManifest.FILE_NAME);
-
   private final FileStore store;
   private final String root;
   private final String glob;
+  private final FileCount fileCount;
   private final List<InputFile> files;
   private final Map<String, Long> aliasSizes = new TreeMap<>();
 
@@ -38,11 +40,13 @@ public final class LocationListing {
   private final NavigableMap<String, Path> manifestDirectories = new TreeMap<>();
 
   /** Lists the files below {@code root} that match {@code glob}, which may be empty. */
-  LocationListing(FileStore store, String root, String glob, Consumer<Path> onDirectory)
+  LocationListing(
+      FileStore store, String root, String glob, FileCount fileCount, Consumer<Path> onDirectory)
       throws IOException {
     this.store = store;
     this.root = root;
     this.glob = glob;
+    this.fileCount = fileCount;
     Set<Path> hiddenPaths = new TreeSet<>();
     Consumer<Path> onHiddenPath =
         path -> {
@@ -55,7 +59,7 @@ public final class LocationListing {
             .toList();
     new UnfinishedWrites(store, root, found).checkHiddenPaths(hiddenPaths);
     for (Path path : hiddenPaths) {
-      if (path.endsWith(MANIFEST_PATH)) {
+      if (NameFilter.isManifest(path)) {
         manifestDirectories.put(
             FileAccess.resolveName(root, path.toString()), path.resolveSibling(""));
       }
@@ -111,26 +115,60 @@ public final class LocationListing {
    * supersedes them.
    */
   public Map<String, InputManifest> readNestedManifests() {
-    Map<String, InputManifest> manifests = new TreeMap<>();
-    if (findManifestName().isEmpty()) {
-      manifestDirectories.forEach(
-          (name, directory) -> manifests.put(name, parseManifest(name, directory)));
+    return readManifests(
+        name -> findManifestName().isEmpty() && !ShardManifests.isShardManifest(name));
+  }
+
+  /** Returns the {@link ShardManifests} of all directories by their locations. */
+  public Map<String, InputManifest> readShardManifests() {
+    return readManifests(ShardManifests::isShardManifest);
+  }
+
+  /** Returns whether the user has stated a file count, or these files match a whole statement. */
+  boolean hasEvidence() {
+    if (fileCount.isStated()) {
+      return true;
     }
-    return manifests;
+    InputStatements statements = readStatements();
+    return statements.findCoveringStatement().isPresent()
+        && statements.describeManifestGap().isEmpty();
+  }
+
+  /** Returns whether a manifest that this process sees lists the file {@code name}. */
+  boolean isInManifest(String name) {
+    return readManifests(_ -> true).values().stream()
+        .anyMatch(manifest -> manifest.containsFile(name));
   }
 
   /** Throws unless the files match the manifests. For a process that sees the whole input. */
   void checkManifests() {
+    Optional<String> gap = readStatements().describeManifestGap();
+    if (gap.isPresent() && !fileCount.isExact()) {
+      throw StaggerException.invalidInput(gap.get());
+    }
+  }
+
+  private InputStatements readStatements() {
     NavigableMap<String, Long> sizesByName = new TreeMap<>();
     files.forEach(file -> sizesByName.put(file.name(), file.size()));
-    Optional<String> missing =
-        findManifest()
-            .flatMap(manifest -> manifest.describeMissingFiles(sizesByName, aliasSizes))
-            .or(() ->
-                InputManifest.describeMissingFiles(readNestedManifests(), sizesByName, aliasSizes));
-    if (missing.isPresent()) {
-      throw StaggerException.invalidInput(missing.get());
+    Map<String, InputManifest> others = new TreeMap<>(readNestedManifests());
+    others.putAll(readShardManifests());
+    return new InputStatements(
+        root, glob, findManifest().orElse(null), others, sizesByName, aliasSizes);
+  }
+
+  private Map<String, InputManifest> readManifests(Predicate<String> isSelected) {
+    Map<String, InputManifest> manifests = new ConcurrentSkipListMap<>();
+    try {
+      StoreRequest.sendConcurrently(
+          manifestDirectories.entrySet().stream()
+              .filter(entry -> isSelected.test(entry.getKey()))
+              .toList(),
+          entry -> manifests.put(entry.getKey(), parseManifest(entry.getKey(), entry.getValue())));
+    } catch (IOException e) {
+      throw InputFile.createReadError(root, e);
     }
+    return manifests;
   }
 
   private Optional<String> findManifestName() {

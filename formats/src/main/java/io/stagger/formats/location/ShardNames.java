@@ -10,7 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -92,6 +94,24 @@ public final class ShardNames {
       }
     });
     return missing;
+  }
+
+  /** Returns whether {@code fileNames} are the shards of one sequence, each exactly once. */
+  static boolean isCompleteSequence(List<String> fileNames) {
+    Set<Sequence> sequences = new HashSet<>();
+    NavigableSet<Integer> indexes = new TreeSet<>();
+    for (String name : fileNames) {
+      Matcher matcher = INDEX_AND_COUNT.matcher(name);
+      if (!matcher.find() || !indexes.add(Integer.valueOf(matcher.group(1)))) {
+        return false;
+      }
+      sequences.add(
+          new Sequence(name.substring(0, matcher.start()), Integer.parseInt(matcher.group(2))));
+    }
+    return sequences.size() == 1
+        && sequences.iterator().next().shardCount() == indexes.size()
+        && indexes.first() <= 1
+        && indexes.last() - indexes.first() + 1 == indexes.size();
   }
 
   /** Returns the name under which {@link #findMissingShards} would report {@code fileName}. */

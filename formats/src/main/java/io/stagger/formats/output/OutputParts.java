@@ -6,7 +6,6 @@ import io.stagger.formats.store.NameFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,47 +99,13 @@ public final class OutputParts {
         entry.getValue().forEach(line -> comparePart(directory, line, comparison));
       }
     }
-    Map<String, List<Matcher>> linesByTable = readLinesByTable(realPath);
-    for (var entry : linesByTable.entrySet()) {
+    for (var entry : readLinesByTable(realPath).entrySet()) {
       Path table = directory.resolve(entry.getKey());
-      if (!Files.isDirectory(table)
-          && !isTableRenamed(realPath, linesByTable.keySet(), entry.getValue())) {
+      if (!Files.isDirectory(table)) {
         entry.getValue().forEach(line -> comparePart(table, line, comparison));
       }
     }
     return comparison;
-  }
-
-  /**
-   * Returns whether a directory outside {@code tableNames} has one of the parts in {@code lines},
-   * or is empty like the table of a host that has written none.
-   */
-  private static boolean isTableRenamed(Path output, Set<String> tableNames, List<Matcher> lines)
-      throws IOException {
-    Set<String> writers =
-        lines.stream().map(line -> line.group("host")).collect(Collectors.toSet());
-    boolean mayBeEmpty =
-        OutputGenerations.findGeneration(output)
-            .filter(generation -> !writers.containsAll(generation.hosts()))
-            .isPresent();
-    try (Stream<Path> entries = Files.list(output)) {
-      return entries
-          .filter(
-              entry -> Files.isDirectory(entry) && tableNames.stream().noneMatch(entry::endsWith))
-          .anyMatch(entry ->
-              (mayBeEmpty && Arrays.equals(entry.toFile().list(), new String[0]))
-                  || lines.stream().anyMatch(line -> hasUnchangedPart(entry, line)));
-    }
-  }
-
-  /** The size distinguishes a part from another job's file of that name. */
-  private static boolean hasUnchangedPart(Path table, Matcher line) {
-    return listPartPaths(table, line).stream()
-        .filter(Files::exists)
-        .anyMatch(file ->
-            line.group("size") == null
-                || Compression.hasSuffix(file.toString())
-                || file.toFile().length() == Long.parseLong(line.group("size")));
   }
 
   /** Returns the path of a part as it was written, and then with each compression suffix. */

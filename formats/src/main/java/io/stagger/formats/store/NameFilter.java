@@ -14,6 +14,10 @@ public final class NameFilter {
   /** The file that lists all files of its directory. */
   public static final String MANIFEST_NAME = "_MANIFEST";
 
+  /** The file that lists those of one producer: group 1 is its index, and group 2 their count. */
+  public static final Pattern SHARD_MANIFEST_NAME =
+      Pattern.compile(MANIFEST_NAME + "-(\\d{1,9})-of-(\\d{1,9})");
+
   /** The staging directories of Hadoop, of Hive, of Spark's partition overwrite, and of S3A. */
   private static final Pattern UNCOMMITTED_NAME =
       Pattern.compile("_temporary|\\.(hive|spark)-staging.*|__magic.*");
@@ -91,8 +95,7 @@ public final class NameFilter {
   }
 
   public boolean acceptsFile(Path relativePath) {
-    return (relativePath.getNameCount() >= matchersByDepth.size()
-            || relativePath.endsWith(MANIFEST_NAME))
+    return (relativePath.getNameCount() >= matchersByDepth.size() || isManifest(relativePath))
         && acceptsDirectory(relativePath);
   }
 
@@ -118,9 +121,15 @@ public final class NameFilter {
   private static boolean mayAffectGlob(Path hiddenName, PathMatcher glob) {
     Matcher temporary = TEMPORARY_NAME.matcher(hiddenName.toString());
     return isUncommittedDirectory(hiddenName)
-        || hiddenName.endsWith(MANIFEST_NAME)
+        || isManifest(hiddenName)
         || TRANSACTION_MARKER.matcher(hiddenName.toString()).matches()
         || (temporary.matches() && glob.matches(Path.of(temporary.group(1))));
+  }
+
+  /** Returns whether the last name of {@code path} is that of a manifest or a shard manifest. */
+  public static boolean isManifest(Path path) {
+    return path.endsWith(MANIFEST_NAME)
+        || SHARD_MANIFEST_NAME.matcher(String.valueOf(path.getFileName())).matches();
   }
 
   /** Returns whether {@code name} is hidden and is known to hold no rows. */

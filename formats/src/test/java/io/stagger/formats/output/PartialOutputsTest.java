@@ -131,24 +131,22 @@ class PartialOutputsTest {
   }
 
   @Test
-  void renamingAnIncompleteTableExcludesIt() throws IOException {
+  void aRenamedTableIsMissing() throws IOException {
     Files.delete(table.resolve("part-00001.tsv"));
     Files.move(table, table.resolveSibling("excluded"));
 
-    checkLocation("runs/*/ranks");
+    assertLacksParts("runs/*/ranks", 2);
   }
 
-  @Test
-  void aHostWithoutAPartMayRenameItsEmptyTable() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"a\n", "a\nb\n"})
+  void anEmptyDirectoryDoesNotHideADeletedTable(String exportHosts) throws IOException {
     FileOperations.deleteTree(table);
     Files.createDirectory(table.resolveSibling("excluded"));
     Files.writeString(table.resolveSibling("_GENERATION"), "1\n");
-    Files.writeString(table.resolveSibling("_GENERATION_HOSTS"), "a\n");
+    Files.writeString(table.resolveSibling("_GENERATION_HOSTS"), exportHosts);
+
     assertLacksParts("runs/*/ranks", 2);
-
-    Files.writeString(table.resolveSibling("_GENERATION_HOSTS"), "a\nb\n");
-
-    checkLocation("runs/*/ranks");
   }
 
   /** Replaces the second part with one compressed stream for each of {@code members}. */

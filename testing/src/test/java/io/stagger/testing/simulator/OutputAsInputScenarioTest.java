@@ -145,7 +145,8 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
     for (int host = 0; host < HOST_COUNT; host++) {
       moveOutput(host, "runs/2/ranks", "runs/2/unselected");
     }
-    assertReadsTables("runs/*/ranks", 1);
+    assertThat(runOnLocation("runs/*/ranks").getFailure().getMessage()).contains("of the parts");
+    assertReadsTables("runs/[1]/ranks", 1);
   }
 
   @ParameterizedTest
