@@ -13,13 +13,9 @@ import io.stagger.storage.BlockClient;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
-import io.stagger.transport.proto.Heartbeat;
-import io.stagger.transport.proto.HistoryPosition;
 import io.stagger.transport.proto.WorkerMessage;
 import io.stagger.transport.runtime.EventLoop;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +31,6 @@ public final class Coordinator implements ReplicatedLog.StateMachine {
   private final ReplicatedLog log;
   private final RandomGenerator random;
   private final CoordinatorSettings settings;
-  private final Map<String, HistoryPosition> seenPositionsByNodeId = new TreeMap<>();
   private ClusterState state = new ClusterState();
   private @Nullable Leader leader;
   private @Nullable IsolationDetector isolation;
@@ -73,9 +68,6 @@ public final class Coordinator implements ReplicatedLog.StateMachine {
       }
       if (leader != null) {
         leader.onWorkerMessage(sender, message);
-      } else if (message.hasHeartbeat()) {
-        Heartbeat heartbeat = message.getHeartbeat();
-        seenPositionsByNodeId.put(heartbeat.getNodeId(), heartbeat.getSeenPosition());
       }
     } catch (InvalidProtocolBufferException e) {
       LOG.warn("ignoring a malformed control message from {}", sender, e);
@@ -121,18 +113,6 @@ public final class Coordinator implements ReplicatedLog.StateMachine {
       leader.onEntryApplied();
     }
     return reply.toByteArray();
-  }
-
-  @Override
-  public List<String> listNodesAhead(List<byte[]> unappliedEntries) {
-    ClusterState replayed = replayEntries(unappliedEntries);
-    // A position with a lower scope is from a history that an earlier restore has abandoned.
-    return seenPositionsByNodeId.entrySet().stream()
-        .filter(seen ->
-            !replayed.containsPosition(seen.getValue())
-                && seen.getValue().getNextScope() >= replayed.getNextScope())
-        .map(Map.Entry::getKey)
-        .toList();
   }
 
   @Override

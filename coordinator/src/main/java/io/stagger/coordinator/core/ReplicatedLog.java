@@ -31,12 +31,6 @@ public interface ReplicatedLog {
 
     void onLeadershipLost();
 
-    /**
-     * Lists the nodes outside the log that have seen a newer state than {@code unappliedEntries}
-     * would give. The state does not change.
-     */
-    List<String> listNodesAhead(List<byte[]> unappliedEntries);
-
     /** Lists the applied entries and then {@code unappliedEntries}. The state does not change. */
     List<HistorySegment> listHistory(List<byte[]> unappliedEntries);
   }

@@ -66,7 +66,8 @@ public final class FilteredRpcType implements RpcType {
       return new FilteredRpc(
           new PeerConnections(
               settings,
-              () -> (GrpcServicesImpl) grpc.newRaftServerRpc(filter.filterIncoming(server))),
+              probe ->
+                  (GrpcServicesImpl) grpc.newRaftServerRpc(filter.filterIncoming(server, probe))),
           settings,
           filter);
     }
@@ -113,7 +114,7 @@ public final class FilteredRpcType implements RpcType {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
       filter.checkOutgoing(request);
       return votes.requestVote(
-          filter.addHistory(request).toBuilder()
+          filter.addCandidateStatus(request).toBuilder()
               .setServerRequest(PeerProtocol.addVersion(request.getServerRequest()))
               .build(),
           connections.selectServices(RaftPeerId.valueOf(request.getServerRequest().getReplyId()))

@@ -3,12 +3,8 @@ package io.stagger.coordinator.raft;
 import io.stagger.coordinator.raft.proto.LogHistory;
 import io.stagger.coordinator.raft.proto.LogSegment;
 import io.stagger.coordinator.raft.proto.PeerStatus;
-import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 
 /**
  * Tells apart the histories that continue one backup. They repeat terms and indexes, so Raft would
@@ -16,9 +12,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
  * produced both, so a lagging, old or empty disk conflicts with nothing.
  */
 final class HistoryConflicts {
-  /** Carries the candidate's history in a vote request. Ratis does not use this number. */
-  private static final int VOTE_FIELD_NUMBER = 1_000;
-
   private HistoryConflicts() {}
 
   static boolean hasConflict(LogHistory first, LogHistory second) {
@@ -54,22 +47,5 @@ final class HistoryConflicts {
             && prefix.subList(0, lastIndex).equals(history.subList(0, lastIndex))
             && prefix.getLast().getId() == history.get(lastIndex).getId()
             && prefix.getLast().getLastVersion() <= history.get(lastIndex).getLastVersion());
-  }
-
-  static RequestVoteRequestProto addHistory(RequestVoteRequestProto request, LogHistory history) {
-    UnknownFieldSet.Field field =
-        UnknownFieldSet.Field.newBuilder()
-            .addLengthDelimited(ByteString.copyFrom(history.toByteArray()))
-            .build();
-    return request.toBuilder()
-        .setUnknownFields(UnknownFieldSet.newBuilder().addField(VOTE_FIELD_NUMBER, field).build())
-        .build();
-  }
-
-  static LogHistory readHistory(RequestVoteRequestProto request) throws IOException {
-    return LogHistory.parseFrom(
-        ByteString.copyFrom(
-                request.getUnknownFields().getField(VOTE_FIELD_NUMBER).getLengthDelimitedList())
-            .toByteArray());
   }
 }

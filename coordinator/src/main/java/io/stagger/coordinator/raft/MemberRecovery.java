@@ -6,11 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +22,7 @@ final class MemberRecovery {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
 
-  /** The election timeouts for which a member waits for peers that it may do without. */
+  /** The election timeouts for which a member waits for absent peers before a forced vote. */
   private static final int FORCE_DELAY_TIMEOUTS = 5;
 
   private final RaftSettings settings;
@@ -33,24 +30,15 @@ final class MemberRecovery {
   private final RaftMember member;
 
   /** Any status read since this start is recent enough for the guard, so they accumulate. */
-  private final Map<String, PeerStatus> statusByNodeId = new TreeMap<>();
+  private final PeerStatuses startupStatuses = new PeerStatuses();
 
   /** Only a new disk evicts a running member. Two machines would otherwise evict each other. */
   private final boolean isNewDisk;
 
-  /** Maps the unapplied entries to the workers that have seen later ones. */
-  private final Function<List<byte[]>, List<String>> workersAheadLister;
-
-  private List<String> workersAhead = List.of();
   private List<String> conflictingPeerIds = List.of();
 
-  MemberRecovery(
-      RaftSettings settings,
-      RaftDirectory directory,
-      RaftMember member,
-      Function<List<byte[]>, List<String>> workersAheadLister)
+  MemberRecovery(RaftSettings settings, RaftDirectory directory, RaftMember member)
       throws IOException {
-    this.workersAheadLister = workersAheadLister;
     isNewDisk = directory.readIdentity().isEmpty();
     this.settings = settings;
     this.directory = directory;
@@ -69,12 +57,14 @@ final class MemberRecovery {
       Thread.currentThread().setName("raft-history-check");
       while (true) {
         Thread.sleep(settings.electionTimeout().multipliedBy(2));
-        List<PeerStatus> statuses =
-            member.isAlive() ? peers.readStatuses(member.getJoinAddresses()) : List.of();
+        var statuses = new PeerStatuses();
+        if (member.isAlive()) {
+          statuses.addStatuses(peers.readStatuses(member.getPeerStatus().getJoinAddressesMap()));
+        }
         if (!member.isAlive()) {
           return false;
         }
-        if (isDiscarded(member.getPeerStatus(), statuses)) {
+        if (isDiscarded(statuses)) {
           return true;
         }
       }
@@ -91,16 +81,15 @@ final class MemberRecovery {
     long warningCount = 0;
     while (member.isAlive()) {
       List<PeerStatus> statuses =
-          peers.readStatuses(member.getJoinAddresses()).stream()
+          peers.readStatuses(startupStatuses.getJoinAddresses(member.getPeerStatus())).stream()
               .filter(peer -> !peer.getIsLoading())
               .toList();
       long elapsedNanos = System.nanoTime() - startNanos;
-      statuses.forEach(
-          peer -> statusByNodeId.put(new PeerIdentity(peer.getPeerId()).getNodeId(), peer));
-      if (isDiscarded(member.getPeerStatus(), statusByNodeId.values())) {
+      startupStatuses.addStatuses(statuses);
+      if (isDiscarded(startupStatuses)) {
         return false;
       }
-      compareLogs(elapsedNanos > forceDelayNanos);
+      compareLogs(settings.forceVote() && elapsedNanos > forceDelayNanos);
       Optional<PeerStatus> leader = statuses.stream().filter(PeerStatus::getLeader).findAny();
       boolean confirmed =
           member.getLeaderTerm() != 0
@@ -119,59 +108,39 @@ final class MemberRecovery {
     return false;
   }
 
+  private boolean isDiscarded(PeerStatuses statuses) {
+    PeerStatus ownStatus = member.getPeerStatus();
+    return isDiscarded(ownStatus, statuses.listCountedPeers(ownStatus));
+  }
+
   private boolean isDiscarded(PeerStatus candidate, Collection<PeerStatus> members) {
     return HistoryConflicts.countConflicts(candidate, members) > settings.addresses().size() / 2;
   }
 
   /** A discarded peer counts as absent. Any other conflict leaves the history undecided. */
-  private void compareLogs(boolean hasForceDelayElapsed) throws IOException {
+  private void compareLogs(boolean isForced) {
     PeerStatus ownStatus = member.getPeerStatus();
-    List<PeerStatus> members = new ArrayList<>(statusByNodeId.values());
+    List<PeerStatus> members = new ArrayList<>(startupStatuses.listCountedPeers(ownStatus));
     members.add(ownStatus);
     List<PeerStatus> discarded =
         members.stream().filter(peer -> isDiscarded(peer, members)).toList();
     members.removeAll(discarded);
-    statusByNodeId.values().removeAll(discarded);
+    startupStatuses.removeStatuses(discarded);
     conflictingPeerIds =
         members.stream()
             .filter(peer -> HistoryConflicts.countConflicts(peer, members) > 0)
             .map(PeerStatus::getPeerId)
             .toList();
-    if (!conflictingPeerIds.isEmpty() && !(settings.forceVote() && hasForceDelayElapsed)) {
+    if (!conflictingPeerIds.isEmpty() && !isForced) {
       return;
     }
     List<PeerStatus> compatiblePeers =
-        statusByNodeId.values().stream()
+        members.stream()
+            .filter(peer -> !peer.equals(ownStatus))
             .filter(
                 peer -> !HistoryConflicts.hasConflict(peer.getHistory(), ownStatus.getHistory()))
             .toList();
-    VoteGuard guard = member.getGuard();
-    guard.compareLogs(compatiblePeers, false);
-    if (!guard.hasComparedLogs() && hasForceDelayElapsed) {
-      guard.compareLogs(compatiblePeers, mayOmitPeers());
-    }
-  }
-
-  private boolean mayOmitPeers() throws IOException {
-    return settings.forceVote()
-        || (member.getGuard().coversOneOldDisk(statusByNodeId.size()) && !isNewestLogOutdated());
-  }
-
-  /**
-   * Returns whether this member has the newest of the compared logs, and a worker has seen a later
-   * entry, which only an absent peer can hold. The other members need no such check: they vote for
-   * no log older than this one.
-   */
-  private boolean isNewestLogOutdated() throws IOException {
-    if (statusByNodeId.values().stream()
-        .anyMatch(peer -> VoteGuard.getLastEntry(peer).compareTo(member.getLastEntry()) > 0)) {
-      return false;
-    }
-    // The log cannot change before the guard has its floor, so a positive answer stays valid.
-    if (workersAhead.isEmpty()) {
-      workersAhead = workersAheadLister.apply(member.readUnappliedEntries());
-    }
-    return !workersAhead.isEmpty();
+    member.getGuard().compareLogs(compatiblePeers, isForced);
   }
 
   /** Returns whether {@code leader} lists this member, and otherwise asks it to. */
@@ -201,17 +170,19 @@ final class MemberRecovery {
     } else if (!member.getGuard().hasComparedLogs()) {
       var silentNodes = new TreeSet<>(settings.addresses().keySet());
       silentNodes.remove(settings.nodeId());
-      silentNodes.removeAll(statusByNodeId.keySet());
+      PeerStatus ownStatus = member.getPeerStatus();
+      startupStatuses
+          .listCountedPeers(ownStatus)
+          .forEach(peer -> silentNodes.remove(PeerStatuses.getNodeId(peer.getPeerId())));
       LOG.warn(
           "Waiting to compare logs with {}. If they are gone for good, start replacements,"
               + " or restart this coordinator with --force-vote",
           silentNodes);
-      if (!workersAhead.isEmpty()) {
+      for (String address : startupStatuses.listSupersededAddresses(ownStatus)) {
         LOG.warn(
-            "Worker {} has seen metadata that only {} can still hold."
-                + " A replacement or --force-vote loses it",
-            workersAhead.getFirst(),
-            silentNodes);
+            "The coordinator at {} was replaced, so its log does not count. Start its replacement,"
+                + " or, if that is gone for good, restart it with an empty data directory",
+            address);
       }
     } else if (!member.isInConfiguration()) {
       LOG.warn(

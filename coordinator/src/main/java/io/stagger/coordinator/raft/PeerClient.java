@@ -21,7 +21,6 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.retry.RetryPolicies;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,21 +40,31 @@ final class PeerClient implements Closeable {
   }
 
   /**
-   * Returns the status of every other member that answers. One that is silent at its configured
-   * address is also asked at its entry of {@code joinAddresses}.
+   * Returns the status of every other node that answers at its configured address, and of every
+   * replacement that answers only at its entry of {@code joinAddresses}, whose keys are peer ids.
    */
   List<PeerStatus> readStatuses(Map<String, String> joinAddresses) {
-    List<CompletableFuture<Optional<PeerStatus>>> replies =
+    List<CompletableFuture<List<PeerStatus>>> replies =
         settings.addresses().keySet().stream()
             .filter(nodeId -> !nodeId.equals(settings.nodeId()))
             .map(nodeId ->
                 CompletableFuture.supplyAsync(
-                    () ->
-                        readStatus(nodeId)
-                            .or(() -> readStatusAt(nodeId, joinAddresses.get(nodeId))),
-                    Thread::startVirtualThread))
+                    () -> readNodeStatuses(nodeId, joinAddresses), Thread::startVirtualThread))
             .toList();
     return replies.stream().flatMap(reply -> reply.join().stream()).toList();
+  }
+
+  private List<PeerStatus> readNodeStatuses(String nodeId, Map<String, String> joinAddresses) {
+    List<PeerStatus> statuses = new ArrayList<>();
+    readStatus(nodeId).ifPresent(statuses::add);
+    joinAddresses.forEach((peerId, address) -> {
+      if (PeerStatuses.getNodeId(peerId).equals(nodeId)
+          && !address.equals(settings.addresses().get(nodeId))
+          && statuses.stream().noneMatch(status -> status.getPeerId().equals(peerId))) {
+        readStatusAt(nodeId, address).ifPresent(statuses::add);
+      }
+    });
+    return statuses;
   }
 
   /**
@@ -130,10 +139,7 @@ final class PeerClient implements Closeable {
     }
   }
 
-  private Optional<PeerStatus> readStatusAt(String nodeId, @Nullable String address) {
-    if (address == null || address.equals(settings.addresses().get(nodeId))) {
-      return Optional.empty();
-    }
+  Optional<PeerStatus> readStatusAt(String nodeId, String address) {
     try (var client = new PeerClient(settings.withAddresses(Map.of(nodeId, address)))) {
       return client.readStatus(nodeId);
     } catch (IOException e) {

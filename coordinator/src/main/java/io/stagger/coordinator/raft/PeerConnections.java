@@ -1,11 +1,14 @@
 package io.stagger.coordinator.raft;
 
+import io.stagger.coordinator.raft.PeerRequestFilter.CandidateProbe;
 import io.stagger.coordinator.raft.proto.PeerStatus;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -28,13 +31,21 @@ final class PeerConnections implements Closeable {
   private final MemoizedSupplier<GrpcServicesImpl> joinAddressServices;
 
   private final Set<RaftPeerId> knownPeers = ConcurrentHashMap.newKeySet();
-  private final Set<RaftPeerId> peersAtJoinAddress = ConcurrentHashMap.newKeySet();
+
+  /** Of the replacements that have not answered at their configured addresses. */
+  private final Map<RaftPeerId, String> joinAddresses = new ConcurrentHashMap<>();
+
+  private final PeerClient statusClient;
+  private final Set<Long> reportedProcessIds = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
-  PeerConnections(RaftSettings settings, Supplier<GrpcServicesImpl> servicesFactory) {
+  PeerConnections(
+      RaftSettings settings, Function<CandidateProbe, GrpcServicesImpl> servicesFactory) {
     this.settings = settings;
-    configuredServices = servicesFactory.get();
-    joinAddressServices = MemoizedSupplier.valueOf(servicesFactory);
+    statusClient = new PeerClient(settings);
+    configuredServices = servicesFactory.apply(this::isAtMemberAddress);
+    joinAddressServices =
+        MemoizedSupplier.valueOf(() -> servicesFactory.apply(this::isAtMemberAddress));
   }
 
   /** Returns the instance that also serves this member's port. */
@@ -43,7 +54,28 @@ final class PeerConnections implements Closeable {
   }
 
   GrpcServicesImpl selectServices(RaftPeerId peerId) {
-    return peersAtJoinAddress.contains(peerId) ? joinAddressServices.get() : configuredServices;
+    return joinAddresses.containsKey(peerId) ? joinAddressServices.get() : configuredServices;
+  }
+
+  /** Asks only the address to which this member sends its own requests, so one process passes. */
+  private boolean isAtMemberAddress(PeerStatus candidate) {
+    var identity = new PeerIdentity(candidate.getPeerId());
+    String joinAddress = joinAddresses.get(identity.toPeerId());
+    Optional<PeerStatus> listener =
+        joinAddress == null
+            ? statusClient.readStatus(identity.getNodeId())
+            : statusClient.readStatusAt(identity.getNodeId(), joinAddress);
+    if (listener.isEmpty()) {
+      return false;
+    }
+    boolean isSameProcess = listener.get().getProcessId() == candidate.getProcessId();
+    if (!isSameProcess && reportedProcessIds.add(candidate.getProcessId())) {
+      LOG.warn(
+          "A second process runs as coordinator {}, and gets no vote. Stop the one that is not at {}",
+          identity.getNodeId(),
+          listener.get().getAddress());
+    }
+    return isSameProcess;
   }
 
   synchronized void addPeer(RaftPeer peer) {
@@ -57,7 +89,7 @@ final class PeerConnections implements Closeable {
         && !identity.getNodeId().equals(settings.nodeId())
         && !address.equals(peer.getAddress())) {
       joinAddressServices.get().addRaftPeers(peer);
-      peersAtJoinAddress.add(peer.getId());
+      joinAddresses.put(peer.getId(), peer.getAddress());
       Thread.ofPlatform()
           .daemon()
           .name("raft-address-probe")
@@ -66,22 +98,22 @@ final class PeerConnections implements Closeable {
   }
 
   private void probeConfiguredAddress(PeerIdentity identity) {
-    try (var peers = new PeerClient(settings)) {
+    try {
       while (!closed) {
-        if (peers
+        if (statusClient
             .readStatus(identity.getNodeId())
             .map(PeerStatus::getPeerId)
             .filter(identity.value()::equals)
             .isPresent()) {
           LOG.info("Coordinator {} answers at its configured address", identity.value());
-          peersAtJoinAddress.remove(identity.toPeerId());
+          joinAddresses.remove(identity.toPeerId());
           // This fails the open streams, which would otherwise wait for the join address.
           joinAddressServices.get().getProxies().resetProxy(identity.toPeerId());
           return;
         }
         Thread.sleep(settings.electionTimeout());
       }
-    } catch (IOException | InterruptedException e) {
+    } catch (InterruptedException e) {
       LOG.warn("The address probe of {} has ended: {}", identity.value(), e.toString());
     }
   }
@@ -89,7 +121,8 @@ final class PeerConnections implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     closed = true;
-    try (configuredServices) {
+    try (statusClient;
+        configuredServices) {
       if (joinAddressServices.isInitialized()) {
         // close() does nothing for an instance that was never started.
         joinAddressServices.get().closeImpl();

@@ -39,6 +39,15 @@ import org.jspecify.annotations.Nullable;
  * and an acknowledged entry could be lost.
  */
 final class PeerRequestFilter {
+  /**
+   * Tells a member from a clone of its disk. Ratis knows only their common peer id, and would grant
+   * both a vote in one term.
+   */
+  interface CandidateProbe {
+    /** Returns whether the process of {@code candidate} answers at its member's address. Blocks. */
+    boolean isAtMemberAddress(PeerStatus candidate);
+  }
+
   /** A request never returns if Ratis has stopped its log writer before that request's write. */
   private static final int CLOSE_TIMEOUT_SECONDS = 10;
 
@@ -65,18 +74,17 @@ final class PeerRequestFilter {
   }
 
   /** Returns a view of {@code server} that filters requests from peers and delegates the rest. */
-  RaftServer filterIncoming(RaftServer server) {
+  RaftServer filterIncoming(RaftServer server, CandidateProbe probe) {
     InvocationHandler handler =
         (_, method, arguments) ->
             switch (arguments == null ? null : arguments[0]) {
               case RequestVoteRequestProto request ->
-                  runExclusively(() ->
-                      handleVote(
-                          server,
-                          request.toBuilder()
-                              .setServerRequest(
-                                  PeerProtocol.removeVersion(request.getServerRequest()))
-                              .build()));
+                  handleVote(
+                      server,
+                      request.toBuilder()
+                          .setServerRequest(PeerProtocol.removeVersion(request.getServerRequest()))
+                          .build(),
+                      probe);
               case AppendEntriesRequestProto request ->
                   CompletableFuture.completedFuture(
                       runExclusively(() ->
@@ -112,9 +120,9 @@ final class PeerRequestFilter {
     }
   }
 
-  /** Lets the voter compare histories. */
-  RequestVoteRequestProto addHistory(RequestVoteRequestProto request) {
-    return HistoryConflicts.addHistory(request, status.get().getHistory());
+  /** Lets the voter compare histories and process ids. */
+  RequestVoteRequestProto addCandidateStatus(RequestVoteRequestProto request) {
+    return VoteRequests.addCandidateStatus(request, status.get());
   }
 
   /**
@@ -140,13 +148,29 @@ final class PeerRequestFilter {
     }
   }
 
-  private RequestVoteReplyProto handleVote(RaftServer server, RequestVoteRequestProto request)
-      throws IOException {
+  private RequestVoteReplyProto handleVote(
+      RaftServer server, RequestVoteRequestProto request, CandidateProbe probe) throws IOException {
     checkRecipient(request.getServerRequest());
     checkCandidate(request);
+    PeerStatus candidate = VoteRequests.readCandidateStatus(request);
+    // Under the lock, a probe of a silent address would delay the leader's appends.
+    boolean isAtMemberAddress = probe.isAtMemberAddress(candidate);
+    return runExclusively(() -> {
+      // Ratis itself rejects a replaced peer, and tells it to stop.
+      if (!isAtMemberAddress
+          && isInConfiguration(server, new PeerIdentity(candidate.getPeerId()))) {
+        throw new IOException(
+            "%s cannot vote for a process that does not answer at the address of %s"
+                .formatted(identity.value(), candidate.getPeerId()));
+      }
+      return decideVote(server, request, candidate);
+    });
+  }
+
+  private RequestVoteReplyProto decideVote(
+      RaftServer server, RequestVoteRequestProto request, PeerStatus candidate) throws IOException {
     // A candidate that kept running through a restore has not compared logs since.
-    if (HistoryConflicts.hasConflict(
-        HistoryConflicts.readHistory(request), status.get().getHistory())) {
+    if (HistoryConflicts.hasConflict(candidate.getHistory(), status.get().getHistory())) {
       throw new IOException(
           "%s cannot vote for a candidate whose log continues another history"
               .formatted(identity.value()));
@@ -166,7 +190,7 @@ final class PeerRequestFilter {
     checkLeader(request.getServerRequest(), request.getLeaderTerm());
     try {
       AppendEntriesReplyProto reply =
-          isInConfiguration(server)
+          isInConfiguration(server, identity)
               ? server.appendEntries(request)
               : appendWhileJoining(server, request);
       directorySync.syncIfChanged(reply.getTerm());
@@ -190,15 +214,16 @@ final class PeerRequestFilter {
       RaftServer server, AppendEntriesRequestProto request) throws IOException {
     AppendEntriesReplyProto reply =
         server.appendEntries(request.toBuilder().setInitializing(true).build());
-    if (isInConfiguration(server)) {
+    if (isInConfiguration(server, identity)) {
       // The new configuration may need this member's vote before another heartbeat arrives.
       server.appendEntries(request.toBuilder().clearEntries().build());
     }
     return reply;
   }
 
-  private boolean isInConfiguration(RaftServer server) throws IOException {
-    return server.getDivision(RatisProperties.GROUP_ID).getRaftConf().getPeer(identity.toPeerId())
+  private static boolean isInConfiguration(RaftServer server, PeerIdentity peer)
+      throws IOException {
+    return server.getDivision(RatisProperties.GROUP_ID).getRaftConf().getPeer(peer.toPeerId())
         != null;
   }
 

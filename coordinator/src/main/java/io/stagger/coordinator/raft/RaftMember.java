@@ -5,11 +5,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -34,7 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class RaftMember implements StateMachineAdapter.Listener, Closeable {
   private final ClientId clientId = ClientId.randomId();
   private final LeadershipCheck leadershipCheck = new LeadershipCheck();
+  private final long processId = new SecureRandom().nextLong();
   private final PeerIdentity identity;
+  private final String address;
   private final VoteGuard guard;
   private final LogDirectorySync directorySync;
   private final CommitMarker commitMarker;
@@ -64,6 +68,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
       Consumer<Throwable> failureListener)
       throws IOException {
     this.identity = identity;
+    address = Objects.requireNonNull(settings.addresses().get(settings.nodeId()));
     this.roleListener = roleListener;
     this.failureListener = failureListener;
     guard = new VoteGuard(settings.addresses().size());
@@ -124,13 +129,13 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
     return getDivision().getRaftConf().getPeer(identity.toPeerId()) != null;
   }
 
-  /** Returns the addresses with which the current replacements have joined, by node id. */
-  Map<String, String> getJoinAddresses() {
+  /** Returns the addresses with which the current replacements have joined, by peer id. */
+  private Map<String, String> getJoinAddresses() {
     Map<String, String> addresses = new HashMap<>();
     for (RaftPeer peer : getDivision().getRaftConf().getCurrentPeers()) {
       PeerIdentity peerIdentity = PeerIdentity.of(peer.getId());
       if (!peerIdentity.isFounding()) {
-        addresses.put(peerIdentity.getNodeId(), peer.getAddress());
+        addresses.put(peerIdentity.value(), peer.getAddress());
       }
     }
     return addresses;
@@ -238,7 +243,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
   void loadHistory() throws IOException {
     history.loadHistory(
         readUnappliedEntries(commitMarker.getEntry().getIndex()),
-        readUnappliedEntries(),
+        readUnappliedEntries(Long.MAX_VALUE),
         getLastEntry().getTerm());
   }
 
@@ -246,6 +251,9 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
     TermIndex lastEntry = Collections.max(List.of(getLastEntry(), committedBeforeStart));
     return PeerStatus.newBuilder()
         .setPeerId(identity.value())
+        .setProcessId(processId)
+        .setAddress(address)
+        .putAllJoinAddresses(getJoinAddresses())
         .setTerm(getDivision().getInfo().getCurrentTerm())
         .setLastEntryTerm(lastEntry.getTerm())
         .setLastEntryIndex(lastEntry.getIndex())
@@ -279,11 +287,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
     }
   }
 
-  /** Returns the state machine's entries that it has not applied, committed or not. */
-  List<byte[]> readUnappliedEntries() throws IOException {
-    return readUnappliedEntries(Long.MAX_VALUE);
-  }
-
+  /** Returns the state machine's unapplied entries up to {@code lastIndex}. */
   private List<byte[]> readUnappliedEntries(long lastIndex) throws IOException {
     RaftLog log = getDivision().getRaftLog();
     List<byte[]> entries = new ArrayList<>();

@@ -236,13 +236,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private void recoverMember(RaftMember started) {
     try {
-      var recovery =
-          new MemberRecovery(
-              settings,
-              directory,
-              started,
-              entries -> invokeStateMachine(machine -> machine.listNodesAhead(entries)));
-      if (recovery.runUntilDiscarded()) {
+      if (new MemberRecovery(settings, directory, started).runUntilDiscarded()) {
         replaceDiscardedMember(started);
       }
     } catch (IOException | InterruptedException | RuntimeException e) {

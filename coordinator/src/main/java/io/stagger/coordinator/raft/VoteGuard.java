@@ -47,15 +47,6 @@ final class VoteGuard {
     }
   }
 
-  /**
-   * Returns whether this member and {@code peerCount} others hold every committed entry even if one
-   * of their disks is old or empty: they include two members of every majority.
-   */
-  boolean coversOneOldDisk(int peerCount) {
-    int absentCount = memberCount - 1 - peerCount;
-    return memberCount / 2 + 1 - absentCount >= 2;
-  }
-
   static TermIndex getLastEntry(PeerStatus peer) {
     return TermIndex.valueOf(peer.getLastEntryTerm(), peer.getLastEntryIndex());
   }

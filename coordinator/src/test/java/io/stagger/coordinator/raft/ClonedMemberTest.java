@@ -7,13 +7,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClonedMemberTest {
   private static final int CLONE_INDEX = 3;
 
   @Test
-  @ExpectedToFail("Voters do not check that a candidate listens at its member's address.")
   void aCloneAtAnotherAddressIsNotElected(@TempDir Path directory) throws IOException {
     try (var cluster = new RaftCluster(directory, 3)) {
       cluster.commitEntry("a");

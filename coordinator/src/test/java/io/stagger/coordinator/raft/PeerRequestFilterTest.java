@@ -67,6 +67,7 @@ class PeerRequestFilterTest {
   @AutoClose private RaftServer server;
   private RaftServer.Division division;
   private PeerRequestFilter filter;
+  private PeerRequestFilter.CandidateProbe candidateProbe = _ -> true;
   private Runnable onPause = () -> {};
 
   /** Loads a snapshot without files, at {@link #SNAPSHOT}. */
@@ -138,7 +139,8 @@ class PeerRequestFilterTest {
                 .setParameters(
                     FilteredRpcType.createParameters(settings, filter, new LeadershipCheck()))
                 .setStateMachine(new EmptyStateMachine())
-                .build());
+                .build(),
+            candidate -> candidateProbe.isAtMemberAddress(candidate));
     server.start();
     division = server.getDivision(RatisProperties.GROUP_ID);
     assertThat(appendEntries(1, VoteGuard.EMPTY_LOG, 1)).isTrue();
@@ -213,6 +215,40 @@ class PeerRequestFilterTest {
           submitConcurrently(() -> server.requestVote(request).getServerReply().getSuccess());
       assertThat(acknowledged.get()).as("acknowledged in race %d", race).isNotEqualTo(voted.get());
     }
+  }
+
+  @Test
+  void onlyTheProcessAtTheMembersAddressGetsAVoteInATerm() throws IOException {
+    candidateProbe = candidate -> candidate.getProcessId() == 1;
+
+    assertThat(server.requestVote(createVoteRequest(1)).getServerReply().getSuccess()).isTrue();
+    assertThat(catchThrowable(() -> server.requestVote(createVoteRequest(2))))
+        .hasMessageContaining("does not answer at the address of leader");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aBlockedProbeDelaysNoAppend() throws Exception {
+    var probeStart = new CompletableFuture<Boolean>();
+    var probeResult = new CompletableFuture<Boolean>();
+    candidateProbe = _ -> probeStart.complete(true) && probeResult.join();
+    var vote = executor.submit(() -> server.requestVote(createVoteRequest(1)));
+    probeStart.join();
+
+    assertThat(appendEntries(1, TermIndex.valueOf(1, 0), 1)).isTrue();
+
+    probeResult.complete(true);
+    assertThat(vote.get().getServerReply().getSuccess()).as("vote for a shorter log").isFalse();
+  }
+
+  private static RequestVoteRequestProto createVoteRequest(long processId) {
+    return VoteRequests.addCandidateStatus(
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(HEADER)
+            .setCandidateTerm(2)
+            .setCandidateLastEntry(TermIndex.valueOf(1, 0).toProto())
+            .build(),
+        PeerStatus.newBuilder().setPeerId("leader").setProcessId(processId).build());
   }
 
   @Test

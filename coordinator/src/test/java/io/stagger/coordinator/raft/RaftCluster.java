@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -43,10 +42,7 @@ final class RaftCluster implements AutoCloseable {
     final RatisLog log;
     volatile boolean leader;
 
-    private final List<String> externallySeenEntries;
-
-    Member(RaftSettings settings, List<String> externallySeenEntries) throws IOException {
-      this.externallySeenEntries = externallySeenEntries;
+    Member(RaftSettings settings) throws IOException {
       log = new RatisLog(settings, eventLoop);
       var _ =
           log.getTermination()
@@ -103,14 +99,6 @@ final class RaftCluster implements AutoCloseable {
     }
 
     @Override
-    public List<String> listNodesAhead(List<byte[]> unappliedEntries) {
-      List<String> missing = new ArrayList<>(externallySeenEntries);
-      missing.removeAll(entries);
-      unappliedEntries.forEach(entry -> missing.remove(new String(entry, UTF_8)));
-      return missing.isEmpty() ? List.of() : List.of("worker-0");
-    }
-
-    @Override
     public List<ReplicatedLog.HistorySegment> listHistory(List<byte[]> unappliedEntries) {
       return Stream.concat(
               entries.stream(),
@@ -120,9 +108,6 @@ final class RaftCluster implements AutoCloseable {
           .toList();
     }
   }
-
-  /** The entries that a worker reports to every member. */
-  final List<String> externallySeenEntries = new CopyOnWriteArrayList<>();
 
   private final Path root;
   private final Map<String, String> addresses = new TreeMap<>();
@@ -220,7 +205,7 @@ final class RaftCluster implements AutoCloseable {
   }
 
   void startMember(int index, RaftSettings settings) throws IOException {
-    var member = new Member(settings, externallySeenEntries);
+    var member = new Member(settings);
     members.put(index, member);
     member.log.setStateMachine(member);
     member.log.start();

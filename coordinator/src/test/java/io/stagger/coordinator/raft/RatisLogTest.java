@@ -21,7 +21,6 @@ import org.apache.ratis.protocol.exceptions.ResourceUnavailableException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RatisLogTest {
   @TempDir Path root;
@@ -145,8 +144,7 @@ class RatisLogTest {
   }
 
   @Test
-  void fourOfFiveMembersCoverAnAbsentAndAnOldDiskButThreeDoNot(@TempDir Path root)
-      throws IOException {
+  void fiveMembersCoverAnOldDiskButThreeOrFourElectNoLeader(@TempDir Path root) throws IOException {
     cluster = new RaftCluster(root, 5);
     cluster.commitEntry("first");
     cluster.waitUntilAllHold("first");
@@ -156,22 +154,22 @@ class RatisLogTest {
     cluster.commitEntry("second");
     cluster.stopAll();
     cluster.restoreDisk(2, oldDisk);
-    cluster.externallySeenEntries.addAll(List.of("first", "second"));
 
     for (int member = 2; member < 5; member++) {
       cluster.startMember(member);
     }
     cluster.assertNoLeaderAppears();
     cluster.startMember(1);
+    cluster.assertNoLeaderAppears(RaftCluster.ELECTION_TIMEOUT.multipliedBy(12));
+    cluster.startMember(0);
 
     cluster.commitEntry("third");
     cluster.waitUntilAllHold("first", "second", "third");
   }
 
   @Test
-  void fourOfFiveMembersWithTwoOldDisksWaitForAnEntryThatAWorkerHasSeen() throws IOException {
+  void fourOfFiveMembersWithTwoOldDisksWaitForTheFifth() throws IOException {
     cluster = new RaftCluster(root, 5);
-    cluster.externallySeenEntries.add("second");
     restartFourMembersWithTwoOldDisks();
     cluster.assertNoLeaderAppears(RaftCluster.ELECTION_TIMEOUT.multipliedBy(12));
 
@@ -181,9 +179,8 @@ class RatisLogTest {
   }
 
   @Test
-  void forcedVoteEndsTheWaitForAnEntryThatAWorkerHasSeen() throws IOException {
+  void forcedVoteEndsTheWaitForTheFifthMember() throws IOException {
     cluster = new RaftCluster(root, 5);
-    cluster.externallySeenEntries.add("second");
     restartFourMembersWithTwoOldDisks();
     cluster.stopAll();
 
@@ -196,13 +193,25 @@ class RatisLogTest {
   }
 
   @Test
-  @ExpectedToFail("every running node equals one of a cluster that never committed the entry")
   void fourOfFiveMembersWithTwoOldDisksWaitForAnEntryThatNoWorkerReports() throws IOException {
     cluster = new RaftCluster(root, 5);
     restartFourMembersWithTwoOldDisks();
 
     // The members first wait for the absent one, for longer than a few elections.
     cluster.assertNoLeaderAppears(Duration.ofMinutes(1));
+  }
+
+  @Test
+  void anEmptyReplacementEndsTheWaitForTheFifthMember() throws IOException {
+    cluster = new RaftCluster(root, 5);
+    cluster.commitEntry("first");
+    cluster.stopAll();
+    cluster.wipeDisk(4);
+
+    cluster.startAll();
+
+    cluster.commitEntry("second");
+    cluster.waitUntilAllHold("first", "second");
   }
 
   /** Afterwards, only the stopped member 0 holds the entry "second". */

@@ -3,9 +3,7 @@ package io.stagger.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.coordinator.core.ClusterService;
-import io.stagger.coordinator.core.Coordinator;
 import io.stagger.coordinator.proto.JobView;
-import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.testing.simulator.SimulatedConsensus.Backup;
@@ -167,48 +165,6 @@ class RollbackScenarioTest extends CoordinatorScenario {
     simulator.runFor(COLLECTION_TIME);
 
     assertThat(listBlockFiles()).isEmpty();
-  }
-
-  @Test
-  void workersAreAheadOnlyOfALogThatLacksTheirEntries() {
-    Backup old = cluster.getConsensus().takeBackup();
-    completeJob();
-    Backup latest = cluster.getConsensus().takeBackup();
-
-    Coordinator coordinator = startEmptyCoordinatorWithoutMajority();
-
-    assertThat(coordinator.listNodesAhead(old.entries())).hasSize(3);
-    assertThat(coordinator.listNodesAhead(latest.entries().subList(0, latest.entries().size() - 1)))
-        .hasSize(3);
-    assertThat(coordinator.listNodesAhead(latest.entries())).isEmpty();
-    assertThat(coordinator.getState().getVersion()).isZero();
-  }
-
-  @Test
-  void aWorkerThatMissedARestoreIsNotAheadOfTheRestoredLog() {
-    Backup old = cluster.getConsensus().takeBackup();
-    completeJob();
-    WorkerSlot absentWorker = cluster.listWorkers().getLast();
-    absentWorker.losePower();
-    SimulatedDisk absentDisk = absentWorker.getDisk().copy();
-    restoreCluster(old);
-    Backup restored = cluster.getConsensus().takeBackup();
-    absentWorker.losePower();
-    absentWorker.replaceDisk(absentDisk);
-
-    Coordinator coordinator = startEmptyCoordinatorWithoutMajority();
-
-    assertThat(coordinator.listNodesAhead(old.entries())).hasSize(3);
-    assertThat(coordinator.listNodesAhead(restored.entries())).isEmpty();
-  }
-
-  private Coordinator startEmptyCoordinatorWithoutMajority() {
-    cluster.listNodes().forEach(NodeSlot::losePower);
-    cluster.getConsensus().restoreBackup(new Backup(List.of(), 0));
-    cluster.listNodes().forEach(NodeSlot::startIfStopped);
-    cluster.listCoordinators().stream().skip(1).forEach(NodeSlot::losePower);
-    simulator.runFor(Duration.ofSeconds(2));
-    return cluster.listCoordinators().getFirst().getCoordinator();
   }
 
   private List<String> listBlockFiles() {
