@@ -12,6 +12,7 @@ import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.ResourceEstimate;
+import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.HashMap;
@@ -28,6 +29,8 @@ final class JobScheduler {
   private static final long REFUSAL_DELAY_NANOS = Duration.ofSeconds(4).toNanos();
 
   private static final long RESTART_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final int MAX_UNCOMMITTED_RESTART_COUNT = 2;
 
   private static final class JobTimers {
     private long lastEnoughDomainsNanos;
@@ -162,8 +165,7 @@ final class JobScheduler {
       for (JobStage stage : JobStage.listStages(job)) {
         if (stage.isStartable()) {
           startAttempt(stage, responsive);
-        } else if (stage.getAttempt().getChangesCount() > 0
-            && 2 * responsive.size() >= 3 * stage.getLiveMembers().cardinality()) {
+        } else if (gainsFromReturnedWorkers(stage, responsive)) {
           aborter.abortAttempt(stage, "many lost workers have returned");
         } else if (stage.isRunning()) {
           long startNanos =
@@ -186,6 +188,19 @@ final class JobScheduler {
         }
       }
     }
+  }
+
+  /**
+   * A restart discards the work since the last checkpoint. So that returning workers cannot prevent
+   * all progress, the later attempts of a stage restart only after a checkpoint of their own.
+   */
+  private static boolean gainsFromReturnedWorkers(JobStage stage, List<WorkerInfo> responsive) {
+    boolean hasOwnCheckpoint =
+        stage.getKind() == StageKind.STAGE_KIND_ITERATE && stage.getAttempt().getNextSequence() > 0;
+    return stage.getAttempt().getChangesCount() > 0
+        && 2 * responsive.size() >= 3 * stage.getLiveMembers().cardinality()
+        && (hasOwnCheckpoint
+            || stage.getRecord().getView().getAttemptCount() <= MAX_UNCOMMITTED_RESTART_COUNT);
   }
 
   /** Returns a reason to restart, if the {@code connected} workers avoid a link that blocks it. */

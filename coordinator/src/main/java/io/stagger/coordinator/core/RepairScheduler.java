@@ -19,15 +19,22 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
-/** Restores missing copies, and gives final results their third, at a bounded rate per worker. */
+/**
+ * Restores missing copies, and gives final results their third, at a bounded rate per worker. It
+ * waits for no job and no joining worker. The blocks with the fewest safe copies go first, and each
+ * failed attempt counts as a copy, so that blocks which keep failing cannot take every slot.
+ */
 final class RepairScheduler {
   private static final int RESULT_COPY_COUNT = 3;
   private static final int TICKS_PER_SCAN = 10;
@@ -39,6 +46,14 @@ final class RepairScheduler {
 
   private record Copy(WorkerInfo target, long startNanos) {}
 
+  /** The copies of one block that have started since its last successful one. */
+  private static final class Attempts {
+    private int count;
+
+    /** No target is tried again before every other one. */
+    private final Set<WorkerInfo> triedTargets = new HashSet<>();
+  }
+
   private final Term term;
   private final BlockTable blocks;
   private final WorkerSessions sessions;
@@ -46,6 +61,7 @@ final class RepairScheduler {
   private final Set<BlockId> queuedBlocks = new LinkedHashSet<>();
   private final List<CopyPlanner.Copy> queuedMoves = new ArrayList<>();
   private final Map<BlockId, Copy> runningCopies = new HashMap<>();
+  private final Map<BlockId, Attempts> attemptsByBlock = new HashMap<>();
   private final Set<ReplicaUpdate> unproposedUpdates = new LinkedHashSet<>();
   private long tickCount;
   private long healthyVersion = -1;
@@ -116,6 +132,7 @@ final class RepairScheduler {
 
   void onCopyResult(Peer sender, CopyResult result) {
     if (result.getSynced()) {
+      attemptsByBlock.remove(result.getBlock());
       unproposedUpdates.add(
           ReplicaUpdate.newBuilder()
               .setBlock(result.getBlock())
@@ -135,9 +152,7 @@ final class RepairScheduler {
         .removeIf(copy ->
             nowNanos - copy.startNanos() > COPY_TIMEOUT_NANOS
                 || !sessions.isResponsive(copy.target()));
-    if (++tickCount % TICKS_PER_SCAN == 0
-        && healthyVersion != term.getState().getVersion()
-        && !sessions.isSettling()) {
+    if (++tickCount % TICKS_PER_SCAN == 0 && healthyVersion != term.getState().getVersion()) {
       scanBlocks(hasDiskShortage);
     }
     if (!hasDiskShortage) {
@@ -189,7 +204,28 @@ final class RepairScheduler {
     if (queuedBlocks.isEmpty() && !hasDeferredResult) {
       healthyVersion = term.getState().getVersion();
     }
+    attemptsByBlock.keySet().retainAll(queuedBlocks);
     queuedBlocks.removeAll(runningCopies.keySet());
+    sortQueue();
+  }
+
+  private void sortQueue() {
+    record Candidate(BlockId block, int safeCopyCount, int attemptCount) {}
+    List<BlockId> sortedBlocks =
+        queuedBlocks.stream()
+            .map(block ->
+                new Candidate(
+                    block,
+                    blocks.countSchedulableCopies(block),
+                    attemptsByBlock.computeIfAbsent(block, _ -> new Attempts()).count))
+            .sorted(
+                Comparator.<Candidate>comparingInt(
+                        candidate -> candidate.safeCopyCount() + candidate.attemptCount())
+                    .thenComparingInt(Candidate::safeCopyCount))
+            .map(Candidate::block)
+            .toList();
+    queuedBlocks.clear();
+    queuedBlocks.addAll(sortedBlocks);
   }
 
   /** Returns whether {@code block} has a source and possible targets, all of which lack space. */
@@ -212,7 +248,8 @@ final class RepairScheduler {
         .values()
         .forEach(copy -> copyCounts.merge(copy.target().getIncarnation(), 1, Integer::sum));
     List<WorkerInfo> freeSlots = new ArrayList<>();
-    for (WorkerInfo worker : sessions.listResponsive()) {
+    List<WorkerInfo> workers = sessions.listResponsive();
+    for (WorkerInfo worker : workers) {
       int slotCount = MAX_COPIES_PER_TARGET - copyCounts.getOrDefault(worker.getIncarnation(), 0);
       freeSlots.addAll(Collections.nCopies(slotCount, worker));
     }
@@ -220,7 +257,7 @@ final class RepairScheduler {
     for (Iterator<BlockId> queue = queuedBlocks.iterator();
         queue.hasNext() && !freeSlots.isEmpty(); ) {
       // A block that finds no source or target now returns with the next scan.
-      startCopy(queue.next(), freeSlots);
+      startCopy(queue.next(), workers, freeSlots);
       queue.remove();
     }
     queuedMoves.removeIf(move -> tryStartMove(move, freeSlots));
@@ -237,14 +274,24 @@ final class RepairScheduler {
     return true;
   }
 
-  private void startCopy(BlockId block, List<WorkerInfo> freeSlots) {
-    List<WorkerInfo> holders = blocks.listLiveHolders(block);
+  private void startCopy(BlockId block, List<WorkerInfo> workers, List<WorkerInfo> freeSlots) {
+    if (blocks.listLiveHolders(block).isEmpty()) {
+      return;
+    }
     Set<String> usedDomains = blocks.listSchedulableDomains(block);
-    for (int slot = 0; slot < freeSlots.size() && !holders.isEmpty(); slot++) {
+    Predicate<WorkerInfo> isPossibleTarget =
+        worker ->
+            !usedDomains.contains(worker.getFailureDomain())
+                && sessions.getLastHeartbeat(worker.getIncarnation()).getFreeDiskBytes()
+                    > blocks.getLength(block);
+    Attempts attempts = attemptsByBlock.computeIfAbsent(block, _ -> new Attempts());
+    if (workers.stream().filter(isPossibleTarget).allMatch(attempts.triedTargets::contains)) {
+      attempts.triedTargets.clear();
+    }
+    for (int slot = 0; slot < freeSlots.size(); slot++) {
       WorkerInfo target = freeSlots.get(slot);
-      if (!usedDomains.contains(target.getFailureDomain())
-          && sessions.getLastHeartbeat(target.getIncarnation()).getFreeDiskBytes()
-              > blocks.getLength(block)) {
+      if (isPossibleTarget.test(target) && attempts.triedTargets.add(target)) {
+        attempts.count++;
         runningCopies.put(block, new Copy(freeSlots.remove(slot), term.getLoop().nanoTime()));
         requestCopy(Peer.of(target), block);
         return;

@@ -40,6 +40,10 @@ final class WorkerSessions {
   /** After a registration, a stage waits this long for the other workers of a restart. */
   private static final long SETTLE_TICKS = Duration.ofSeconds(2).dividedBy(Leader.TICK_INTERVAL);
 
+  /** Registrations that follow each other within {@link #SETTLE_TICKS} share this limit. */
+  private static final long MAX_SETTLE_TICKS =
+      Duration.ofSeconds(5).dividedBy(Leader.TICK_INTERVAL);
+
   /** Scales timeouts while many workers are late together, which indicates overload. */
   private static final int OVERLOAD_TIMEOUT_FACTOR = 6;
 
@@ -69,6 +73,7 @@ final class WorkerSessions {
   private final Map<String, Long> downTicksByNodeId = new HashMap<>();
   private final Map<String, Long> preStepMillisByHost = new HashMap<>();
   private long tickCount;
+  private long settleStartTick;
   private long lastRegistrationTick;
   private long overloadEndTick;
   private long probe;
@@ -147,6 +152,9 @@ final class WorkerSessions {
     if (!workers.isUp(worker.getIncarnation())
         && !splitsMachine(worker)
         && registeringWorkers.putIfAbsent(worker.getIncarnation(), worker) == null) {
+      if (tickCount - lastRegistrationTick > SETTLE_TICKS) {
+        settleStartTick = tickCount;
+      }
       lastRegistrationTick = tickCount;
       term.proposeEntry(
           LogEntry.newBuilder()
@@ -231,9 +239,13 @@ final class WorkerSessions {
     return workers.listSchedulable().stream().filter(this::isResponsive).toList();
   }
 
-  /** Returns whether more workers are likely to answer within seconds, as during a restart. */
+  /**
+   * Returns whether more workers are likely to answer within seconds, as during a restart. It is
+   * true for at most {@link #MAX_SETTLE_TICKS} in a row, whatever the workers do.
+   */
   boolean isSettling() {
     return tickCount - lastRegistrationTick < SETTLE_TICKS
+        && tickCount - settleStartTick < MAX_SETTLE_TICKS
         && !workers.listWorkers().stream()
             .allMatch(worker -> worker.getUp() && isResponsive(worker.getInfo()));
   }

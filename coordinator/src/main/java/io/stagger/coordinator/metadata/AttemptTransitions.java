@@ -151,6 +151,7 @@ final class AttemptTransitions {
     }
     ReservedGenerations.assignGeneration(job, assignment, state);
     StageView.Builder view = stage.getRecord().getView().toBuilder();
+    assignment.setEarlierAttemptCount(view.getAttemptCount());
     if (view.getAttemptCount() == 0) {
       view.setStartMillis(state.getEntryMillis());
     }

@@ -67,11 +67,11 @@ final class StepDriver implements ControlTree.Listener {
   private final WorkStealer stealer;
   private final Recovery recovery;
   private final StepRunner runner;
-  private final Duration checkpointInterval;
+  private final CheckpointTimer checkpointTimer;
   private Roles roles;
   private @Nullable StepRoot root;
   private @Nullable StepRoot snapshotRoot;
-  private long snapshotNanos;
+  private boolean hasSnapshotSinceRestart;
 
   StepDriver(
       StageContext context,
@@ -94,7 +94,7 @@ final class StepDriver implements ControlTree.Listener {
     JobParameters switches = TuningSwitches.parse(assignment.getSpec());
     int groupRounds =
         TuningSwitches.parseCount(switches, "group-rounds", DEFAULT_GROUP_ROUNDS, 1, 64);
-    checkpointInterval =
+    Duration checkpointInterval =
         Duration.ofMillis(
             TuningSwitches.parseCount(
                 switches,
@@ -163,7 +163,9 @@ final class StepDriver implements ControlTree.Listener {
         new StepRunner(
             job, worker, routes, tasks, links, store, transfers, workload, checkpointer, tree);
     roles = tree.getStep().roles();
-    snapshotNanos = context.getEventLoop().nanoTime();
+    checkpointTimer =
+        new CheckpointTimer(
+            context.getEventLoop(), checkpointInterval, assignment.getEarlierAttemptCount());
   }
 
   void start() {
@@ -209,6 +211,7 @@ final class StepDriver implements ControlTree.Listener {
     if (job.getFixedRoundCount() > 0) {
       context.restartStage("a fixed round count needs every partition in the same round");
     } else {
+      checkpointTimer.onWorkersLost();
       ownership.applyPlacement(previous, current);
       recovery.onWorkersLost();
     }
@@ -237,9 +240,15 @@ final class StepDriver implements ControlTree.Listener {
                         vertexCount, budget.computeFreeBytes() * topology.getGroupCount()))
             : null;
     if (step.hasSnapshot()) {
-      snapshotNanos = context.getEventLoop().nanoTime();
+      checkpointTimer.onSnapshotStarted();
+      hasSnapshotSinceRestart = true;
       snapshotRoot = root;
     } else if (step.isRestart()) {
+      // Only the snapshot's root knows whether it has committed.
+      if (hasSnapshotSinceRestart && (snapshotRoot == null || !snapshotRoot.hasCommitOutcome())) {
+        checkpointTimer.onSnapshotAbandoned();
+      }
+      hasSnapshotSinceRestart = false;
       snapshotRoot = null;
     }
     context.reportProgress(Convergence.describeProgress(job, step.directive().getProgress()));
@@ -253,8 +262,7 @@ final class StepDriver implements ControlTree.Listener {
   }
 
   private boolean isCheckpointDue() {
-    return (snapshotRoot == null || snapshotRoot.hasCommitOutcome())
-        && context.getEventLoop().nanoTime() - snapshotNanos >= checkpointInterval.toNanos();
+    return (snapshotRoot == null || snapshotRoot.hasCommitOutcome()) && checkpointTimer.isDue();
   }
 
   @Override
