@@ -1,10 +1,14 @@
 package io.stagger.formats.location;
 
 import io.stagger.api.StaggerException;
+import java.util.List;
 import java.util.Map;
 
-/** The input option with which a listing job selects the files that a job reads as a side input. */
+/** The input option that states the purpose of a listing job, such as to select a side input. */
 public final class ListingRoles {
+  /** The role of a listing that only counts files: it may find none, and waits for no host. */
+  public static final String PRESENCE = "presence";
+
   private static final String OPTION = "listing-role";
   private static final String VERTEX_VALUES = "vertex-values";
   private static final String PAGERANK_WARM_START = "pagerank-warm-start";
@@ -13,17 +17,21 @@ public final class ListingRoles {
 
   /** Returns the input options in which a listing job stores {@code role}. */
   public static Map<String, String> formatOptions(String role) {
-    if (!role.equals(VERTEX_VALUES) && !role.equals(PAGERANK_WARM_START)) {
+    if (!List.of(VERTEX_VALUES, PAGERANK_WARM_START, PRESENCE).contains(role)) {
       throw StaggerException.invalidInput(
-          "role must be %s or %s, but is '%.100s'"
-              .formatted(VERTEX_VALUES, PAGERANK_WARM_START, role));
+          "role must be %s, %s or %s, but is '%.100s'"
+              .formatted(VERTEX_VALUES, PAGERANK_WARM_START, PRESENCE, role));
     }
     return Map.of(OPTION, role);
   }
 
   /** A warm start is one of a job's vertex values too. */
   public static boolean isVertexValues(Map<String, String> options) {
-    return options.containsKey(OPTION);
+    return options.containsKey(OPTION) && !isPresence(options);
+  }
+
+  public static boolean isPresence(Map<String, String> options) {
+    return PRESENCE.equals(options.get(OPTION));
   }
 
   public static boolean isPageRankWarmStart(Map<String, String> options) {

@@ -3,6 +3,7 @@ package io.stagger.worker.input;
 import com.google.protobuf.ByteString;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.output.OutputParts;
+import io.stagger.transport.proto.ImportedOutput;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
@@ -198,6 +199,25 @@ final class InputGenerations {
     }
     missingHosts.removeAll(holders);
     return String.join("\n", missingHosts);
+  }
+
+  /** Returns what the leader compares with its catalog before it commits the listing. */
+  static List<ImportedOutput> listImportedOutputs(String location, ListedInput input) {
+    List<ImportedOutput> imported = new ArrayList<>();
+    for (ListedOutput output : input.getOutputsList()) {
+      if (output.getIsSelected()) {
+        imported.add(
+            ImportedOutput.newBuilder()
+                .addPaths(output.getName())
+                .setGeneration(output.getGeneration())
+                .setIsCopy(output.getIsCopy())
+                .build());
+      }
+    }
+    if (input.getOutputsList().stream().noneMatch(ListedOutput::getContainsLocation)) {
+      imported.add(ImportedOutput.newBuilder().addPaths(location).build());
+    }
+    return imported;
   }
 
   /**
