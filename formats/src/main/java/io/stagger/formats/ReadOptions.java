@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames the names of all columns of a text file without a header; may be empty
  * @param columns names or 1-based indexes of the columns to read; empty for all columns
  * @param idColumn the name or 1-based index of the column that identifies a point
+ * @param targetSeparator the character between the targets that one field of an edge lists
+ * @param hasNumericFileOrder whether files of points are read by the numbers in their names
  * @param allowsRounding whether a coordinate may lose significant digits as a float32
  * @param ignoresUnmatchedIds whether to skip the value of an id that is not in the graph
  * @param sideInput null for the main input of a job
@@ -33,6 +35,8 @@ public record ReadOptions(
     List<String> columnNames,
     List<String> columns,
     @Nullable String idColumn,
+    @Nullable Character targetSeparator,
+    @Nullable Boolean hasNumericFileOrder,
     boolean weighted,
     boolean undirected,
     boolean allowsRounding,
@@ -64,6 +68,12 @@ public record ReadOptions(
           ";", Delimiter.SEMICOLON,
           "pipe", Delimiter.PIPE,
           "|", Delimiter.PIPE);
+
+  /**
+   * The values of {@code --target-separator}. Hive separates the elements of an array by ctrl-b.
+   */
+  public static final Map<String, Character> TARGET_SEPARATORS =
+      Map.of("space", ' ', "comma", ',', "semicolon", ';', "pipe", '|', "ctrl-b", '\2');
 
   /** Reads a table of a job's output, whose ids may look like a header or a comment. */
   public static final Map<String, String> RESULT_TABLE_OPTIONS =
@@ -99,6 +109,8 @@ public record ReadOptions(
         splitList(options.get("column-names")),
         splitList(options.get("columns")),
         options.get("id-column"),
+        findChoice(options, "target-separator", TARGET_SEPARATORS),
+        findChoice(options, "file-order", Map.of("name", false, "numeric", true)),
         isSet(options, "weighted"),
         isSet(options, "undirected"),
         isSet(options, "allow-rounding"),
@@ -146,12 +158,6 @@ public record ReadOptions(
             .orElse(0);
   }
 
-  /** Returns the error message for a number that is shorter than {@link #getPaddedIdLength}. */
-  public String describeUnpaddedId(String quotedId) {
-    return "the id %s may have lost its leading zeros, since the first ids of the graph have %d digits; restore them, or pass --ids integer to ignore leading zeros in text, or --ids string if they distinguish ids"
-        .formatted(quotedId, getPaddedIdLength());
-  }
-
   private ReadOptions copyWith(@Nullable SideInput newSideInput, @Nullable InputSchema newSchema) {
     return new ReadOptions(
         idType,
@@ -163,6 +169,8 @@ public record ReadOptions(
         columnNames,
         columns,
         idColumn,
+        targetSeparator,
+        hasNumericFileOrder,
         weighted,
         undirected,
         allowsRounding,

@@ -74,6 +74,19 @@ public final class InputFormatOptions extends NamedOptions {
       description = "The column that identifies a point. Results then list each point's id.")
   @Nullable String idColumn;
 
+  @Option(
+      names = "--file-order",
+      paramLabel = "name|numeric",
+      description = "The order of several files of points. Needed if part-10 is beside part-2.")
+  @Nullable String fileOrder;
+
+  @Option(
+      names = "--target-separator",
+      paramLabel = "NAME",
+      description =
+          "space, comma, semicolon, pipe or ctrl-b: the target field lists several targets.")
+  @Nullable String targetSeparator;
+
   @Option(names = "--weighted", description = "The third column of an edge is its weight.")
   @Nullable Boolean weighted;
 }

@@ -6,9 +6,6 @@ import io.stagger.formats.BadRowException;
 import io.stagger.formats.Column;
 import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdSink;
-import io.stagger.formats.IdType;
-import io.stagger.formats.UnmatchedIdException;
-import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.point.RoundingCheck;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -17,14 +14,11 @@ import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor over the values of one primitive column, or over the elements of a list column. */
 final class ParquetColumn {
-  private static final Pattern SHORTEST_INTEGER = Pattern.compile("0|-?[1-9]\\d{0,19}");
-
   private final String name;
   private final ParquetLeaf leaf;
   private final Type physicalType;
@@ -209,21 +203,9 @@ final class ParquetColumn {
         : BigDecimal.valueOf(getLong(), leaf.getScale());
   }
 
-  /** Passes the current value to {@code sink} as an id. */
-  void readId(IdType idType, int idIndex, IdSink sink) {
-    if (isNull()) {
-      throw createValueError("null", "present");
-    }
-    if (idType == IdType.STRING) {
-      ByteBuffer id = formatId();
-      if (!id.hasRemaining() || id.remaining() > FileSplit.MAX_ROW_BYTES) {
-        throw createValueError(id.remaining() + " bytes long", "1 byte to 1 MiB long");
-      }
-      sink.appendTextId(id.array(), id.arrayOffset() + id.position(), id.remaining());
-    } else if (kind == Column.Kind.TEXT) {
-      BigInteger id = parseTextId();
-      sink.setId(idIndex, id.longValue(), IdSigns.of(id.longValue(), id.signum() > 0));
-    } else if (kind == Column.Kind.INTEGER && !isDecimal) {
+  /** Passes the current value, which is a number, to {@code sink} as an id. */
+  void readIntegerId(int idIndex, IdSink sink) {
+    if (kind == Column.Kind.INTEGER && !isDecimal) {
       long id = getLong();
       sink.setId(idIndex, id, IdSigns.of(id, isUnsigned));
     } else {
@@ -235,20 +217,12 @@ final class ParquetColumn {
     }
   }
 
-  /** Only a warm start reads strings as the ids of a graph of integers. */
-  private BigInteger parseTextId() {
-    String text = UTF_8.decode(formatId()).toString();
-    if (!SHORTEST_INTEGER.matcher(text).matches() || !fitsIn64Bits(new BigInteger(text))) {
-      throw new UnmatchedIdException();
-    }
-    return new BigInteger(text);
-  }
-
   private static boolean fitsIn64Bits(BigInteger id) {
     return id.bitLength() <= (id.signum() < 0 ? Long.SIZE - 1 : Long.SIZE);
   }
 
-  private ByteBuffer formatId() {
+  /** Returns the text of the current value, which is not null, in a heap buffer. */
+  ByteBuffer formatId() {
     if (kind != Column.Kind.TEXT) {
       return UTF_8.encode(getInteger().toString());
     }

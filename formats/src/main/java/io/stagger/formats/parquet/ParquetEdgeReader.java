@@ -1,17 +1,24 @@
 package io.stagger.formats.parquet;
 
 import io.stagger.formats.BadRowException;
+import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.RowText;
 import io.stagger.formats.UnmatchedIdException;
 import io.stagger.formats.edge.EdgeBatch;
 import io.stagger.formats.edge.EdgeColumns;
 import io.stagger.formats.edge.EdgeReader;
+import io.stagger.formats.edge.IdSample;
 import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.edge.TargetList;
 import io.stagger.formats.file.OpenSplit;
-import java.nio.charset.StandardCharsets;
+import io.stagger.formats.text.HeaderRowCheck;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads rows of integer or string ids from Parquet. */
 final class ParquetEdgeReader implements EdgeReader {
@@ -21,26 +28,40 @@ final class ParquetEdgeReader implements EdgeReader {
   private final ParquetTable table;
   private final ReadOptions options;
   private final ParquetColumn[] columns;
-  private final int paddedLength;
+  private final ParquetIdColumn[] idColumns;
+  private final int[] idIndexes;
+  private final HeaderRowCheck headerRows;
+  private final @Nullable TargetList targets;
 
   ParquetEdgeReader(OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
     this.split = split;
     this.shape = shape;
     this.idType = idType;
     this.options = options;
-    paddedLength =
-        idType == IdType.STRING && options.checksTextIds() ? options.getPaddedIdLength() : 0;
     table = new ParquetTable(split);
-    List<Integer> fields =
-        EdgeColumns.matchColumns(table.createHead(options), shape, idType, options);
-    columns = new ParquetColumn[fields.size()];
+    FileHead head = table.createHead(options);
+    int[] fields =
+        EdgeColumns.matchColumns(head, shape, idType, options).stream()
+            .mapToInt(field -> field)
+            .toArray();
+    int[] idFields = Arrays.copyOf(fields, Math.min(fields.length, shape.getIdCount()));
+    idColumns = new ParquetIdColumn[idFields.length];
+    Arrays.setAll(
+        idColumns,
+        index ->
+            new ParquetIdColumn(table, fields[index], /* isTarget= */ index == 1, idType, options));
+    IdSample.checkPlainIds(
+        head, idFields, Stream.of(idColumns).map(ParquetIdColumn::listSampleIds).toList(), options);
+    columns = new ParquetColumn[fields.length];
     Arrays.setAll(
         columns,
         index ->
-            index < shape.getIdCount()
-                ? table.openIdColumn(
-                    fields.get(index), idType == IdType.STRING || options.isWarmStart())
-                : table.openNumbers(fields.get(index), /* allowsLists= */ false).getFirst());
+            index < idColumns.length
+                ? idColumns[index].getValues()
+                : table.openNumbers(fields[index], /* allowsLists= */ false).getFirst());
+    idIndexes = IntStream.range(0, idFields.length).toArray();
+    headerRows = new HeaderRowCheck(head, idFields, shape, idType, options);
+    targets = TargetList.of(shape, options);
   }
 
   @Override
@@ -50,23 +71,46 @@ final class ParquetEdgeReader implements EdgeReader {
 
   private boolean readRows(EdgeBatch batch) {
     batch.clear();
-    while (!batch.isFull() && table.startRow()) {
-      if (copyIntegerPairs(batch)) {
+    while (!batch.isFull() && (hasTargets() || table.startRow())) {
+      if (targets == null && copyIntegerPairs(batch)) {
         continue;
       }
       try {
-        appendRow(batch);
+        if (targets == null || selectTarget(targets)) {
+          appendRow(batch);
+        }
       } catch (UnmatchedIdException _) {
         batch.unmatchedRowCount++;
       } catch (BadRowException e) {
         batch.discardRow(shape);
         table.checkBadRowCount(batch.badRowCount, e, options);
       }
-      for (ParquetColumn column : columns) {
-        column.consumeValue();
+      if (!hasTargets()) {
+        for (ParquetColumn column : columns) {
+          column.consumeValue();
+        }
       }
     }
     return batch.count > 0;
+  }
+
+  private boolean hasTargets() {
+    return targets != null && targets.hasNext();
+  }
+
+  /**
+   * Makes the next target of the current row current. Returns false if its list is empty or null.
+   */
+  private boolean selectTarget(TargetList list) {
+    if (!list.hasNext() && !columns[1].isNull()) {
+      ByteBuffer text = columns[1].formatId();
+      list.startField(text.array(), text.arrayOffset() + text.position(), text.remaining());
+    }
+    boolean hasTarget = list.hasNext();
+    if (hasTarget) {
+      list.advance();
+    }
+    return hasTarget;
   }
 
   /** Copies the decoded rows from the current one on, and returns whether there was any. */
@@ -90,7 +134,15 @@ final class ParquetEdgeReader implements EdgeReader {
   private void appendRow(EdgeBatch batch) {
     int idCount = shape.getIdCount();
     for (int idIndex = 0; idIndex < idCount; idIndex++) {
-      columns[idIndex].readId(idType, idIndex, batch);
+      if (idIndex == 1 && targets != null) {
+        idColumns[1].readText(
+            1, targets.getBytes(), targets.getStart(), targets.getLength(), batch);
+      } else {
+        idColumns[idIndex].readId(idIndex, batch);
+      }
+    }
+    if (idType == IdType.STRING) {
+      headerRows.checkRow(new RowIds(batch, batch.count * idCount), idIndexes);
     }
     if (shape.hasValue()) {
       double value = columns.length > idCount ? columns[idCount].getDouble() : 1;
@@ -100,20 +152,27 @@ final class ParquetEdgeReader implements EdgeReader {
       }
       batch.values[batch.count] = value;
     }
-    for (int idIndex = 0; paddedLength > 0 && idIndex < idCount; idIndex++) {
-      checkPadding(batch, batch.count * idCount + idIndex);
+    for (ParquetIdColumn column : idColumns) {
+      column.checkNotAmbiguous();
     }
     batch.completeRow();
   }
 
-  private void checkPadding(EdgeBatch batch, int textIndex) {
-    int start = batch.textOffsets[textIndex];
-    int length = batch.textOffsets[textIndex + 1] - start;
-    if (length < paddedLength) {
-      String id = new String(batch.text, start, length, StandardCharsets.UTF_8);
-      if (id.matches("\\d+")) {
-        throw split.createError(options.describeUnpaddedId("'" + id + "'"));
-      }
+  /** The string ids of the incomplete row of a batch. */
+  private record RowIds(EdgeBatch batch, int firstId) implements RowText {
+    @Override
+    public byte[] getBytes() {
+      return batch.text;
+    }
+
+    @Override
+    public int getStart(int field) {
+      return batch.textOffsets[firstId + field];
+    }
+
+    @Override
+    public int getLength(int field) {
+      return getStart(field + 1) - getStart(field);
     }
   }
 

@@ -21,11 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** Decodes points from Parquet: the concatenation of numeric columns and lists of numbers. */
 final class ParquetRowDecoder implements RowDecoder {
   private final OpenSplit split;
-  private final IdType idType;
   private final ReadOptions options;
   private final RoundingCheck rounding;
   private final ParquetTable table;
-  private final @Nullable ParquetColumn idColumn;
+  private final @Nullable ParquetIdColumn idColumn;
   private final CoordinateColumn[] columns;
   private final int[] lengths;
   private final int dimensionCount;
@@ -33,7 +32,6 @@ final class ParquetRowDecoder implements RowDecoder {
 
   ParquetRowDecoder(OpenSplit split, IdType idType, ReadOptions options) {
     this.split = split;
-    this.idType = idType;
     this.options = options;
     rounding = new RoundingCheck(options);
     table = new ParquetTable(split);
@@ -43,7 +41,8 @@ final class ParquetRowDecoder implements RowDecoder {
     idColumn =
         options.idColumn() == null || selection.isEmpty()
             ? null
-            : table.openIdColumn(selection.getFirst(), idType == IdType.STRING);
+            : new ParquetIdColumn(
+                table, selection.getFirst(), /* isTarget= */ false, idType, options);
     List<Integer> fields = options.listCoordinates(selection);
     columns =
         fields.stream()
@@ -113,7 +112,8 @@ final class ParquetRowDecoder implements RowDecoder {
       try {
         String distortion = readCoordinates(target, rowCount * dimensionCount);
         if (idColumn != null) {
-          idColumn.readId(idType, 0, ids);
+          idColumn.readId(0, ids);
+          idColumn.checkNotAmbiguous();
         }
         if (distortion != null) {
           throw split.createError(distortion);
@@ -123,7 +123,7 @@ final class ParquetRowDecoder implements RowDecoder {
         table.checkBadRowCount(++badRowCount, e, options);
       }
       if (idColumn != null) {
-        idColumn.consumeValue();
+        idColumn.getValues().consumeValue();
       }
     }
     return rowCount;

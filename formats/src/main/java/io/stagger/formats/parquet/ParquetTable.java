@@ -235,7 +235,9 @@ final class ParquetTable {
     if (kind == Column.Kind.TEXT ? !allowsText : !kind.isNumeric() && kind != Column.Kind.EMPTY) {
       throw createTypeError(
           fieldIndex,
-          kind == Column.Kind.TEXT ? "integers, unless --ids is string" : "integers or strings");
+          kind == Column.Kind.TEXT
+              ? "integers like the first file, unless --ids is given"
+              : "integers or strings");
     }
     return openLeaves(fieldIndex).getFirst();
   }
@@ -291,9 +293,13 @@ final class ParquetTable {
    */
   void checkBadRowCount(long badRowCount, BadRowException cause, ReadOptions options) {
     if (badRowCount > options.maxBadRowCount()) {
-      throw split.createError(
-          "row index %d, %s".formatted(rowIndex, cause.describeProblem(options)));
+      throw createRowError(cause.describeProblem(options));
     }
+  }
+
+  /** Returns an input error for the current row. */
+  StaggerException createRowError(String problem) {
+    return split.createError("row index %d, %s".formatted(rowIndex, problem));
   }
 
   /** Returns an input error for a field whose type is not {@code expected}. */

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.Quoting;
+import io.stagger.formats.RowText;
+import io.stagger.formats.StringIdRules;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -20,7 +22,7 @@ import java.util.zip.CRC32C;
  * <p>Blanks around a field are dropped. A field may be in quotes. Quotes never span lines, because
  * a split must be able to start at any line.
  */
-final class Fields {
+final class Fields implements RowText {
   /** The reason for which {@link #splitLine} rejects a line. */
   enum Defect {
     UNCLOSED_QUOTE,
@@ -31,7 +33,6 @@ final class Fields {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ONES = 0x0101010101010101L;
-  private static final int MAX_QUOTED_LENGTH = 60;
 
   private final Delimiter delimiter;
   private final byte separator;
@@ -294,16 +295,25 @@ final class Fields {
     return trimmedCount;
   }
 
-  byte[] getBytes() {
+  @Override
+  public byte[] getBytes() {
     return bytes;
   }
 
-  int getStart(int field) {
+  @Override
+  public int getStart(int field) {
     return starts[field];
   }
 
-  int getLength(int field) {
+  @Override
+  public int getLength(int field) {
     return ends[field] - starts[field];
+  }
+
+  /** Reduces {@code field} to one element of the list that it holds. */
+  void selectElement(int field, int start, int length) {
+    starts[field] = start;
+    ends[field] = start + length;
   }
 
   boolean isQuoted(int field) {
@@ -360,28 +370,9 @@ final class Fields {
     return separator != ' ' && !hasBrackets && !quotedFlags[field];
   }
 
-  boolean equalsIgnoreCase(int field, byte[] expected) {
-    if (getLength(field) != expected.length) {
-      return false;
-    }
-    int index = 0;
-    while (index < expected.length
-        && toLowerCase(bytes[starts[field] + index]) == toLowerCase(expected[index])) {
-      index++;
-    }
-    return index == expected.length;
-  }
-
-  private static int toLowerCase(byte character) {
-    return character >= 'A' && character <= 'Z' ? character + ('a' - 'A') : character;
-  }
-
   /** Returns the field for an error message: in quotes, short, and free of control characters. */
   String quoteField(int field) {
-    String text = getText(field).replaceAll("\\p{Cc}", "?");
-    return text.length() > MAX_QUOTED_LENGTH
-        ? "'" + text.substring(0, MAX_QUOTED_LENGTH) + "...'"
-        : "'" + text + "'";
+    return StringIdRules.quoteId(getText(field));
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.formats.BadRowException;
 import io.stagger.formats.FileHead;
+import io.stagger.formats.RowText;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,14 +27,14 @@ final class HeaderNames {
   }
 
   /** Returns whether {@code columns} hold all names, in any order and ASCII letter case. */
-  boolean matchesRow(Fields row, int[] columns) {
+  boolean matchesRow(RowText row, int[] columns) {
     return row.getLength(columns[0]) <= maxLength && hasAllNames(row, columns);
   }
 
-  private boolean hasAllNames(Fields row, int[] columns) {
+  private boolean hasAllNames(RowText row, int[] columns) {
     for (byte[] name : names) {
       int index = 0;
-      while (index < columns.length && !row.equalsIgnoreCase(columns[index], name)) {
+      while (index < columns.length && !equalsIgnoreCase(row, columns[index], name)) {
         index++;
       }
       if (index == columns.length) {
@@ -43,7 +44,25 @@ final class HeaderNames {
     return true;
   }
 
-  void checkNotRepeated(Fields row, int[] columns) {
+  private static boolean equalsIgnoreCase(RowText row, int field, byte[] expected) {
+    if (row.getLength(field) != expected.length) {
+      return false;
+    }
+    byte[] bytes = row.getBytes();
+    int start = row.getStart(field);
+    int index = 0;
+    while (index < expected.length
+        && toLowerCase(bytes[start + index]) == toLowerCase(expected[index])) {
+      index++;
+    }
+    return index == expected.length;
+  }
+
+  private static int toLowerCase(byte character) {
+    return character >= 'A' && character <= 'Z' ? character + ('a' - 'A') : character;
+  }
+
+  void checkNotRepeated(RowText row, int[] columns) {
     if (matchesRow(row, columns)) {
       throw new BadRowException(
           "the row repeats the header; remove it, or put '# ' before the header if the row is data");

@@ -12,7 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Classifies the text of a field. */
-final class Numbers {
+public final class Numbers {
   private static final Set<String> MISSING_VALUES =
       Set.of("", "{}", "\\n", "na", "n/a", "<na>", "nan", "none", "null");
   private static final Pattern DECIMAL_ID =
@@ -84,7 +84,7 @@ final class Numbers {
    * {@code 1e+05} of R. Empty if digits may be lost, as in {@code 1.23457E+11}, or if the point may
    * separate thousands, as in {@code 45.000}.
    */
-  static Optional<BigInteger> parseDecimalId(String text) {
+  public static Optional<BigInteger> parseDecimalId(String text) {
     Matcher matcher = DECIMAL_ID.matcher(text);
     if (!matcher.matches()) {
       return Optional.empty();

@@ -10,16 +10,16 @@ import io.stagger.formats.UnmatchedIdException;
 import io.stagger.formats.edge.EdgeBatch;
 import io.stagger.formats.edge.EdgeColumns;
 import io.stagger.formats.edge.EdgeReader;
+import io.stagger.formats.edge.IdSample;
 import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.edge.TargetList;
 import io.stagger.formats.file.OpenSplit;
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads delimited text. {@link IntegerPairParser} takes the lines of the most common form. */
 final class TextEdgeReader implements EdgeReader {
-  private static final HeaderNames SHORT_NAMES = new HeaderNames(List.of("src", "dst"));
-  private static final HeaderNames LONG_NAMES = new HeaderNames(List.of("source", "target"));
-
   private final OpenSplit split;
   private final RowShape shape;
   private final int[] columns;
@@ -27,10 +27,10 @@ final class TextEdgeReader implements EdgeReader {
   private final RowCursor rows;
   private final byte separator;
   private final boolean hasIntegerPairs;
+  private final @Nullable TargetList targets;
 
   private final int[] idIndexes;
-  private final HeaderNames idNames;
-  private final boolean checksUsualNames;
+  private final HeaderRowCheck headerRows;
   private final long declaredRowCount;
   private final long declaredMaxId;
 
@@ -48,7 +48,9 @@ final class TextEdgeReader implements EdgeReader {
             .toArray();
     Dialect dialect = layout.getDialect();
     separator = dialect.delimiter().getCharacter();
-    boolean hasOnlyNumbers = idType == IdType.INTEGER && columns.length == head.columns().size();
+    targets = TargetList.of(shape, options);
+    boolean hasOnlyNumbers =
+        idType == IdType.INTEGER && targets == null && columns.length == head.columns().size();
     // No number contains a blank, so a file of numbers may mix tabs and spaces.
     if (hasOnlyNumbers && dialect.delimiter() == Delimiter.TAB) {
       dialect = new Dialect(Delimiter.SPACE, dialect.quoting(), false);
@@ -56,18 +58,25 @@ final class TextEdgeReader implements EdgeReader {
     rows = new RowCursor(split, layout, dialect, head, idType, options);
     idColumns = new TextIdColumn[Math.min(columns.length, shape.getIdCount())];
     idIndexes = Arrays.copyOf(columns, idColumns.length);
-    // Any other row with names fails as a malformed number.
-    boolean hasOnlyText = idType == IdType.STRING && !shape.hasValue();
-    idNames = new HeaderNames(hasOnlyText ? HeaderNames.listNames(head, idIndexes) : List.of());
-    checksUsualNames = hasOnlyText && options.checksTextIds();
+    headerRows = new HeaderRowCheck(head, idIndexes, shape, idType, options);
     Arrays.setAll(
         idColumns,
-        index -> new TextIdColumn(rows, columns[index], layout.listDataRows(), idType, options));
+        index ->
+            new TextIdColumn(
+                rows,
+                columns[index],
+                /* isTarget= */ index == 1,
+                layout.listDataRows(),
+                idType,
+                options));
     if (idType == IdType.STRING && options.checksTextIds()) {
-      for (int index = 0; index < idIndexes.length; index++) {
-        TextIdColumn.checkPlainIds(
-            head, layout.listDataRows(), idIndexes[index], idIndexes[idIndexes.length - 1 - index]);
-      }
+      IdSample.checkPlainIds(
+          head,
+          idIndexes,
+          IntStream.of(idIndexes)
+              .mapToObj(column -> TextIdColumn.listIds(layout.listDataRows(), column))
+              .toList(),
+          options);
     }
     hasIntegerPairs =
         shape == RowShape.EDGE
@@ -81,9 +90,11 @@ final class TextEdgeReader implements EdgeReader {
   public boolean read(EdgeBatch batch) {
     batch.clear();
     LineBuffer lines = rows.getLines();
-    while (!batch.isFull() && rows.hasLine()) {
+    while (!batch.isFull() && ((targets != null && targets.hasNext()) || rows.hasLine())) {
       try {
-        if (!(hasIntegerPairs
+        if (targets != null) {
+          readListElement(targets, batch);
+        } else if (!(hasIntegerPairs
                 && IntegerPairParser.parseLines(lines, separator, columns[0] > columns[1], batch))
             && rows.readLine()) {
           appendRow(rows.getFields(), batch);
@@ -98,14 +109,20 @@ final class TextEdgeReader implements EdgeReader {
     return batch.count > 0;
   }
 
-  private void appendRow(Fields fields, EdgeBatch batch) {
-    idNames.checkNotRepeated(fields, idIndexes);
-    if (checksUsualNames
-        && (SHORT_NAMES.matchesRow(fields, idIndexes)
-            || LONG_NAMES.matchesRow(fields, idIndexes))) {
-      throw new BadRowException(
-          "the row looks like a header; move it to the first line, or pass --ids string if it is an edge");
+  /** Appends the edge to the next target of the current line, or else starts the next line. */
+  private void readListElement(TargetList list, EdgeBatch batch) {
+    Fields fields = rows.getFields();
+    if (list.hasNext()) {
+      list.advance();
+      fields.selectElement(columns[1], list.getStart(), list.getLength());
+      appendRow(fields, batch);
+    } else if (rows.readLine()) {
+      list.startField(fields.getBytes(), fields.getStart(columns[1]), fields.getLength(columns[1]));
     }
+  }
+
+  private void appendRow(Fields fields, EdgeBatch batch) {
+    headerRows.checkRow(fields, idIndexes);
     for (int idIndex = 0; idIndex < idColumns.length; idIndex++) {
       idColumns[idIndex].readId(idIndex, batch);
     }

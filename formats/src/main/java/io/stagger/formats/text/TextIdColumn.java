@@ -2,42 +2,28 @@ package io.stagger.formats.text;
 
 import io.stagger.formats.Column;
 import io.stagger.formats.Delimiter;
-import io.stagger.formats.FileHead;
 import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdSink;
 import io.stagger.formats.IdType;
 import io.stagger.formats.Quoting;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.StringIdRules;
 import io.stagger.formats.UnmatchedIdException;
+import io.stagger.formats.edge.IdSample;
+import io.stagger.formats.edge.TargetList;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the ids of one column. Unless an option allows it, they must keep the spelling of the
  * file's first rows, so that two spellings, such as {@code 7} and {@code 007}, never become one id.
  */
 final class TextIdColumn {
-  /** What databases, R, pandas and spreadsheets write for a missing value. */
-  private static final Pattern NULL_MARKER =
-      Pattern.compile(
-          "\\\\N|NA|N/A|<NA>|NULL|null|NaN|nan|None|" + RowCursor.SPREADSHEET_ERROR.pattern());
-
-  /** A list, a string literal, a formula, a part of a tuple, or an integer that became a float. */
-  private static final Pattern LITERAL =
-      Pattern.compile("[\\[{].*[\\]}]|[ub]?'.*'|=\".*\"|\\([^)]*|-?\\d+\\.0");
-
-  private static final Pattern SCIENTIFIC_NOTATION =
-      Pattern.compile("-?\\d(\\.\\d+[eE]\\+?|[eE]\\+)\\d+");
-  private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;| \\x02]+");
+  private static final Pattern INTEGER_LIST = Pattern.compile("\\d+([,;| \\x02]+\\d+)+[,;|]?");
 
   private final RowCursor rows;
   private final Fields fields;
@@ -58,14 +44,26 @@ final class TextIdColumn {
   private final boolean checksResultQuotes;
 
   private final boolean quotesAllIds;
-  private final boolean checksTextIds;
-  private final int paddedLength;
+  private final boolean isTarget;
+  private final boolean isList;
+  private final @Nullable StringIdRules rules;
   private final IdPadding padding;
   private final boolean expectsBlanks;
-  private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
 
   TextIdColumn(
       RowCursor rows, int column, List<Fields> sampleRows, IdType idType, ReadOptions options) {
+    this(rows, column, /* isTarget= */ false, sampleRows, idType, options);
+  }
+
+  TextIdColumn(
+      RowCursor rows,
+      int column,
+      boolean isTarget,
+      List<Fields> sampleRows,
+      IdType idType,
+      ReadOptions options) {
+    this.isTarget = isTarget;
+    isList = isTarget && options.targetSeparator() != null;
     this.rows = rows;
     this.column = column;
     this.idType = idType;
@@ -91,35 +89,20 @@ final class TextIdColumn {
     quotesAllIds = sampleRows.stream().allMatch(TextIdColumn::quotesAllText);
     padding = idType == IdType.STRING ? IdPadding.detect(sampleRows, column) : IdPadding.NONE;
     expectsBlanks = padding.leadingCount() + padding.trailingCount() > 0;
-    checksTextIds = options.checksTextIds();
-    paddedLength = checksTextIds ? options.getPaddedIdLength() : 0;
+    if (idType == IdType.STRING && options.checksTextIds()) {
+      List<String> ids = listIds(sampleRows, column);
+      rules = new StringIdRules(isTarget ? IdSample.splitTargets(ids, options) : ids, options);
+    } else {
+      rules = null;
+    }
   }
 
-  /** Throws if the fields of {@code column} are lists or literals, and not the ids themselves. */
-  static void checkPlainIds(FileHead head, List<Fields> sampleRows, int column, int otherColumn) {
-    List<Fields> rows =
-        sampleRows.stream().filter(row -> row.getCount() > Math.max(column, otherColumn)).toList();
-    Set<String> otherIds =
-        rows.stream().map(row -> row.getText(otherColumn)).collect(Collectors.toSet());
-    boolean mayHoldLists = otherIds.stream().noneMatch(LIST_SEPARATOR.asPredicate());
-    int literalCount = 0;
-    int listCount = 0;
-    for (Fields row : rows) {
-      String text = row.getText(column);
-      literalCount += LITERAL.matcher(text).matches() ? 1 : 0;
-      boolean isList =
-          mayHoldLists
-              && !otherIds.contains(text)
-              && LIST_SEPARATOR.splitAsStream(text).anyMatch(otherIds::contains);
-      listCount += isList ? 1 : 0;
-      if (2 * literalCount > rows.size()
-          || 4 * listCount > Math.max(4, rows.size())
-          || text.indexOf(2) >= 0) {
-        throw head.createError(
-            "column %d holds lists or literals such as %s; write one plain id in each field, or pass --ids string if those are the ids"
-                .formatted(column + 1, row.quoteField(column)));
-      }
-    }
+  /** Returns the fields of {@code column} in those of {@code rows} that have it. */
+  static List<String> listIds(List<Fields> rows, int column) {
+    return rows.stream()
+        .filter(row -> row.getCount() > column)
+        .map(row -> row.getText(column))
+        .toList();
   }
 
   private static boolean quotesAllText(Fields row) {
@@ -150,7 +133,7 @@ final class TextIdColumn {
   private void appendTextId(IdSink sink) {
     int start = fields.getStart(column);
     int end = start + fields.getLength(column);
-    if ((expectsBlanks || fields.hasDroppedBlanks()) && fields.mayOwnBlanks(column)) {
+    if ((expectsBlanks || fields.hasDroppedBlanks()) && !isList && fields.mayOwnBlanks(column)) {
       if (Boolean.FALSE.equals(options.trimsIds())) {
         start -= fields.countLeadingBlanks(column);
         end += fields.countTrailingBlanks(column);
@@ -175,12 +158,8 @@ final class TextIdColumn {
       throw new UnmatchedIdException();
     }
     BigInteger id =
-        parsed.orElseThrow(() ->
-            rows.createFieldError(
-                column,
-                SCIENTIFIC_NOTATION.matcher(fields.getText(column)).matches()
-                    ? "an integer with all its digits (scientific notation drops some; export the ids as text)"
-                    : "an integer of 64 bits (pass --ids string for other ids)"));
+        parsed.orElseThrow(
+            () -> rows.createFieldError(column, describeValidInteger(fields.getText(column))));
     if (hasOtherSpelling) {
       rows.deferError(
           "column %d is %s, unlike the spelling of the first ids; pass --ids string to keep ids as given, or --ids integer to read it as %s"
@@ -189,29 +168,38 @@ final class TextIdColumn {
     return id;
   }
 
+  private String describeValidInteger(String text) {
+    if (StringIdRules.SCIENTIFIC_NOTATION.matcher(text).matches()) {
+      return "an integer with all its digits (scientific notation drops some; export the ids as text)";
+    }
+    if (INTEGER_LIST.matcher(text).matches()) {
+      return "one integer (%s, or pass --ids string if the whole field is one id)"
+          .formatted(
+              isTarget
+                  ? "pass %s if it is a list of targets".formatted(TargetList.formatOption(text))
+                  : "write one in each field");
+    }
+    return "an integer of 64 bits (pass --ids string for other ids)";
+  }
+
   private void checkTextId() {
     int length = fields.getLength(column);
     boolean isQuoted = fields.isQuoted(column);
     if (length == 0) {
       throw rows.createFieldError(column, "a non-empty id");
     }
-    if (length < paddedLength && fields.parseInteger(column)) {
-      rows.deferError(options.describeUnpaddedId(fields.quoteField(column)));
-    }
-    if (length <= "#VALUE!".length()
-        && "\\Nn<#".indexOf(fields.getBytes()[fields.getStart(column)]) >= 0
-        && !isQuoted
-        && checksTextIds
-        && NULL_MARKER.matcher(fields.getText(column)).matches()) {
-      throw rows.createFieldError(column, "present (pass --ids string if that is an id)");
-    }
-    if (checksTextIds && isRoundedNumber()) {
-      rows.deferError(
-          "the id %s looks like a number that a spreadsheet has rounded; export the ids as text, or pass --ids string if it is an id"
-              .formatted(fields.quoteField(column)));
-    }
-    if (checksTextIds && !fields.isAscii()) {
-      checkEncoding();
+    if (rules != null) {
+      byte[] bytes = fields.getBytes();
+      int start = fields.getStart(column);
+      String expected =
+          rules.findDefect(bytes, start, length, isQuoted && !isList, fields.isAscii());
+      if (expected != null) {
+        throw rows.createFieldError(column, expected);
+      }
+      String ambiguity = rules.findAmbiguity(bytes, start, length);
+      if (ambiguity != null) {
+        rows.deferError(ambiguity);
+      }
     }
     if (isQuoted
         && fields.hasQuotedBackslashes()
@@ -264,23 +252,6 @@ final class TextIdColumn {
     return text.endsWith("\"")
         && !content.replace("\"\"", "").contains("\"")
         && needsQuotes(content);
-  }
-
-  private boolean isRoundedNumber() {
-    int length = fields.getLength(column);
-    return length > 4
-        && fields.getBytes()[fields.getStart(column) + length - 3] == '+'
-        && SCIENTIFIC_NOTATION.matcher(fields.getText(column)).matches();
-  }
-
-  private void checkEncoding() {
-    try {
-      decoder.decode(
-          ByteBuffer.wrap(fields.getBytes(), fields.getStart(column), fields.getLength(column)));
-    } catch (CharacterCodingException _) {
-      throw rows.createFieldError(
-          column, "UTF-8 (convert the file, or pass --ids string to keep its bytes)");
-    }
   }
 
   /** Returns whether a writer that quotes only where necessary would quote {@code id}. */

@@ -1,0 +1,105 @@
+package io.stagger.formats.edge;
+
+import io.stagger.formats.FileHead;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.StringIdRules;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Checks that the string ids of a file's first rows are ids, and not lists or literals. */
+public final class IdSample {
+  /** A list, a string literal, a formula or a part of a tuple. */
+  private static final Pattern LITERAL =
+      Pattern.compile("[\\[{].*[\\]}]|[ub]?'.*'|=\".*\"|\\([^)]*");
+
+  private static final Pattern INTEGRAL_FLOAT = Pattern.compile("-?\\d+\\.0");
+  private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;| \\x02]+");
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
+
+  private IdSample() {}
+
+  /**
+   * Throws unless each id column holds plain ids.
+   *
+   * @param columns the indexes of the id columns in {@code head}
+   * @param ids the decoded fields of each of those columns
+   */
+  public static void checkPlainIds(
+      FileHead head, int[] columns, List<List<String>> ids, ReadOptions options) {
+    for (int idIndex = 0; idIndex < columns.length; idIndex++) {
+      List<String> fields = ids.get(idIndex);
+      String column = "column " + (columns[idIndex] + 1);
+      List<String> literals = fields.stream().filter(LITERAL.asMatchPredicate()).toList();
+      List<String> floats = fields.stream().filter(INTEGRAL_FLOAT.asMatchPredicate()).toList();
+      Set<String> otherIds = Set.copyOf(ids.get(columns.length - 1 - idIndex));
+      List<String> lists =
+          findLists(idIndex == 1 ? splitTargets(fields, options) : fields, otherIds);
+      if (2 * floats.size() > fields.size()) {
+        if (!otherIds.stream().allMatch(StringIdRules.INTEGER.asMatchPredicate())) {
+          throw head.createError(describeLiterals(column, floats.getFirst()));
+        }
+        throw head.createError(
+            "%s holds integers that became floats, such as %s; pass --ids integer to read them as integers, or --ids string if those are the ids"
+                .formatted(column, StringIdRules.quoteId(floats.getFirst())));
+      }
+      if (2 * literals.size() > fields.size()) {
+        throw head.createError(describeLiterals(column, literals.getFirst()));
+      }
+      if (4 * lists.size() > Math.max(4, fields.size())
+          || lists.stream().anyMatch(list -> list.indexOf(2) >= 0)) {
+        String list = lists.getFirst();
+        throw head.createError(
+            idIndex == 1
+                ? "%s holds lists such as %s; pass %s if each has several targets, or --ids string if each is one id"
+                    .formatted(column, StringIdRules.quoteId(list), TargetList.formatOption(list))
+                : describeLiterals(column, list));
+      }
+    }
+  }
+
+  private static String describeLiterals(String column, String example) {
+    return "%s holds lists or literals such as %s; write one plain id in each field, or pass --ids string if those are the ids"
+        .formatted(column, StringIdRules.quoteId(example));
+  }
+
+  /** Returns the targets of {@code fields}, which are lists if an option says so. */
+  public static List<String> splitTargets(List<String> fields, ReadOptions options) {
+    Character separator = options.targetSeparator();
+    return separator == null
+        ? fields
+        : fields.stream()
+            .flatMap(field -> Stream.of(field.split(Pattern.quote(separator.toString()))))
+            .map(String::strip)
+            .toList();
+  }
+
+  /**
+   * A field is a list if one of its elements is among {@code otherIds}, or if all differ from one
+   * only in their numbers: the first rows of a large graph rarely link to each other.
+   */
+  private static List<String> findLists(List<String> fields, Set<String> otherIds) {
+    boolean mayHoldLists = otherIds.stream().noneMatch(LIST_SEPARATOR.asPredicate());
+    Set<String> otherForms =
+        otherIds.stream().map(IdSample::maskNumbers).collect(Collectors.toSet());
+    return fields.stream()
+        .filter(field -> {
+          List<String> elements = List.of(LIST_SEPARATOR.split(field.strip()));
+          return field.indexOf(2) >= 0
+              || (mayHoldLists
+                  && !elements.isEmpty()
+                  && !elements.getFirst().equals(field.strip())
+                  && (elements.stream().anyMatch(otherIds::contains)
+                      || elements.stream()
+                          .map(IdSample::maskNumbers)
+                          .allMatch(otherForms::contains)));
+        })
+        .toList();
+  }
+
+  private static String maskNumbers(String id) {
+    return DIGITS.matcher(id).replaceAll("0");
+  }
+}

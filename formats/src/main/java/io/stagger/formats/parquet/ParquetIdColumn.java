@@ -1,0 +1,166 @@
+package io.stagger.formats.parquet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stagger.formats.Column;
+import io.stagger.formats.IdSigns;
+import io.stagger.formats.IdSink;
+import io.stagger.formats.IdType;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.StringIdRules;
+import io.stagger.formats.UnmatchedIdException;
+import io.stagger.formats.edge.IdSample;
+import io.stagger.formats.file.FileSplit;
+import io.stagger.formats.text.Numbers;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the ids of one column, and applies the {@link StringIdRules} to strings. */
+final class ParquetIdColumn {
+  private static final int SAMPLE_ROW_COUNT = 1024;
+  private static final Pattern BINARY_CHARACTER = Pattern.compile("[\\p{Cc}\\uFFFD]");
+
+  private final ParquetTable table;
+  private final ParquetColumn column;
+  private final IdType idType;
+  private final ReadOptions options;
+  private final boolean hasText;
+  private final boolean trimsIds;
+  private final List<String> sampleIds;
+  private final @Nullable StringIdRules rules;
+  private @Nullable String ambiguity;
+
+  ParquetIdColumn(
+      ParquetTable table, int field, boolean isTarget, IdType idType, ReadOptions options) {
+    this.table = table;
+    this.idType = idType;
+    this.options = options;
+    column =
+        table.openIdColumn(
+            field, idType == IdType.STRING || options.idType() != null || options.isWarmStart());
+    hasText = column.getLeaf().getKind() == Column.Kind.TEXT;
+    boolean checksIds = idType == IdType.STRING && options.checksTextIds();
+    List<String> sample = checksIds ? readSample(field) : List.of();
+    // Some writers annotate no string, so only the content tells text from binary hashes.
+    boolean isBinary =
+        column.getLeaf().getTypeName().equals("BYTE_ARRAY")
+            && sample.stream().anyMatch(BINARY_CHARACTER.asPredicate());
+    sampleIds = isBinary ? List.of() : sample;
+    rules =
+        checksIds && !isBinary
+            ? new StringIdRules(
+                isTarget ? IdSample.splitTargets(sampleIds, options) : sampleIds, options)
+            : null;
+    trimsIds = Boolean.TRUE.equals(options.trimsIds()) && !isBinary && !options.isResultTable();
+  }
+
+  /** Every split reads the first rows of the file, so that all apply the same rules. */
+  private List<String> readSample(int field) {
+    ParquetTable copy = table.copyWholeTable();
+    ParquetColumn values = copy.openLeaves(field).getFirst();
+    List<String> ids = new ArrayList<>();
+    boolean isInteger = column.getLeaf().getKind() == Column.Kind.INTEGER;
+    int rowCount = table.getRowCount() > 0 && (hasText || isInteger) ? SAMPLE_ROW_COUNT : 0;
+    for (int row = 0; row < rowCount && copy.startRow(); row++) {
+      if (!values.isNull()) {
+        ids.add(UTF_8.decode(values.formatId()).toString());
+      }
+      values.consumeValue();
+    }
+    return ids;
+  }
+
+  ParquetColumn getValues() {
+    return column;
+  }
+
+  /** Returns the ids of the file's first rows, or an empty list if no rule applies to them. */
+  List<String> listSampleIds() {
+    return sampleIds;
+  }
+
+  /** Passes the current value to {@code sink} as an id. */
+  void readId(int idIndex, IdSink sink) {
+    ambiguity = null;
+    if (column.isNull()) {
+      throw column.createValueError("null", "present");
+    }
+    if (idType == IdType.STRING || hasText) {
+      ByteBuffer id = column.formatId();
+      readText(idIndex, id.array(), id.arrayOffset() + id.position(), id.remaining(), sink);
+    } else {
+      column.readIntegerId(idIndex, sink);
+    }
+  }
+
+  /** Passes the text of the current value, or of one of its elements, to {@code sink} as an id. */
+  void readText(int idIndex, byte[] bytes, int start, int length, IdSink sink) {
+    ambiguity = null;
+    int end = start + length;
+    while (trimsIds && start < end && isBlank(bytes[start])) {
+      start++;
+    }
+    while (trimsIds && start < end && isBlank(bytes[end - 1])) {
+      end--;
+    }
+    if (idType == IdType.INTEGER) {
+      BigInteger id = parseInteger(new String(bytes, start, end - start, UTF_8));
+      sink.setId(idIndex, id.longValue(), IdSigns.of(id.longValue(), id.signum() > 0));
+      return;
+    }
+    if (start == end || end - start > FileSplit.MAX_ROW_BYTES) {
+      throw column.createValueError((end - start) + " bytes long", "1 byte to 1 MiB long");
+    }
+    if (rules != null) {
+      applyRules(rules, bytes, start, end - start);
+    }
+    sink.appendTextId(bytes, start, end - start);
+  }
+
+  private void applyRules(StringIdRules idRules, byte[] bytes, int start, int length) {
+    String expected =
+        idRules.findDefect(bytes, start, length, /* isQuoted= */ false, /* isAscii= */ false);
+    if (expected != null) {
+      throw column.createValueError(quoteId(bytes, start, length), expected);
+    }
+    // Parquet has no syntax that could explain a blank.
+    ambiguity =
+        options.trimsIds() == null && (isBlank(bytes[start]) || isBlank(bytes[start + length - 1]))
+            ? "the id %s starts or ends with a blank; %s"
+                .formatted(
+                    quoteId(bytes, start, length),
+                    options.formatChoice("trim", "true", "blanks are not part of an id", "false"))
+            : idRules.findAmbiguity(bytes, start, length);
+  }
+
+  /** Throws if the last id has two meanings. Call it once the row is known to be kept. */
+  void checkNotAmbiguous() {
+    if (ambiguity != null) {
+      throw table.createRowError(ambiguity);
+    }
+  }
+
+  /** A warm start may come from a graph of strings, in which {@code 07} is not {@code 7}. */
+  private BigInteger parseInteger(String text) {
+    Optional<BigInteger> id =
+        Numbers.parseDecimalId(text)
+            .filter(value -> !options.isWarmStart() || value.toString().equals(text));
+    return id.orElseThrow(() ->
+        options.isWarmStart()
+            ? new UnmatchedIdException()
+            : column.createValueError(StringIdRules.quoteId(text), "an integer of 64 bits"));
+  }
+
+  private static boolean isBlank(byte character) {
+    return character == ' ' || character == '\t';
+  }
+
+  private static String quoteId(byte[] bytes, int start, int length) {
+    return StringIdRules.quoteId(new String(bytes, start, length, UTF_8));
+  }
+}
