@@ -18,6 +18,7 @@ public final class SideInputOptions {
           "columns",
           "comments",
           "delimiter",
+          "file-order",
           "header",
           "ignore-unmatched",
           "quotes",

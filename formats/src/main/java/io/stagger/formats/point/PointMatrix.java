@@ -22,7 +22,7 @@ public record PointMatrix(int rowCount, int dimensionCount, float[] values) {
     PointSchema schema = PointSchema.EMPTY;
     String previousName = "";
     DeclaredRowCounts rowCounts = new DeclaredRowCounts();
-    for (InputFile file : files) {
+    for (InputFile file : FileOrder.sortFiles(files, options)) {
       try (PointReader reader = PointReader.open(FileSplit.of(file), options)) {
         int rowLength = reader.getDimensionCount();
         long expectedCount = valueCount + reader.getRowCount() * rowLength;

@@ -10,6 +10,7 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.npy.NpyArray;
+import io.stagger.formats.point.FileOrder;
 import io.stagger.formats.point.PointReader;
 import io.stagger.formats.point.PointSchema;
 import java.io.IOException;
@@ -70,7 +71,7 @@ public final class KMeansVerifier {
     ReadOptions resolved = options.withSchema(PointReader.resolveSchema(files, options));
     PointSchema schema = PointSchema.EMPTY;
     float[] batch = new float[4 * PointDataset.MAX_DIMENSION_COUNT];
-    for (InputFile file : files) {
+    for (InputFile file : FileOrder.sortFiles(files, options)) {
       try (PointReader reader = PointReader.open(FileSplit.of(file), resolved)) {
         int length = Math.max(1, reader.getDimensionCount());
         int rowCount;

@@ -6,6 +6,7 @@ import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.location.InputVersion;
+import io.stagger.formats.point.FileOrder;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.ListedFile;
@@ -55,6 +56,13 @@ public final class InputListing {
   private final ListingRules rules;
   private final Function<InputListing, ResourceEstimate> estimator;
   private final List<InputFormat> formats;
+
+  /**
+   * The index in the listing of each file of the first input, in the order of reading. A {@link
+   * FileRange} counts files in that order.
+   */
+  private final int[] listedIndexes;
+
   private final long minSplitBytes;
   private final List<List<FileRange>> rangesByWorker = new ArrayList<>();
 
@@ -64,6 +72,7 @@ public final class InputListing {
     this.rules = rules;
     this.estimator = estimator;
     formats = InputFormat.resolveFormats(rules.assignment(), rules.specs(), listing);
+    listedIndexes = sortFirstInput();
     JobParameters tuning = TuningSwitches.parse(rules.assignment().getSpec());
     boolean hasPartitionCount = tuning.findString(PARTITIONS_PER_WORKER).isPresent();
     minSplitBytes =
@@ -72,7 +81,7 @@ public final class InputListing {
     Map<ByteString, List<FileRange>> filesByHostSet = new LinkedHashMap<>();
     for (int input = 0; input < listing.getInputsCount(); input++) {
       for (int index = 0; index < listing.getInputs(input).getFilesCount(); index++) {
-        ListedFile file = listing.getInputs(input).getFiles(index);
+        ListedFile file = getFile(input, index);
         FileRange.Builder range = FileRange.newBuilder().setInputIndex(input).setFileIndex(index);
         filesByHostSet
             .computeIfAbsent(file.getReaderHosts(), _ -> new ArrayList<>())
@@ -81,6 +90,27 @@ public final class InputListing {
     }
     filesByHostSet.forEach((hosts, files) -> assignFiles(files, rules.hosts().listWorkers(hosts)));
     rangesByWorker.forEach(ranges -> ranges.sort(RANGE_ORDER));
+  }
+
+  private int[] sortFirstInput() {
+    List<String> names =
+        listing.getInputs(0).getFilesList().stream().map(ListedFile::getName).toList();
+    boolean readsPoints =
+        formats.getFirst().shape() == null && !rules.assignment().getSpec().getListingOnly();
+    return readsPoints
+        ? FileOrder.sortIndexes(names, getReadOptions(0))
+        : IntStream.range(0, names.size()).toArray();
+  }
+
+  /** Returns {@code range} with the index that its file has in the listing. */
+  FileRange toListedRange(FileRange range) {
+    return range.toBuilder()
+        .setFileIndex(getListedIndex(range.getInputIndex(), range.getFileIndex()))
+        .build();
+  }
+
+  private int getListedIndex(int inputIndex, int fileIndex) {
+    return inputIndex == 0 ? listedIndexes[fileIndex] : fileIndex;
   }
 
   private static Listing annotateFiles(Listing merged, Hosts hosts) {
@@ -198,7 +228,9 @@ public final class InputListing {
   }
 
   public List<String> listFileNames(int inputIndex) {
-    return listing.getInputs(inputIndex).getFilesList().stream().map(ListedFile::getName).toList();
+    return IntStream.range(0, listing.getInputs(inputIndex).getFilesCount())
+        .mapToObj(fileIndex -> getFile(inputIndex, fileIndex).getName())
+        .toList();
   }
 
   /** Returns whether a range of the first input may hold far more rows than its size suggests. */
@@ -308,7 +340,11 @@ public final class InputListing {
   }
 
   private ListedFile getFile(FileRange range) {
-    return listing.getInputs(range.getInputIndex()).getFiles(range.getFileIndex());
+    return getFile(range.getInputIndex(), range.getFileIndex());
+  }
+
+  private ListedFile getFile(int inputIndex, int fileIndex) {
+    return listing.getInputs(inputIndex).getFiles(getListedIndex(inputIndex, fileIndex));
   }
 
   public long getMinSplitBytes() {

@@ -138,7 +138,7 @@ public final class StageInput {
     Committed result = Objects.requireNonNull(committed);
     resolver.resolveRange(
         result.listing(),
-        range,
+        result.plan().toListedRange(range),
         result.plan().getReadOptions(range.getInputIndex()),
         split ->
             onSplit.accept(new InputSplit(range.getInputIndex(), range.getFileIndex(), split)));

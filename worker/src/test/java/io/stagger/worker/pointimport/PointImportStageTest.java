@@ -71,6 +71,19 @@ class PointImportStageTest {
   }
 
   @Test
+  void readsUnpaddedShardsOnlyInAStatedOrder() throws IOException {
+    for (int shard = 0; shard < 12; shard++) {
+      writeNpy("vectors_" + shard + ".npy", shard * ROW_COUNT / 12, (shard + 1) * ROW_COUNT / 12);
+    }
+    assertImportFails(FailureKind.FAILURE_KIND_INVALID_INPUT, "--file-order numeric");
+
+    harness = new StageHarness(1, 6);
+    startImport(createAssignment(createInput().putOptions("file-order", "numeric")));
+
+    assertBalancedAndComplete(harness.awaitFinalCommit(), 6, 0.02);
+  }
+
+  @Test
   void replicatesOnlyBetweenWorkersThatHaveReadTheirInput() throws IOException {
     harness = new StageHarness(1, 6, 1, 1);
     writeNpy("points.npy", 0, ROW_COUNT);
