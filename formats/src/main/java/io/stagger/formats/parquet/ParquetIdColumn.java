@@ -44,7 +44,8 @@ final class ParquetIdColumn {
         table.openIdColumn(
             field, idType == IdType.STRING || options.idType() != null || options.isWarmStart());
     hasText = column.getLeaf().getKind() == Column.Kind.TEXT;
-    boolean checksIds = idType == IdType.STRING && options.checksTextIds();
+    boolean checksIds =
+        idType == IdType.STRING && options.checksTextIds() && !table.isResultTable();
     List<String> sample = checksIds ? readSample(field) : List.of();
     // Some writers annotate no string, so only the content tells text from binary hashes.
     boolean isBinary =
@@ -56,7 +57,7 @@ final class ParquetIdColumn {
             ? new StringIdRules(
                 isTarget ? IdSample.splitTargets(sampleIds, options) : sampleIds, options)
             : null;
-    trimsIds = Boolean.TRUE.equals(options.trimsIds()) && !isBinary && !options.isResultTable();
+    trimsIds = Boolean.TRUE.equals(options.trimsIds()) && !isBinary && !table.isResultTable();
   }
 
   /** Every split reads the first rows of the file, so that all apply the same rules. */

@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 
 /** The row groups of a Parquet file that belong to a split. */
@@ -30,10 +31,17 @@ final class ParquetTable {
           16 << 20,
           Runtime.getRuntime().maxMemory() / 4 / Runtime.getRuntime().availableProcessors());
 
+  /** The names of the root and the columns in the table of a job's output. */
+  private static final List<String> RESULT_SCHEMA_NAMES = List.of("result", "id", "value");
+
   private final OpenSplit split;
 
   private record Footer(
-      List<RowGroup> groups, long rowCount, PandasIndex pandasIndex, List<ParquetField> fields) {}
+      List<RowGroup> groups,
+      long rowCount,
+      PandasIndex pandasIndex,
+      List<ParquetField> fields,
+      boolean isResultTable) {}
 
   private final Footer footer;
   private final Queue<RowGroup> unreadGroups = new ArrayDeque<>();
@@ -84,7 +92,11 @@ final class ParquetTable {
           metadata.getRow_groups(),
           rowCount,
           index,
-          ParquetField.listFields(metadata.getSchema(), index));
+          ParquetField.listFields(metadata.getSchema(), index),
+          metadata.getSchema().stream()
+              .map(SchemaElement::getName)
+              .toList()
+              .equals(RESULT_SCHEMA_NAMES));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -136,6 +148,11 @@ final class ParquetTable {
               .formatted(split.getName(), cause.getMessage()),
           e);
     }
+  }
+
+  /** Returns whether a job has written the file, so that its ids are exactly those of a graph. */
+  boolean isResultTable() {
+    return footer.isResultTable;
   }
 
   List<ParquetField> listFields() {

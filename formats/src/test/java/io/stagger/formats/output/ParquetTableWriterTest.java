@@ -57,6 +57,18 @@ class ParquetTableWriterTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"true", "false"})
+  void readsTheIdsOfAResultAsTheyWereWritten(String trimsIds) throws IOException {
+    VertexIds ids = new VertexIds.Text("nan a".getBytes(UTF_8), new int[] {0, 3, 5});
+    Path path = directory.resolve("table.parquet");
+    ParquetTableWriter.writeTable(
+        path, List.of(new TableRows(ids, new long[] {3, 4}, /* isFloat= */ false)));
+
+    assertThat(readEdges(findFile(path), RowShape.VERTEX_VALUE, Map.of("trim", trimsIds), 1000))
+        .containsExactly("nan|3.0", " a|4.0");
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void readsTheVersion2OutputOfEarlierReleases(boolean hasStringIds) throws IOException {
     Path path = directory.resolve("table.parquet");
