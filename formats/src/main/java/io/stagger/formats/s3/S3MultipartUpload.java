@@ -17,7 +17,12 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Response;
 
-/** Writes an object of {@code size} bytes in parts. AWS limits a single upload or copy to 5 GB. */
+/**
+ * Writes an object of {@code size} bytes in parts. AWS limits a single upload or copy to 5 GB.
+ *
+ * <p>An upload completes at most once, so no late duplicate of its requests writes the object
+ * again.
+ */
 record S3MultipartUpload(S3Client client, S3Location target, long size) {
   static final int PART_BYTES = 32 << 20;
 
@@ -43,35 +48,55 @@ record S3MultipartUpload(S3Client client, S3Location target, long size) {
       return writeParts(
           check,
           (uploadId, partNumber, start, length) ->
-              client
-                  .uploadPart(
-                      request ->
-                          request
-                              .bucket(target.bucket())
-                              .key(target.key())
-                              .uploadId(uploadId)
-                              .partNumber(partNumber),
-                      RequestBody.fromContentProvider(
-                          () ->
-                              new BufferedInputStream(
-                                  new BoundedSeekableByteChannelInputStream(
-                                      start, length, content)),
-                          length,
-                          "application/octet-stream"))
-                  .eTag());
+              uploadPart(
+                  uploadId,
+                  partNumber,
+                  RequestBody.fromContentProvider(
+                      () ->
+                          new BufferedInputStream(
+                              new BoundedSeekableByteChannelInputStream(start, length, content)),
+                      length,
+                      "application/octet-stream")));
     }
   }
 
-  S3Response copyObject(S3Location source) throws IOException {
+  /** {@code content} must fit in one part. */
+  S3Response uploadBytes(byte[] content, StartCheck check) throws IOException {
     return writeParts(
-        () -> {},
+        check,
+        (uploadId, partNumber, _, _) ->
+            uploadPart(uploadId, partNumber, RequestBody.fromBytes(content)));
+  }
+
+  private String uploadPart(String uploadId, int partNumber, RequestBody body) {
+    return client
+        .uploadPart(
+            request ->
+                request
+                    .bucket(target.bucket())
+                    .key(target.key())
+                    .uploadId(uploadId)
+                    .partNumber(partNumber),
+            body)
+        .eTag();
+  }
+
+  S3Response copyObject(S3Location source) throws IOException {
+    return copyObject(source, () -> {});
+  }
+
+  S3Response copyObject(S3Location source, StartCheck check) throws IOException {
+    return writeParts(
+        check,
         (uploadId, partNumber, start, length) ->
             client
                 .uploadPartCopy(request ->
                     request
                         .sourceBucket(source.bucket())
                         .sourceKey(source.key())
-                        .copySourceRange("bytes=" + start + "-" + (start + length - 1))
+                        // AWS accepts a range only for a source above 5 MB.
+                        .copySourceRange(
+                            length == size ? null : "bytes=" + start + "-" + (start + length - 1))
                         .destinationBucket(target.bucket())
                         .destinationKey(target.key())
                         .uploadId(uploadId)

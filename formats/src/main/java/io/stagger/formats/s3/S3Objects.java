@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -147,12 +146,6 @@ final class S3Objects {
     translateErrors(() ->
         client.putObject(
             request -> request.bucket(location.bucket()).key(location.key()), content));
-  }
-
-  void putEmptyObject(S3Location location) throws IOException {
-    translateErrors(() ->
-        client.putObject(
-            request -> request.bucket(location.bucket()).key(location.key()), RequestBody.empty()));
   }
 
   interface ClientRequest<T> {

@@ -5,6 +5,7 @@ import static io.stagger.formats.store.StagingArea.MARKER_NAME;
 import static io.stagger.formats.store.StagingArea.PART_NAME;
 import static io.stagger.formats.store.StoreRequest.sendConcurrently;
 
+import io.stagger.formats.store.StoreRequest;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -13,11 +14,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes to the objects of a prefix, by the owner of its {@link PublicationClaim}.
@@ -29,8 +32,10 @@ import java.util.stream.Stream;
 final class S3Replacement {
   private static final String BACKUP_DIRECTORY = "previous";
 
-  /** A small object with unique content. */
-  private static final String TOMBSTONE_NAME = "tombstone";
+  /** Precedes the number of a small object with unique content. */
+  private static final String TOMBSTONE_PREFIX = "tombstone-";
+
+  private static final String WRITE_PROBE_NAME = "write-probe";
 
   /** Is deleted before the table markers, so that a late copy cannot recreate one. */
   private static final String MARKER_SOURCE_NAME = "table-marker";
@@ -46,7 +51,6 @@ final class S3Replacement {
   private final S3Location target;
   private final S3Location content;
   private final S3Location backup;
-  private final S3Location tombstone;
   private final S3Location markerSource;
   private final S3TargetState earlier;
   private final Map<String, Long> contentSizes;
@@ -58,6 +62,11 @@ final class S3Replacement {
   private final List<String> parts;
   private final List<String> arrays;
   private final List<String> tableMarkers;
+
+  private int tombstoneCount;
+
+  /** The tombstone of an attempt that has not confirmed its deletion. */
+  private @Nullable S3Location pendingTombstone;
 
   S3Replacement(
       S3Writes writes,
@@ -71,7 +80,6 @@ final class S3Replacement {
     target = staging.getTarget();
     content = staging.resolveName(CONTENT_DIRECTORY);
     backup = staging.resolveName(BACKUP_DIRECTORY);
-    tombstone = staging.resolveName(TOMBSTONE_NAME);
     markerSource = staging.resolveName(MARKER_SOURCE_NAME);
     parts = selectNames(contentSizes.keySet(), PART_NAME.asMatchPredicate());
     arrays =
@@ -99,16 +107,18 @@ final class S3Replacement {
 
   /** Stages what {@link #addContent} and {@link #rollBack} need. Does not change the output. */
   void saveBackup() throws IOException {
-    writes.objects().putEmptyObject(markerSource);
-    writes.putText(tombstone, UUID.randomUUID().toString());
+    staging.writeText(markerSource, "");
     if (earlier.jobFile().isPresent()) {
-      writes.putText(backup.resolveName(MARKER_NAME), makeUnique(earlier.jobFile().get().text()));
+      staging.writeText(
+          backup.resolveName(MARKER_NAME), makeUnique(earlier.jobFile().get().text()));
       sendConcurrently(
           selectNames(arrays, earlier.sizesByName()::containsKey),
-          name -> copyObject(target, earlier.sizesByName(), name, backup.resolveName(name)));
+          name ->
+              staging.copyObject(
+                  target.resolveName(name),
+                  Objects.requireNonNull(earlier.sizesByName().get(name)),
+                  backup.resolveName(name)));
     }
-    // An export that has already deleted this staging area would not delete the new objects.
-    staging.checkIntact();
   }
 
   /** Deletes the earlier {@code job.json}, and copies all other files of the content. */
@@ -150,7 +160,7 @@ final class S3Replacement {
   /** Undoes {@link #addContent}, if the earlier state was consistent. */
   void rollBack() throws IOException {
     // The content stays unless the server accepts the writes that the earlier output needs.
-    writes.putText(tombstone, UUID.randomUUID().toString());
+    staging.writeText(staging.resolveName(WRITE_PROBE_NAME), UUID.randomUUID().toString());
     restoreArrays();
     // A copy that has timed out may still reach the server, and must not find its source.
     writes.deleteObject(content.resolveName(MARKER_NAME));
@@ -164,15 +174,11 @@ final class S3Replacement {
   }
 
   private void restoreArrays() throws IOException {
+    Predicate<String> hasBackup = earlier.sizesByName()::containsKey;
     sendConcurrently(
-        arrays,
-        name -> {
-          if (earlier.sizesByName().containsKey(name)) {
-            copyObject(backup, earlier.sizesByName(), name, target.resolveName(name));
-          } else {
-            deleteObject(name);
-          }
-        });
+        selectNames(arrays, hasBackup),
+        name -> copyObject(backup, earlier.sizesByName(), name, target.resolveName(name)));
+    deleteArrays(selectNames(arrays, hasBackup.negate()));
   }
 
   void deleteAddedParts() throws IOException {
@@ -181,18 +187,42 @@ final class S3Replacement {
   }
 
   private void deleteObjects(Collection<String> names) throws IOException {
-    sendConcurrently(selectNames(names, name -> !isTableMarker(name)), this::deleteObject);
+    Predicate<String> isPart = PART_NAME.asMatchPredicate();
+    StoreRequest<String> deletion = name -> writes.deleteObject(target.resolveName(name));
+    deleteArrays(selectNames(names, isPart.or(S3Replacement::isTableMarker).negate()));
+    sendConcurrently(selectNames(names, isPart), deletion);
     writes.deleteObject(markerSource);
-    sendConcurrently(selectNames(names, S3Replacement::isTableMarker), this::deleteObject);
+    sendConcurrently(selectNames(names, S3Replacement::isTableMarker), deletion);
   }
 
-  private void deleteObject(String name) throws IOException {
-    S3Location object = target.resolveName(name);
-    if (PART_NAME.matcher(name).matches() || isTableMarker(name)) {
-      writes.deleteObject(object);
-    } else {
-      // A later export may write the same bytes to this key, but never the tombstone.
-      writes.deleteIfUnchanged(object, writes.copySmallObject(tombstone, object));
+  /**
+   * Replaces each object with a tombstone, and deletes that by its entity tag: a later export may
+   * write the same array to the key, but never this tombstone. The source of the copies is deleted
+   * first, so that a late copy finds none. Each attempt therefore needs its own tombstone.
+   */
+  private void deleteArrays(List<String> names) throws IOException {
+    deletePendingTombstone();
+    if (names.isEmpty()) {
+      return;
+    }
+    tombstoneCount++;
+    S3Location tombstone = staging.resolveName(TOMBSTONE_PREFIX + tombstoneCount);
+    pendingTombstone = tombstone;
+    staging.writeText(tombstone, UUID.randomUUID().toString());
+    List<S3Location> objects = names.stream().map(target::resolveName).toList();
+    Map<S3Location, String> entityTags = new ConcurrentHashMap<>();
+    sendConcurrently(
+        objects, object -> entityTags.put(object, writes.copySmallObject(tombstone, object)));
+    deletePendingTombstone();
+    sendConcurrently(
+        objects,
+        object -> writes.deleteIfUnchanged(object, Objects.requireNonNull(entityTags.get(object))));
+  }
+
+  private void deletePendingTombstone() throws IOException {
+    if (pendingTombstone != null) {
+      writes.deleteObject(pendingTombstone);
+      pendingTombstone = null;
     }
   }
 

@@ -17,8 +17,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Response;
 
-/** A hidden prefix inside the target. S3 has no rename, so an {@link S3Publication} copies it. */
+/**
+ * A hidden prefix inside the target. S3 has no rename, so an {@link S3Publication} copies it.
+ *
+ * <p>A late {@code PutObject} or {@code CopyObject} could recreate a deleted object, or replace a
+ * backup. So every object here is written by a multipart upload, which completes at most once.
+ */
 final class S3StagingArea implements StagingArea {
   private static final String STAGING_PREFIX = "_stagger-staging-";
   private static final Pattern STAGED_NAME = Pattern.compile(STAGING_PREFIX + "([^/]+)/.*");
@@ -26,6 +33,10 @@ final class S3StagingArea implements StagingArea {
 
   /** Is written before all other objects and deleted before them, so it proves them whole. */
   static final String INTACT_NAME = "intact";
+
+  private interface ObjectWriter {
+    S3Response writeObject(S3Client client, S3MultipartUpload.StartCheck check) throws IOException;
+  }
 
   private final S3Objects objects;
   private final S3Writes writes;
@@ -50,13 +61,7 @@ final class S3StagingArea implements StagingArea {
     return matcher.matches() ? Optional.of(matcher.group(1)) : Optional.empty();
   }
 
-  /**
-   * Uploads {@code file} as {@code name} of the content of {@code directory}.
-   *
-   * <p>A {@code PutObject} in transit could recreate a deleted staging area inside the output. So
-   * this is a multipart upload of any size, which continues only if it was created before {@link
-   * #delete} started. That method therefore finds and aborts it, or finds its object.
-   */
+  /** Uploads {@code file} as {@code name} of the content of {@code directory}. */
   static void uploadContent(S3Objects objects, S3Location directory, String name, Path file)
       throws IOException {
     S3Location object = directory.resolveName(CONTENT_DIRECTORY).resolveName(name);
@@ -65,10 +70,47 @@ final class S3StagingArea implements StagingArea {
       objects.putObject(object, file);
       return;
     }
+    writeObject(
+        objects,
+        directory,
+        object,
+        (client, check) ->
+            new S3MultipartUpload(client, object, Files.size(file)).uploadFile(file, check));
+  }
+
+  /** Writes {@code text} to {@code object}, which is in this staging area. */
+  void writeText(S3Location object, String text) throws IOException {
+    byte[] content = text.getBytes(UTF_8);
+    writeObject(
+        objects,
+        directory,
+        object,
+        (client, check) ->
+            new S3MultipartUpload(client, object, content.length).uploadBytes(content, check));
+  }
+
+  /**
+   * Copies {@code source}, which has {@code size} bytes, to {@code object} in this staging area.
+   */
+  void copyObject(S3Location source, long size, S3Location object) throws IOException {
+    writeObject(
+        objects,
+        directory,
+        object,
+        (client, check) -> new S3MultipartUpload(client, object, size).copyObject(source, check));
+  }
+
+  /**
+   * Returns only if {@code object} was complete before {@link #delete} started. The upload
+   * continues only if it was created before then, so that method finds and aborts it, or finds its
+   * object.
+   */
+  private static void writeObject(
+      S3Objects objects, S3Location directory, S3Location object, ObjectWriter writer)
+      throws IOException {
     try {
-      objects.sendRequest(client ->
-          new S3MultipartUpload(client, object, Files.size(file))
-              .uploadFile(file, () -> checkIntact(objects, directory)));
+      objects.sendRequest(
+          client -> writer.writeObject(client, () -> checkIntact(objects, directory)));
     } catch (IOException e) {
       checkIntact(objects, directory);
       throw e;
@@ -168,13 +210,15 @@ final class S3StagingArea implements StagingArea {
     if (objects.hasObjectsBelow(directory)) {
       return false;
     }
-    objects.putEmptyObject(resolveName(INTACT_NAME));
+    objects.sendRequest(client ->
+        new S3MultipartUpload(client, resolveName(INTACT_NAME), 0)
+            .uploadBytes(new byte[0], () -> {}));
     return true;
   }
 
   @Override
   public void writeMarker(byte[] json) throws IOException {
-    writes.putText(
+    writeText(
         resolveName(CONTENT_DIRECTORY).resolveName(MARKER_NAME),
         S3Replacement.makeUnique(new String(json, UTF_8)));
   }

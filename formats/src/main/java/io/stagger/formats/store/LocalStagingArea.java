@@ -35,6 +35,11 @@ final class LocalStagingArea implements StagingArea {
   private static final String CLAIM_PREFIX = "claim-";
   private static final String PREVIOUS_PREFIX = "previous";
 
+  /**
+   * Has the target's file name, for a reader that searches the parent while the target is hidden.
+   */
+  private static final String TARGET_NAME_FILE = "target-name";
+
   /** An export modifies its staging directory whenever it starts or commits a file. */
   private static final Duration IDLE_TIMEOUT = Duration.ofHours(12);
 
@@ -212,6 +217,9 @@ final class LocalStagingArea implements StagingArea {
 
   /** After a crash between the renames, {@link #recoverOutput} or an export undoes the first. */
   private void replaceInTwoRenames(TargetCheck check) throws IOException {
+    FileOperations.syncPath(
+        Files.writeString(
+            directory.resolve(TARGET_NAME_FILE), String.valueOf(target.getFileName())));
     renamePath(target, previous);
     try {
       check.checkTarget(new LocalTargetState(previous));

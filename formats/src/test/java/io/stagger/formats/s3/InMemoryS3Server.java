@@ -3,6 +3,7 @@ package io.stagger.formats.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.stagger.formats.location.FileAccess;
@@ -10,11 +11,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -26,6 +29,8 @@ final class InMemoryS3Server implements AutoCloseable {
     System.setProperty("sun.net.httpserver.nodelay", "true");
   }
 
+  private record Request(String method, String key, String query, Headers headers, String body) {}
+
   private record Response(int status, String body) {}
 
   /** Precedes the id and the key of a multipart upload in the objects. No listing shows those. */
@@ -33,6 +38,7 @@ final class InMemoryS3Server implements AutoCloseable {
 
   private final Map<String, String> objects;
   private final Map<String, String> copySourcesByKey = new TreeMap<>();
+  private final List<Request> writeRequests = new ArrayList<>();
   private final Runnable afterRequest;
   private final HttpServer server;
   private final FileAccess files;
@@ -76,6 +82,17 @@ final class InMemoryS3Server implements AutoCloseable {
     }
   }
 
+  /** Executes again, in order, each earlier write for which {@code isRepeated} returns true. */
+  void repeatWrites(BooleanSupplier isRepeated) {
+    synchronized (objects) {
+      for (Request request : writeRequests) {
+        if (isRepeated.getAsBoolean() && accessObject(request, new Headers()).status() < 400) {
+          afterRequest.run();
+        }
+      }
+    }
+  }
+
   void rejectConditionalRequests() {
     rejectsConditions = true;
   }
@@ -88,10 +105,20 @@ final class InMemoryS3Server implements AutoCloseable {
     try (exchange) {
       String key = exchange.getRequestURI().getPath().replaceFirst("/bucket/?", "");
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      String query = Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "");
+      var request =
+          new Request(exchange.getRequestMethod(), key, query, exchange.getRequestHeaders(), body);
       Response response = createError(400, "InvalidRequest");
       if (requestFilter.test(exchange.getRequestMethod() + " " + key)) {
         synchronized (objects) {
-          response = key.isEmpty() ? listBucket(exchange) : accessObject(exchange, key, body);
+          response =
+              key.isEmpty()
+                  ? listBucket(query)
+                  : accessObject(request, exchange.getResponseHeaders());
+          // A repeated CreateMultipartUpload only opens an upload whose id no client knows.
+          if (!List.of("GET", "HEAD").contains(request.method()) && !query.contains("uploads")) {
+            writeRequests.add(request);
+          }
           afterRequest.run();
         }
       }
@@ -105,37 +132,39 @@ final class InMemoryS3Server implements AutoCloseable {
     }
   }
 
-  private Response accessObject(HttpExchange exchange, String key, String body) {
-    String query = Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "");
-    if (query.contains("upload")) {
-      return accessUpload(exchange, key, query, body);
+  private Response accessObject(Request request, Headers responseHeaders) {
+    if (request.query().contains("upload")) {
+      return accessUpload(request, responseHeaders);
     }
+    String key = request.key();
     String current = objects.get(key);
-    String expectedTag = exchange.getRequestHeaders().getFirst("If-Match");
+    String expectedTag = request.headers().getFirst("If-Match");
     if (rejectsConditions
-        && (expectedTag != null || exchange.getRequestHeaders().containsKey("If-None-Match"))) {
+        && (expectedTag != null || request.headers().containsKey("If-None-Match"))) {
       return createError(501, "NotImplemented");
     }
     if ((expectedTag != null && (current == null || !expectedTag.equals(computeTag(current))))
-        || (current != null && exchange.getRequestHeaders().containsKey("If-None-Match"))) {
+        || (current != null && request.headers().containsKey("If-None-Match"))) {
       return createError(412, "PreconditionFailed");
     }
-    if (exchange.getRequestMethod().equals("DELETE")) {
+    if (request.method().equals("DELETE")) {
       objects.remove(key);
       return new Response(204, "");
     }
-    boolean isWrite = exchange.getRequestMethod().equals("PUT");
-    String source = exchange.getRequestHeaders().getFirst("x-amz-copy-source");
+    boolean isWrite = request.method().equals("PUT");
+    String source = request.headers().getFirst("x-amz-copy-source");
     if (source != null) {
-      copySourcesByKey.put(key, URLDecoder.decode(source, UTF_8).replaceFirst("/?bucket/", ""));
+      copySourcesByKey.put(key, parseSourceKey(source));
     }
     String content =
-        source != null ? objects.get(copySourcesByKey.get(key)) : (isWrite ? body : current);
+        source != null
+            ? objects.get(copySourcesByKey.get(key))
+            : (isWrite ? request.body() : current);
     if (content == null) {
       return createError(404, "NoSuchKey");
     }
     objects.put(key, content);
-    exchange.getResponseHeaders().set("ETag", computeTag(content));
+    responseHeaders.set("ETag", computeTag(content));
     return new Response(
         200,
         source != null
@@ -144,7 +173,9 @@ final class InMemoryS3Server implements AutoCloseable {
   }
 
   /** Supports multipart uploads of one part. */
-  private Response accessUpload(HttpExchange exchange, String key, String query, String body) {
+  private Response accessUpload(Request request, Headers responseHeaders) {
+    String key = request.key();
+    String query = request.query();
     if (!query.contains("uploadId")) {
       UUID uploadId = UUID.randomUUID();
       objects.put(UPLOAD_PREFIX + uploadId + "/" + key, "");
@@ -155,11 +186,20 @@ final class InMemoryS3Server implements AutoCloseable {
     if (content == null) {
       return createError(404, "NoSuchUpload");
     }
-    return switch (exchange.getRequestMethod()) {
+    return switch (request.method()) {
       case "PUT" -> {
-        objects.put(upload, body);
-        exchange.getResponseHeaders().set("ETag", computeTag(body));
-        yield new Response(200, "");
+        String source = request.headers().getFirst("x-amz-copy-source");
+        String part = source == null ? request.body() : objects.get(parseSourceKey(source));
+        objects.put(upload, Objects.requireNonNullElse(part, content));
+        if (part == null) {
+          yield createError(404, "NoSuchKey");
+        }
+        responseHeaders.set("ETag", computeTag(part));
+        yield new Response(
+            200,
+            source == null
+                ? ""
+                : "<CopyPartResult><ETag>%s</ETag></CopyPartResult>".formatted(computeTag(part)));
       }
       case "POST" -> {
         objects.put(key, content);
@@ -167,6 +207,10 @@ final class InMemoryS3Server implements AutoCloseable {
       }
       default -> new Response(204, "");
     };
+  }
+
+  private static String parseSourceKey(String header) {
+    return URLDecoder.decode(header, UTF_8).replaceFirst("/?bucket/", "");
   }
 
   private Response listUploads(String prefix) {
@@ -182,8 +226,7 @@ final class InMemoryS3Server implements AutoCloseable {
             .collect(joining("", "<Result><IsTruncated>false</IsTruncated>", "</Result>")));
   }
 
-  private Response listBucket(HttpExchange exchange) {
-    String query = Objects.requireNonNull(exchange.getRequestURI().getQuery());
+  private Response listBucket(String query) {
     String prefix = query.replaceFirst(".*prefix=([^&]*).*", "$1");
     if (query.contains("uploads")) {
       return deniesUploadListing ? createError(403, "AccessDenied") : listUploads(prefix);

@@ -271,9 +271,9 @@ class S3FileStoreTest {
   }
 
   private static void putEmptyObjects(String... names) throws IOException {
-    S3Objects objects = new S3Objects(server.getEnvironment());
+    var writes = new S3Writes(new S3Objects(server.getEnvironment()));
     for (String name : names) {
-      objects.putEmptyObject(S3Location.parse(ROOT).resolveName(name));
+      writes.putText(S3Location.parse(ROOT).resolveName(name), "");
     }
   }
 

@@ -16,10 +16,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -28,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every test also checks the objects after each request, as a kill would leave them. */
 class S3PublicationTest {
@@ -42,7 +43,6 @@ class S3PublicationTest {
 
   private final Map<String, String> objects = new TreeMap<>();
   private final List<String> violations = new CopyOnWriteArrayList<>();
-  private final List<Optional<String>> observedJobs = new ArrayList<>();
   private boolean hasHadOutput;
   private InMemoryS3Server first;
   private InMemoryS3Server second;
@@ -157,7 +157,6 @@ class S3PublicationTest {
   }
 
   @Test
-  @ExpectedToFail("the tombstone exists until the staging area is deleted")
   void aLateCopyLeavesNoTombstoneInPlaceOfAnEarlierArray() throws IOException {
     resetObjects(true);
     try (var server = new InMemoryS3Server(objects, () -> {})) {
@@ -170,6 +169,59 @@ class S3PublicationTest {
     }
 
     assertThat(listKeys()).contains("out/job.json").doesNotContain("out/b.npy");
+  }
+
+  @Test
+  void aLateCopyDoesNotReplaceTheBackupOfAnArray() {
+    resetObjects(true);
+    StagedOutput staged = stageJob(first, "new", true, "a");
+    first.setRequestFilter(request -> {
+      first.repeatCopies("/previous/");
+      return !request.startsWith("PUT out/t/part-00001");
+    });
+
+    assertThat(tryPublish(() -> staged, "new")).isFalse();
+
+    assertThat(findJob("out/")).contains("old");
+  }
+
+  @Test
+  void aFailedDeletionOfAnArrayLeavesNoSourceForALateCopy() {
+    resetObjects(true);
+    StagedOutput staged = stageJob(first, "new", true, "a");
+    var deletionCount = new AtomicInteger();
+    first.setRequestFilter(request -> {
+      first.repeatWrites(() -> true);
+      return !request.matches("DELETE .*/tombstone.*") || deletionCount.getAndIncrement() > 0;
+    });
+
+    assertThat(tryPublish(() -> staged, "new")).isTrue();
+
+    assertThat(deletionCount).hasValueGreaterThan(1);
+    assertThat(findJob("out/")).contains("new");
+  }
+
+  /** A failed overwrite, one with the same arrays, and one with other arrays. */
+  @ParameterizedTest
+  @CsvSource({"1, 0.02", "2, 0.02", "3, 0.1", "4, 0.1", "5, 0.5", "6, 1"})
+  void lateDuplicatesOfAnyWritesLeaveOnlyTheFilesOfTheLastExport(long seed, double probability) {
+    resetObjects(true);
+    var random = new Random(seed);
+    var rejectsPart = new AtomicBoolean(true);
+    first.setRequestFilter(request -> {
+      first.repeatWrites(() -> random.nextDouble() < probability);
+      return !(rejectsPart.get() && request.startsWith("PUT out/t/part-00001"));
+    });
+
+    assertThat(tryPublish(() -> stageJob(first, "new", true, "a"), "new")).isFalse();
+    assertThat(findJob("out/")).contains("old");
+    rejectsPart.set(false);
+    assertThat(tryPublish(() -> stageJob(first, "new", true, "b"), "new")).isTrue();
+    assertThat(tryPublish(() -> stageJob(first, "other", true, "c"), "other")).isTrue();
+    first.repeatWrites(() -> true);
+
+    assertThat(findJob("out/")).contains("other");
+    assertThat(listKeys()).noneMatch(key -> key.startsWith("out/_stagger-staging-"));
   }
 
   @Test
@@ -324,13 +376,22 @@ class S3PublicationTest {
   }
 
   @Test
-  @ExpectedToFail("S3 cannot replace several objects at once, so job.json is absent in between")
-  void aKillAtAnyRequestOfAnOverwriteLeavesAnOutputAtThePrefixItself() {
+  void aKillAtAnyRequestOfAnOverwriteLeavesAWholeOutputAtThePrefixOrInTheStagingArea()
+      throws IOException {
     resetObjects(true);
+    Set<String> states = new LinkedHashSet<>();
+    Runnable recordState =
+        () ->
+            states.add(
+                objects.containsKey("out/job.json")
+                    ? "published " + findJob("out/").orElse("incomplete")
+                    : "staged " + findJob("out/_stagger-staging-a/content/").orElse("incomplete"));
 
-    tryPublish(() -> stageJob(first, "new", true, "a"), "new");
+    try (var server = new InMemoryS3Server(objects, recordState)) {
+      assertThat(tryPublish(() -> stageJob(server, "new", true, "a"), "new")).isTrue();
+    }
 
-    assertThat(observedJobs).allMatch(Optional::isPresent);
+    assertThat(states).containsExactly("published old", "staged new", "published new");
   }
 
   /** Blocks all requests of the first server's publication from {@code requestIndex} on. */
@@ -415,7 +476,6 @@ class S3PublicationTest {
 
   private void checkObjects() {
     Optional<String> job = findJob("out/");
-    observedJobs.add(job);
     hasHadOutput |= job.isPresent();
     if (job.isEmpty() && objects.containsKey("out/job.json")) {
       violations.add("job.json is beside a missing or foreign file: " + objects);

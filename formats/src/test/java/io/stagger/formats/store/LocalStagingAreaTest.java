@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A check runs just before a rename, so what it does happens during a pause of its publisher. */
 class LocalStagingAreaTest {
@@ -202,11 +202,16 @@ class LocalStagingAreaTest {
   }
 
   @Test
-  @ExpectedToFail("Without an atomic exchange, as on NFS, the target is absent between two renames")
-  void aKillBetweenTwoRenamesLeavesAnOutputAtTheTargetItself() throws IOException {
-    killBetweenRenames();
+  void aKillBetweenTwoRenamesHidesTheEarlierOutputBesideItsName() throws IOException {
+    Path staging = Path.of(killBetweenRenames().getLocation());
 
-    assertThat(directory.resolve("out/job.json")).exists();
+    assertThat(directory.resolve("out")).doesNotExist();
+    // The Python client reads these two paths.
+    assertThat(staging.resolve("target-name")).hasContent("out");
+    assertThat(
+            staging.resolve(
+                "previous-" + UUID.nameUUIDFromBytes("out".getBytes(UTF_8)) + "/job.json"))
+        .hasContent("old");
   }
 
   private StagingArea killBetweenRenames() throws IOException {
