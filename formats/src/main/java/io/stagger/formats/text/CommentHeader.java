@@ -1,5 +1,11 @@
 package io.stagger.formats.text;
 
+import static io.stagger.formats.text.StatedOrder.hasSourceAndTarget;
+import static io.stagger.formats.text.StatedOrder.isPermutation;
+import static io.stagger.formats.text.StatedOrder.reordersColumns;
+import static io.stagger.formats.text.StatedOrder.statesOrder;
+import static io.stagger.formats.text.StatedOrder.toLowerCase;
+
 import io.stagger.formats.ColumnNames;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.FileHead;
@@ -7,8 +13,6 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -99,8 +103,9 @@ final class CommentHeader {
     }
     boolean mayBeNote = streamHeaders().allMatch(this::mayBeNote);
     if ((mayBeNote
-            && (reordersColumns(names, shape) || isPermutation(names, options.columnNames())))
-        || (reordersColumns(names, shape)
+            && (reordersColumns(names, shape, options)
+                || isPermutation(names, options.columnNames())))
+        || (reordersColumns(names, shape, options)
             && comments.stream().skip(headerIndex + 1L).anyMatch(this::hasFormOfRow))) {
       throw file.createError(FileHead.describeAmbiguousNote(names, options));
     }
@@ -122,7 +127,7 @@ final class CommentHeader {
    */
   void checkHeaderHidesNoOrder(OpenSplit file, @Nullable RowShape shape, List<String> headerNames) {
     List<String> names = listNames();
-    if ((reordersColumns(names, shape) || isPermutation(names, options.columnNames()))
+    if ((reordersColumns(names, shape, options) || isPermutation(names, options.columnNames()))
         && options.columns().isEmpty()
         && (ColumnNames.areRecognizedNames(names)
             || hasSourceAndTarget(names)
@@ -136,19 +141,6 @@ final class CommentHeader {
                   names.stream().limit(20).toList(),
                   options.formatOption("columns", "COLUMNS")));
     }
-  }
-
-  /** Returns whether {@code names} give the columns their roles, unlike {@code A B}. */
-  private static boolean statesOrder(List<String> names) {
-    return hasSourceAndTarget(names)
-        || (ColumnNames.LIKELY_SOURCE.matchesAnyName(names)
-            && ColumnNames.LIKELY_TARGET.matchesAnyName(names))
-        || (ColumnNames.ID.matchesAnyName(names) && ColumnNames.VALUE.matchesAnyName(names));
-  }
-
-  private static boolean hasSourceAndTarget(List<String> names) {
-    return names.stream()
-        .anyMatch(source -> names.stream().anyMatch(target -> isSourceAndTarget(source, target)));
   }
 
   /** Returns whether every comment that lists the names has a label that may not declare them. */
@@ -185,8 +177,9 @@ final class CommentHeader {
     List<Integer> otherIndexes = findSelectedIndexes(otherNames);
     return (otherIndexes.size() == indexes.size() && !otherIndexes.equals(indexes))
         || (ColumnNames.areRecognizedNames(otherNames)
-            && reordersColumns(otherNames, shape) != reordersColumns(names, shape))
-        || (reordersColumns(names, shape) && isPermutation(otherNames, names));
+            && reordersColumns(otherNames, shape, options)
+                != reordersColumns(names, shape, options))
+        || (reordersColumns(names, shape, options) && isPermutation(otherNames, names));
   }
 
   /** Returns the index in {@code names} of each name that an option selects. */
@@ -197,44 +190,6 @@ final class CommentHeader {
         .map(toLowerCase(names)::indexOf)
         .filter(index -> index >= 0)
         .toList();
-  }
-
-  /** Returns whether the lists have the same names, in any letter case, but in different orders. */
-  private static boolean isPermutation(List<String> first, List<String> second) {
-    return !toLowerCase(first).equals(toLowerCase(second))
-        && Set.copyOf(toLowerCase(first)).equals(Set.copyOf(toLowerCase(second)));
-  }
-
-  private static List<String> toLowerCase(List<String> names) {
-    return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
-  }
-
-  /** Returns whether the meaning of {@code names}, and no option, moves an id or the value. */
-  private boolean reordersColumns(List<String> names, @Nullable RowShape shape) {
-    return shape != null
-        && options.columns().isEmpty()
-        && options.columnNames().isEmpty()
-        && names.size() > 1
-        && (ColumnNames.TARGET.matchesName(names.getFirst())
-            || isSourceAndTarget(names.get(1), names.getFirst())
-            || (names.size() > 2
-                && names.stream()
-                    .limit(2)
-                    .anyMatch(name ->
-                        isSourceAndTarget(name, names.get(2))
-                            || isSourceAndTarget(names.get(2), name))
-                && !isSourceAndTarget(names.getFirst(), names.get(1)))
-            || (shape.hasValue()
-                && names.subList(0, names.size() - 1).stream()
-                    .anyMatch(ColumnNames.VALUE::matchesName))
-            || (shape.getIdCount() == 1
-                && !ColumnNames.ID.matchesName(names.getFirst())
-                && ColumnNames.ID.matchesName(names.get(1))));
-  }
-
-  private static boolean isSourceAndTarget(String source, String target) {
-    return ColumnNames.isSourceAndTarget(source, target)
-        || (ColumnNames.SOURCE.matchesName(source) && ColumnNames.TARGET.matchesName(target));
   }
 
   /** Spaces also split prose, so only another delimiter of the rows is evidence of a header. */

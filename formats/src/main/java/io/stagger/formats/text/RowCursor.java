@@ -10,6 +10,7 @@ import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
 import io.stagger.formats.QuoteSummary;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -33,6 +34,11 @@ final class RowCursor {
   private final int columnCount;
   private final int maxFieldCount;
   private final List<String> names;
+
+  /** The names that decide the order of the columns: {@link #names}, or else the schema's. */
+  private final List<String> orderingNames;
+
+  private final @Nullable RowShape shape;
   private final List<String> leadingComments;
   private final int[] numericColumns;
   private final boolean hasTextColumn;
@@ -54,6 +60,9 @@ final class RowCursor {
     columnCount = head.isEmpty() ? 0 : head.columns().size();
     maxFieldCount = head.hasNames() ? columnCount : layout.findMaxFieldCount();
     names = head.listNames();
+    orderingNames =
+        names.isEmpty() && options.schema() != null ? options.schema().head().listNames() : names;
+    shape = layout.getShape();
     leadingComments = layout.listLeadingComments();
     numericColumns =
         IntStream.range(0, columnCount)
@@ -110,9 +119,8 @@ final class RowCursor {
     lines.setPosition(next < 0 ? lines.findNextLine(start) : next);
     unclosedQuote.observeLine(rowPosition, fields, next < 0, isComment);
     if (isComment) {
-      String comment =
-          new String(lines.getBytes(), start, lines.getPosition() - start, UTF_8).strip();
-      checkColumnOrder(comment);
+      String comment = getLineText();
+      checkCommentKeepsOrder(comment);
       checkComment(comment);
       currentComment = comment;
       return false;
@@ -179,18 +187,39 @@ final class RowCursor {
         && (fields.getTrimmedCount() <= columnCount || fields.getCount() <= maxFieldCount);
   }
 
+  private String getLineText() {
+    int length = (int) (lines.getFilePosition() - rowPosition);
+    return new String(lines.getBytes(), lines.getPosition() - length, length, UTF_8).strip();
+  }
+
   /** Rejects the header of a concatenated file whose columns have another order. */
-  private void checkColumnOrder(String comment) {
-    List<String> words = CommentHeader.splitComment(dialect, comment, names.size());
-    boolean isStatedNote =
-        Boolean.FALSE.equals(options.hasHeader())
-            && leadingComments.contains(comment)
-            && CommentHeader.startsWithUnknownLabel(comment);
-    if (words.containsAll(names) && !words.equals(names) && !isStatedNote) {
-      throw createError(
-          "the comment changes the order of the columns to %s; move the rows below it to another file"
-              .formatted(words.stream().limit(20).toList()));
+  private void checkCommentKeepsOrder(String comment) {
+    List<String> words = CommentHeader.splitComment(dialect, comment, columnCount);
+    boolean isLeading = leadingComments.contains(comment);
+    boolean mayBeNote = CommentHeader.startsWithUnknownLabel(comment);
+    boolean isStatedNote = Boolean.FALSE.equals(options.hasHeader()) && isLeading && mayBeNote;
+    if ((!names.isEmpty() && words.containsAll(names) && !words.equals(names) && !isStatedNote)
+        || (!isLeading && !mayBeNote && contradictsRoles(words))) {
+      throw createOrderError("comment", words);
     }
+  }
+
+  /** The header of a concatenated file, or one below a title, is a bad row. */
+  private void checkBadRowKeepsOrder() {
+    List<String> words = CommentHeader.splitComment(dialect, getLineText(), columnCount);
+    if (StatedOrder.isPermutation(words, orderingNames) || contradictsRoles(words)) {
+      throw createOrderError("row", words);
+    }
+  }
+
+  private boolean contradictsRoles(List<String> words) {
+    return StatedOrder.contradictsRoles(words, orderingNames, shape, options);
+  }
+
+  private StaggerException createOrderError(String lineKind, List<String> words) {
+    return createError(
+        "the %s changes the order of the columns to %s; remove a title above it, or move it and the rows below it to another file"
+            .formatted(lineKind, words.stream().limit(20).toList()));
   }
 
   /** Rejects a comment that also has the form of a row. */
@@ -264,6 +293,7 @@ final class RowCursor {
     if (badRowCount > options.maxBadRowCount()) {
       throw createError(cause.describeProblem(options));
     }
+    checkBadRowKeepsOrder();
     unclosedQuote.checkSkippedRow();
   }
 

@@ -101,6 +101,11 @@ final class TextLayout {
     new LayoutChecks(this, file, shape, options, rows, verdict).checkAll();
   }
 
+  /** Returns null for points. */
+  @Nullable RowShape getShape() {
+    return shape;
+  }
+
   Dialect getDialect() {
     return dialect;
   }
