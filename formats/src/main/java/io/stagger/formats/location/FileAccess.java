@@ -140,7 +140,7 @@ public final class FileAccess {
    * location} that start with '.' or '_'.
    */
   public List<InputFile> listFiles(String location) {
-    return listLocation(location).getFiles();
+    return createListing(location, FileCount.UNSTATED, _ -> {}).getFiles();
   }
 
   /** Like {@link #listFiles}, for an input that this process alone reads in full. */
@@ -160,7 +160,7 @@ public final class FileAccess {
         .toList();
   }
 
-  /** Returns the files of {@link #listFiles} together with their manifests. */
+  /** Returns the files of {@link #listFiles} and their manifests, for a job that reads the rows. */
   public LocationListing listLocation(String location) {
     return listLocation(location, _ -> {});
   }
@@ -172,6 +172,13 @@ public final class FileAccess {
 
   /** The caller must compare {@code fileCount} with the files of all machines. */
   public LocationListing listLocation(
+      String location, FileCount fileCount, Consumer<Path> onDirectory) {
+    LocationListing listing = createListing(location, fileCount, onDirectory);
+    listing.checkNoHiddenLog();
+    return listing;
+  }
+
+  private LocationListing createListing(
       String location, FileCount fileCount, Consumer<Path> onDirectory) {
     try {
       FileStore store = getStore(location);

@@ -4,6 +4,7 @@ import io.stagger.formats.file.InputFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,8 +27,8 @@ final class LinkAliases {
 
   /**
    * Keeps one name of each directory entry, and drops links to files that are listed themselves, or
-   * through a link with their own name. Other links to one file elsewhere all remain: caches store
-   * equal shards once in that way.
+   * through a link with their own name. Other links to one file elsewhere all remain: see {@link
+   * #findSharedTargets}.
    */
   List<InputFile> removeAliases(List<InputFile> files) throws IOException {
     Map<Path, String> namesByEntry = selectNames(files.stream().map(InputFile::name).toList());
@@ -50,6 +51,21 @@ final class LinkAliases {
       }
     });
     return files.stream().filter(file -> names.contains(file.name())).toList();
+  }
+
+  /**
+   * Returns each group of non-empty {@code files} that link to one file. They are equal shards that
+   * a cache stores once, or one shard with a second name.
+   */
+  static List<List<String>> findSharedTargets(List<InputFile> files) throws IOException {
+    Map<Path, List<String>> namesByTarget = new LinkedHashMap<>();
+    for (InputFile file : files) {
+      Path path = Path.of(file.name());
+      if (file.size() > 0 && Files.isSymbolicLink(path)) {
+        namesByTarget.computeIfAbsent(path.toRealPath(), _ -> new ArrayList<>()).add(file.name());
+      }
+    }
+    return namesByTarget.values().stream().filter(names -> names.size() > 1).toList();
   }
 
   /** Returns the entries after {@code path} in its chain of links, in that order. */

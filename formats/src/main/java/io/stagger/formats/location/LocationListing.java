@@ -11,6 +11,7 @@ import io.stagger.formats.store.NameFilter;
 import io.stagger.formats.store.StoreRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files and manifests that one process finds at a location. A manifest exists if the listing
@@ -35,6 +37,9 @@ public final class LocationListing {
   private final FileCount fileCount;
   private final List<InputFile> files;
   private final Map<String, Long> aliasSizes = new TreeMap<>();
+
+  /** A directory that may be a table whose log the credentials hide. */
+  private final @Nullable String possibleTable;
 
   /** The directory of each manifest relative to {@code root}, by the manifest's location. */
   private final NavigableMap<String, Path> manifestDirectories = new TreeMap<>();
@@ -66,7 +71,9 @@ public final class LocationListing {
     }
     if (!found.isEmpty() && !found.getFirst().name().equals(root)) {
       found.forEach(UnfinishedWrites::checkNotTemporary);
-      TransactionLogs.checkFiles(store, root + glob, found);
+      possibleTable = TransactionLogs.checkFiles(store, root + glob, found).orElse(null);
+    } else {
+      possibleTable = null;
     }
     if (!FileAccess.isS3Location(root)) {
       var aliases = new LinkAliases(Path.of(root));
@@ -75,6 +82,7 @@ public final class LocationListing {
       found.forEach(file -> aliasSizes.remove(file.name()));
       List<String> manifestNames = List.copyOf(manifestDirectories.keySet());
       manifestDirectories.keySet().retainAll(aliases.selectNames(manifestNames).values());
+      checkSharedTargetsAreStated(LinkAliases.findSharedTargets(found));
     }
     ShardNames.checkNoCompressedCopy(found.stream().map(InputFile::name).toList());
     files = found;
@@ -134,10 +142,25 @@ public final class LocationListing {
         && statements.describeManifestGap().isEmpty();
   }
 
-  /** Returns whether a manifest that this process sees lists the file {@code name}. */
-  boolean isInManifest(String name) {
-    return readManifests(_ -> true).values().stream()
-        .anyMatch(manifest -> manifest.containsFile(name));
+  /** Throws if the files may belong to a table whose log the credentials hide. */
+  void checkNoHiddenLog() {
+    if (possibleTable != null && !hasEvidence()) {
+      throw TransactionLogs.createHiddenLogError(possibleTable);
+    }
+  }
+
+  /** Throws unless a manifest lists every name in {@code groups} of links to one file. */
+  private void checkSharedTargetsAreStated(List<List<String>> groups) {
+    Collection<InputManifest> manifests =
+        groups.isEmpty() ? List.of() : readManifests(_ -> true).values();
+    for (List<String> names : groups) {
+      if (!names.stream()
+          .allMatch(name -> manifests.stream().anyMatch(manifest -> manifest.containsFile(name)))) {
+        throw StaggerException.invalidInput(
+            "%s and %s link to the same file, whose rows would be read twice; remove a link, exclude it with a glob, or list all files in a %s if the links are equal shards"
+                .formatted(names.get(0), names.get(1), InputManifest.FILE_NAME));
+      }
+    }
   }
 
   /** Throws unless the files match the manifests. For a process that sees the whole input. */

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /**
@@ -34,6 +35,15 @@ final class TransactionLogs {
   private static final Pattern DATA_FILE_NAME =
       Pattern.compile(".*(\\.parquet|\\p{XDigit}{8}-\\p{XDigit}{4}[^/]*)");
 
+  /**
+   * Delta Lake's names. With random prefixes, they lie one level below the log, in no partition.
+   */
+  private static final Pattern PARQUET_NAME_WITH_UUID =
+      Pattern.compile(".*\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}[^/]*\\.parquet");
+
+  /** Hadoop's writers add it to a plain directory, and Delta Lake does not. */
+  private static final String SUCCESS_NAME = "_SUCCESS";
+
   private static final Pattern PARTITIONS_AND_FILE_NAME =
       Pattern.compile("(/[^/=]*=[^/]*)*/[^/]*$");
 
@@ -53,8 +63,9 @@ final class TransactionLogs {
    * first file of each directory, where all partitions of a directory count as one.
    *
    * @param location the path or glob whose listing gave {@code files}
+   * @return a directory that may be such a table, since the store denies access to its log
    */
-  static void checkFiles(FileStore store, String location, List<InputFile> files)
+  static Optional<String> checkFiles(FileStore store, String location, List<InputFile> files)
       throws IOException {
     Set<String> sampledDirectories = new HashSet<>();
     Set<String> ancestors = new LinkedHashSet<>();
@@ -73,17 +84,48 @@ final class TransactionLogs {
         samples.add(file);
       }
     }
+    Set<String> deniedDirectories = ConcurrentHashMap.newKeySet();
     String listedPrefix = location.replaceFirst("/*$", "/");
     StoreRequest.sendConcurrently(
         List.copyOf(ancestors),
         directory -> {
           // The listing of a whole directory has already refused any log below it.
-          if (!(directory + "/").startsWith(listedPrefix)) {
-            checkLogs(store, directory, probableRoots.contains(directory));
+          if (!(directory + "/").startsWith(listedPrefix)
+              && !checkLogs(store, directory, probableRoots.contains(directory))) {
+            deniedDirectories.add(directory);
           }
           checkIcebergMetadata(store, directory);
         });
     StoreRequest.sendConcurrently(samples, TransactionLogs::checkFooter);
+    return deniedDirectories.isEmpty()
+        ? Optional.empty()
+        : findPossibleTable(store, files, deniedDirectories);
+  }
+
+  private static Optional<String> findPossibleTable(
+      FileStore store, List<InputFile> files, Set<String> deniedDirectories) throws IOException {
+    List<String> directories =
+        files.stream()
+            .map(InputFile::name)
+            .filter(PARQUET_NAME_WITH_UUID.asMatchPredicate())
+            .map(name -> PARTITIONS_AND_FILE_NAME.matcher(name).replaceFirst(""))
+            .distinct()
+            .toList();
+    for (String directory : directories) {
+      String parent = directory.replaceFirst("/[^/]*$", "");
+      if (deniedDirectories.contains(parent) && !store.isVisible(directory + "/" + SUCCESS_NAME)) {
+        return Optional.of(parent);
+      }
+    }
+    return Optional.empty();
+  }
+
+  static StaggerException createHiddenLogError(String table) {
+    return StaggerException.invalidInput(
+        ("listing the logs of %1$s was denied, and the input's Parquet files have no %2$s beside them, so they may"
+                + " belong to a table and hold deleted or uncommitted rows; allow listing %1$s/, or add %2$s or a %3$s"
+                + " or pass --%4$s if they are plain Parquet")
+            .formatted(table, SUCCESS_NAME, InputManifest.FILE_NAME, FileCount.OPTION));
   }
 
   private static void checkFooter(InputFile file) throws IOException {
@@ -93,9 +135,13 @@ final class TransactionLogs {
     }
   }
 
-  /** A bucket policy often denies listing above a table, so a denial matters only at its root. */
-  private static void checkLogs(FileStore store, String directory, boolean isProbableRoot)
+  /**
+   * Returns false if the store denies access to a log. A bucket policy often denies listing above a
+   * table, so a denial is an error only at its root.
+   */
+  private static boolean checkLogs(FileStore store, String directory, boolean isProbableRoot)
       throws IOException {
+    boolean isAllowed = true;
     for (String name : LOG_NAMES) {
       String log = directory + "/" + name;
       try {
@@ -109,8 +155,10 @@ final class TransactionLogs {
                       + " allow listing %s/ and all prefixes below it, or copy plain files to a prefix without '='")
                   .formatted(log, directory));
         }
+        isAllowed = false;
       }
     }
+    return isAllowed;
   }
 
   private static void checkIcebergMetadata(FileStore store, String directory) throws IOException {

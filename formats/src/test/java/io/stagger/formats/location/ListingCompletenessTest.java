@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ListingCompletenessTest {
   @TempDir Path directory;
@@ -36,8 +35,9 @@ class ListingCompletenessTest {
   }
 
   @Test
-  void dropsALinkToAListedFileButKeepsLinksIntoACache() throws IOException {
+  void dropsALinkToAListedFileButKeepsStatedLinksIntoACache() throws IOException {
     writeFiles("links/part-0", "cache/blob");
+    Files.writeString(directory.resolve("links/_MANIFEST-0-of-1"), "part-0\npart-1\npart-2\n");
     createLink("links/latest", "part-0");
     createLink("links/part-1", "../cache/blob");
     createLink("links/part-2", "../cache/blob");
@@ -68,18 +68,38 @@ class ListingCompletenessTest {
       createLink("links/" + name, "../store/" + name);
     }
 
+    for (String location : List.of("store", "links")) {
+      assertThatThrownBy(() -> listNames(location)).hasMessageContaining("link to the same file");
+      Files.writeString(directory.resolve(location + "/_MANIFEST"), "day-1\nday-2\nday-3\n");
+    }
     assertThat(listNames("store")).containsExactly("store/day-1", "store/day-2", "store/day-3");
     assertThat(listNames("links")).containsExactly("links/day-1", "links/day-2", "links/day-3");
   }
 
   @Test
-  @ExpectedToFail("a cache links two equal shards to one file in the same way")
-  void dropsASecondLinkToAnUnlistedFileWithAThirdName() throws IOException {
+  void refusesTwoLinksToAnUnlistedFileWithAThirdName() throws IOException {
     writeFiles("store/x", "links/day-1");
     createLink("links/day-2", "../store/x");
     createLink("links/latest", "../store/x");
 
-    assertThat(listNames("links")).containsExactly("links/day-1", "links/day-2");
+    assertThatThrownBy(() -> listNames("links"))
+        .hasMessageContainingAll("links/day-2 and ", "links/latest link to the same file");
+    assertThat(listNames("links/day-*")).containsExactly("links/day-1", "links/day-2");
+    assertThatThrownBy(() -> ShardManifests.writeManifest(directory.resolve("links"), 0, 1))
+        .hasMessageContaining("link to the same file");
+    Files.writeString(directory.resolve("links/_MANIFEST"), "day-1\nday-2\n");
+    assertThatThrownBy(() -> listNames("links")).hasMessageContaining("link to the same file");
+  }
+
+  @Test
+  void refusesTwoLinksWithTheNameOfAnUnlistedFileUnlessItIsEmpty() throws IOException {
+    writeFiles("store/x", "links/day-1/a", "links/day-2/a");
+    createLink("links/day-1/x", "../../store/x");
+    createLink("links/day-2/x", "../../store/x");
+
+    assertThatThrownBy(() -> listNames("links")).hasMessageContaining("link to the same file");
+    Files.writeString(directory.resolve("store/x"), "");
+    assertThat(listNames("links")).hasSize(4);
   }
 
   @Test

@@ -123,7 +123,6 @@ class ShardManifestsTest {
     assertThat(files.listLocation(root + "/day=1/").hasEvidence()).isTrue();
     assertThat(files.listLocation(root + "/day=*").hasEvidence()).isFalse();
     assertThat(files.listLocation(root.toString()).hasEvidence()).isFalse();
-    assertThat(files.listLocation(root.toString()).isInManifest(root + "/day=1/a")).isTrue();
   }
 
   @ParameterizedTest

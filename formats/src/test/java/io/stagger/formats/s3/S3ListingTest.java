@@ -9,6 +9,7 @@ import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.file.SourceInputStream;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.location.FileCount;
 import io.stagger.formats.output.InputProtection;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -29,10 +30,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.services.s3.S3Client;
 
 class S3ListingTest {
+  private static final String SPARK_NAME =
+      "part-00000-3f2a9c1e-7b4d-4e8a-9c21-5d6e7f8a9b0c-c000.snappy.parquet";
+
   private final Map<String, String> environment = new HashMap<>();
   private ScriptedS3Server server;
 
@@ -132,16 +135,56 @@ class S3ListingTest {
     assertThat(readInput("links/")).hasSize(2);
   }
 
-  @Test
-  @ExpectedToFail("A plain directory gets the same responses under these credentials.")
-  void refusesATableWhoseLogTheCredentialsHide() {
+  @ParameterizedTest
+  @ValueSource(strings = {"table/x7", "table/x7/", "table/x7/part-*"})
+  void refusesATableWhoseLogTheCredentialsHide(String location) {
     server.putObject("table/_delta_log/0.json", "{}");
-    server.putObject("table/x7/part-0.parquet", "rows");
-    server.setResponseFilter((request, response) ->
-        request.contains("table/x7") ? response : ScriptedS3Server.FORBIDDEN);
+    putObjectBelowDeniedParent(SPARK_NAME);
 
-    assertThatThrownBy(() -> readInput("table/x7"))
-        .hasMessageContaining("deleted or uncommitted rows");
+    assertThatThrownBy(() -> readInput(location))
+        .hasMessageContainingAll("s3://bucket/table was denied", "deleted or uncommitted rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_SUCCESS", "_MANIFEST"})
+  void readsMarkedParquetBelowADeniedParent(String marker) throws IOException {
+    server.putObject("table/x7/" + marker, SPARK_NAME);
+    putObjectBelowDeniedParent(SPARK_NAME);
+
+    assertThat(readInput("table/x7")).containsExactly("rows");
+    assertThat(readInput("table/x7/part-*")).containsExactly("rows");
+  }
+
+  @Test
+  void readsCountedParquetBelowADeniedParent() {
+    putObjectBelowDeniedParent(SPARK_NAME);
+    var files = new FileAccess(List.of("s3://"), List.of(), environment);
+    FileCount fileCount = FileCount.parse(Map.of(FileCount.OPTION, "1"));
+
+    assertThat(files.listCompleteInput("s3://bucket/table/x7", fileCount)).hasSize(1);
+    // A run key lists the input without its options.
+    assertThat(files.listFiles("s3://bucket/table/x7")).hasSize(1);
+  }
+
+  /** A converted table with such names gives the same responses. */
+  @Test
+  void readsParquetWithoutAUuidBelowADeniedParent() throws IOException {
+    putObjectBelowDeniedParent("part-0.parquet");
+
+    assertThat(readInput("table/x7")).containsExactly("rows");
+  }
+
+  @Test
+  void readsUnmarkedParquetBelowAnAllowedParent() throws IOException {
+    server.putObject("table/x7/" + SPARK_NAME, "rows");
+
+    assertThat(readInput("table/x7")).containsExactly("rows");
+  }
+
+  private void putObjectBelowDeniedParent(String name) {
+    server.putObject("table/x7/" + name, "rows");
+    server.setResponseFilter((request, response) ->
+        request.replace("%2F", "/").contains("table/x7") ? response : ScriptedS3Server.FORBIDDEN);
   }
 
   @Test
