@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Opens the cluster directories that {@code bin/create-cluster-fixture} has archived. */
+/** Opens the archived directories of local clusters, with a snapshot and later log entries. */
 class StoredClusterTest {
   @TempDir Path directory;
 

@@ -22,7 +22,7 @@ final class Launcher {
     }
 
     Result requireSuccess() {
-      assertThat(exitCode).as(standardError).isZero();
+      assertThat(exitCode).as("%s%s", standardOutput, standardError).isZero();
       return this;
     }
   }
@@ -31,13 +31,14 @@ final class Launcher {
 
   /** Runs the space-separated {@code arguments} in {@code directory}. */
   static Result runCommand(Path directory, String arguments) throws IOException {
+    return runCommand(directory, buildCommand(directory, arguments));
+  }
+
+  /** Runs {@code command}, and keeps its output in files in {@code directory}. */
+  static Result runCommand(Path directory, ProcessBuilder command) throws IOException {
     Path output = Files.createTempFile(directory, ".stdout", null);
     Path error = Files.createTempFile(directory, ".stderr", null);
-    Process process =
-        buildCommand(directory, arguments)
-            .redirectOutput(output.toFile())
-            .redirectError(error.toFile())
-            .start();
+    Process process = command.redirectOutput(output.toFile()).redirectError(error.toFile()).start();
     int exitCode = process.onExit().join().exitValue();
     return new Result(exitCode, Files.readString(output), Files.readString(error));
   }
