@@ -1,5 +1,6 @@
 package io.stagger.coordinator.core;
 
+import io.stagger.coordinator.metadata.OutputCatalog.Match;
 import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.DatasetView;
 import io.stagger.coordinator.proto.JobTimeline;
@@ -36,6 +37,16 @@ public interface ClusterService {
 
   /** Marks the result of a complete job as exported, so that it may expire. */
   CompletableFuture<Void> confirmExport(String jobId);
+
+  CompletableFuture<List<Match>> listOutputs(OutputQuery query);
+
+  /**
+   * Reads the pinned result block of the output at {@code path}, if that has {@code generation}.
+   */
+  CompletableFuture<MemorySegment> readOutputBlock(String path, long generation);
+
+  /** Marks {@code generation} of the output at {@code path} as deleted. Idempotent. */
+  CompletableFuture<Void> deleteOutput(String path, long generation);
 
   /** Returns the highest recorded generation at {@code location} or {@code pathHash}, or 0. */
   CompletableFuture<Long> getOutputGeneration(String location, long pathHash);

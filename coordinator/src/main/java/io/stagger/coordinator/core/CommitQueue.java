@@ -2,6 +2,7 @@ package io.stagger.coordinator.core;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.coordinator.metadata.CatalogRules;
 import io.stagger.coordinator.metadata.CommitRule;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.LogEntry;
@@ -10,6 +11,7 @@ import io.stagger.transport.Peer;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
 import io.stagger.transport.proto.DatasetKind;
+import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.LeaderReply;
@@ -74,6 +76,7 @@ final class CommitQueue {
       case REJECTED -> answerRequest(request, false);
       case FENCED -> requests.remove(request.getId());
       case DEFERRED -> {}
+      case CONFLICTING -> resolveConflict(request.commit().getRequest());
       case ACCEPTABLE -> {
         if (isAdmitted(request.commit().getRequest())) {
           proposedIds.add(request.getId());
@@ -86,6 +89,28 @@ final class CommitQueue {
               failure -> onProposalFailed(request, failure));
         }
       }
+    }
+  }
+
+  /** The request stays queued until its attempt ends, so a failed proposal is repeated. */
+  private void resolveConflict(CommitRequest request) {
+    JobStage stage =
+        Objects.requireNonNull(term.getState().getJobs().findAttempt(request.getAttemptId()));
+    CatalogRules.Conflict conflict =
+        new CatalogRules(term.getState()).findConflict(stage, request.getManifest()).orElseThrow();
+    Failure failure =
+        Failure.newBuilder()
+            .setKind(
+                stage.getKind() == StageKind.STAGE_KIND_EXPORT
+                    ? FailureKind.FAILURE_KIND_REFUSED
+                    : FailureKind.FAILURE_KIND_INVALID_INPUT)
+            .setMessage(conflict.message())
+            .build();
+    switch (conflict.remedy()) {
+      case AWAIT_EXPORT -> monitor.setWaitReason(stage.job().getId(), conflict.message());
+      case RESTART -> aborter.abortAttempt(stage, conflict.message());
+      case AWAIT_HOSTS -> aborter.failAttempt(stage, failure, /* needsAllHosts= */ true);
+      case NONE -> aborter.failJob(stage.job(), failure);
     }
   }
 

@@ -158,7 +158,10 @@ final class DirectiveSender {
             .addAllPublishedOutputs(
                 heartbeat.getSequence() == 0
                     ? List.of()
-                    : state.getOutputs().listForHost(worker.host(), heartbeat.getOutputVersion()))
+                    : state
+                        .getOutputs()
+                        .getCatalog()
+                        .listForHost(worker.host(), heartbeat.getOutputVersion()))
             .setReplyRequested(replyRequested);
     attempts.forEach((attemptId, attempt) -> {
       if (attempt.liveMembers().containsKey(worker.incarnation())) {

@@ -2,11 +2,14 @@ package io.stagger.coordinator.core;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.coordinator.metadata.CatalogRules;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.JobSubmission;
 import io.stagger.coordinator.metadata.JobTable;
+import io.stagger.coordinator.metadata.OutputCatalog.Match;
 import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.DatasetView;
+import io.stagger.coordinator.proto.DeleteOutput;
 import io.stagger.coordinator.proto.EntryReply;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
@@ -71,6 +74,19 @@ final class LeaderService implements ClusterService {
               future::completeExceptionally);
     }
 
+    /** Stored metadata is upgraded by the first new entry, which a read would not cause. */
+    void runAfterUpgrade(Leader leader, Runnable step) {
+      Term term = leader.getTerm();
+      if (term.getState().getMetadataVersion() == ClusterState.METADATA_VERSION) {
+        step.run();
+      } else {
+        term.proposeEntry(
+            LogEntry.newBuilder().setUpgradeMetadata(true),
+            _ -> runStep(step),
+            future::completeExceptionally);
+      }
+    }
+
     private void runStep(Runnable step) {
       try {
         step.run();
@@ -126,6 +142,7 @@ final class LeaderService implements ClusterService {
       if (repeatedJobId != null) {
         call.future.complete(leader.getViews().describeJob(repeatedJobId));
       } else {
+        new CatalogRules(state).checkSharedExport(spec.getExport());
         Consumer<Leader> checkFit =
             current -> entry.setResultMayExceedDisk(current.getAdmission().checkDatasetFits(spec));
         call.runIfDomainsAnswer(
@@ -192,14 +209,39 @@ final class LeaderService implements ClusterService {
   }
 
   @Override
+  public CompletableFuture<List<Match>> listOutputs(OutputQuery query) {
+    return startCall((leader, call) ->
+        call.runAfterUpgrade(
+            leader, () -> call.future.complete(query.selectOutputs(leader.getTerm().getState()))));
+  }
+
+  @Override
+  public CompletableFuture<MemorySegment> readOutputBlock(String path, long generation) {
+    return startCall((leader, call) -> {
+      PublishedOutput output =
+          new CatalogRules(leader.getTerm().getState()).getOutput(path, generation);
+      if (!output.hasCentroids()) {
+        throw new StaggerException(
+            ErrorCode.NOT_FOUND, "the record of %s has no centroids".formatted(path));
+      }
+      leader
+          .getLeases()
+          .readEntry(
+              output.getCentroids(), 0, call.future::complete, call.future::completeExceptionally);
+    });
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteOutput(String path, long generation) {
+    return runCommand(_ ->
+        LogEntry.newBuilder()
+            .setDeleteOutput(DeleteOutput.newBuilder().setPath(path).setGeneration(generation)));
+  }
+
+  @Override
   public CompletableFuture<Long> getOutputGeneration(String location, long pathHash) {
-    return runQuery(leader ->
-        leader.getTerm().getState().getOutputs().listForHost("", 0).stream()
-            .filter(
-                output -> output.getPathHash() == pathHash || output.getLocation().equals(location))
-            .mapToLong(PublishedOutput::getGeneration)
-            .max()
-            .orElse(0));
+    return runQuery(
+        leader -> leader.getTerm().getState().getOutputs().getGeneration(location, pathHash));
   }
 
   @Override

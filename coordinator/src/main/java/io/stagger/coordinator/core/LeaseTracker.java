@@ -97,20 +97,33 @@ final class LeaseTracker {
     }
     Usage usage = getUsage(lease);
     usage.idleTicks = 0;
-    BlockTable blocks = term.getState().getBlocks();
-    BlockId block = lease.getManifest().getEntries(entryIndex).getBlock().getId();
-    if (blocks.listLiveHolders(block).isEmpty()) {
-      throw new StaggerException(
-          blocks.isLost(block, lease.getManifest()) ? ErrorCode.DATA_LOST : ErrorCode.UNAVAILABLE,
-          blocks.describeUnavailable(block, lease.getManifest()));
-    }
-    blockClient.read(
-        lease.getManifest().getEntries(entryIndex).getBlock(),
-        blocks.listLiveHolders(block),
+    readEntry(
+        lease.getManifest(),
+        entryIndex,
         content -> {
           usage.unreadEntries.clear(entryIndex);
           onContent.accept(content);
         },
+        onFailure);
+  }
+
+  /** Reads one block of the retained {@code manifest} from a holder. */
+  void readEntry(
+      Manifest manifest,
+      int entryIndex,
+      Consumer<MemorySegment> onContent,
+      Consumer<Throwable> onFailure) {
+    BlockTable blocks = term.getState().getBlocks();
+    BlockId block = manifest.getEntries(entryIndex).getBlock().getId();
+    if (blocks.listLiveHolders(block).isEmpty()) {
+      throw new StaggerException(
+          blocks.isLost(block, manifest) ? ErrorCode.DATA_LOST : ErrorCode.UNAVAILABLE,
+          blocks.describeUnavailable(block, manifest));
+    }
+    blockClient.read(
+        manifest.getEntries(entryIndex).getBlock(),
+        blocks.listLiveHolders(block),
+        onContent,
         onFailure);
   }
 

@@ -16,7 +16,8 @@ final class BlockTransferLimits {
 
   /** Returns the permits of which {@code exchange} needs one until its response is written. */
   Optional<Semaphore> findPermits(HttpExchange exchange) {
+    String path = exchange.getRequestURI().getRawPath();
     return Optional.ofNullable(permitsByMethod.get(exchange.getRequestMethod()))
-        .filter(_ -> exchange.getRequestURI().getRawPath().startsWith("/v1/leases/"));
+        .filter(_ -> path.startsWith("/v1/leases/") || path.equals(OutputRoutes.CENTROIDS_PATH));
   }
 }

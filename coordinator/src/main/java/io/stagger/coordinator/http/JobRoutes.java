@@ -4,12 +4,15 @@ import io.stagger.api.StaggerException;
 import io.stagger.client.model.DownloadReport;
 import io.stagger.client.model.ExportSubmission;
 import io.stagger.client.model.GenerationQuery;
+import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
 import io.stagger.client.model.ListingSubmission;
 import io.stagger.client.model.LookupSubmission;
 import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.RecordDownload;
+import io.stagger.formats.output.ExportOptions;
+import io.stagger.transport.proto.JobSpec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -70,16 +73,15 @@ final class JobRoutes {
   private Response submitExport(Request request) throws IOException {
     ExportSubmission export = request.readJson(ExportSubmission.class);
     JobView job = ServiceCalls.awaitReply(service.getJob(request.getPathParameter(0)));
-    return respondWithJob(
-        service.submitJob(
-            JobSpecs.convertExport(
-                    JobDocuments.convertJob(job, System.currentTimeMillis()),
-                    export,
-                    request.isStaged())
-                .toBuilder()
-                .setSourceInput(job.getSpec().getInput().getLocation())
-                .addAllSourceSideInputs(JobDocuments.listSideInputs(job.getSpec()))
-                .build()));
+    JobStatus status = JobDocuments.convertJob(job, System.currentTimeMillis());
+    JobSpec.Builder spec =
+        JobSpecs.convertExport(status, export, request.isStaged()).toBuilder()
+            .setSourceInput(job.getSpec().getInput().getLocation())
+            .addAllSourceSideInputs(JobDocuments.listSideInputs(job.getSpec()));
+    if (ExportOptions.parse(export.options()).onWorkers()) {
+      spec.setSourceJobJson(CatalogStatus.formatStatus(status));
+    }
+    return respondWithJob(service.submitJob(spec.build()));
   }
 
   private Response submitListing(Request request) throws IOException {

@@ -1,15 +1,21 @@
 package io.stagger.coordinator.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.stagger.api.ArgumentNames;
 import io.stagger.api.StaggerException;
 import io.stagger.client.model.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.util.Arrays;
+import java.net.URLDecoder;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An authenticated HTTP request.
@@ -34,11 +40,32 @@ record Request(URI target, long declaredLength, InputStream content, List<String
   }
 
   Optional<String> findQueryParameter(String name) {
-    String query = Objects.requireNonNullElse(target.getQuery(), "");
-    return Arrays.stream(query.split("&", -1))
+    return listQueryParameters(name).stream().findFirst();
+  }
+
+  /** Lists the form-decoded values of the query parameter {@code name}. */
+  List<String> listQueryParameters(String name) {
+    return streamQueryPairs()
         .filter(pair -> pair.startsWith(name + "="))
-        .map(pair -> pair.substring(name.length() + 1))
-        .findFirst();
+        .map(pair -> URLDecoder.decode(pair.substring(name.length() + 1), UTF_8))
+        .toList();
+  }
+
+  /** Rejects a query parameter that the route would ignore. */
+  void checkQueryNames(Set<String> knownNames) {
+    ArgumentNames.checkNames(
+        "query parameter",
+        streamQueryPairs().map(pair -> pair.split("=", 2)[0]).collect(Collectors.toSet()),
+        knownNames);
+  }
+
+  private Stream<String> streamQueryPairs() {
+    return Stream.of(Objects.requireNonNullElse(target.getRawQuery(), "").split("&", -1))
+        .filter(pair -> !pair.isEmpty());
+  }
+
+  boolean getQueryFlag(String name) {
+    return Boolean.parseBoolean(getQueryChoice(name, "false", "true"));
   }
 
   /** Returns the value of a query parameter that has two valid values. */
@@ -53,7 +80,7 @@ record Request(URI target, long declaredLength, InputStream content, List<String
 
   /** Returns whether the client confirms the export itself, after it has published the output. */
   boolean isStaged() {
-    return Boolean.parseBoolean(getQueryChoice("staged", "false", "true"));
+    return getQueryFlag("staged");
   }
 
   static long parseInteger(String name, String value, long min, long max) {

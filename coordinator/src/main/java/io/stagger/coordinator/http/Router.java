@@ -34,6 +34,7 @@ public final class Router implements EmbeddedApi {
   /** Creates the routes of every endpoint. */
   public Router(ClusterService service, LocalCoordinator coordinator) {
     new JobRoutes(service).addTo(this);
+    new OutputRoutes(service).addTo(this);
     new TransferRoutes(service).addTo(this);
     new ClusterRoutes(service, coordinator).addTo(this);
   }

@@ -28,7 +28,7 @@ public final class ClusterState {
   private final JobTable jobs = new JobTable(blocks);
   private final Map<String, DatasetRecord> datasets = new TreeMap<>();
   private final Map<Long, LeaseRecord> leases = new TreeMap<>();
-  private final OutputTable outputs = new OutputTable();
+  private final OutputTable outputs = new OutputTable(this, blocks);
   private final ScopeAllocator scopes = new ScopeAllocator();
   private final ShardHistory shards = new ShardHistory(scopes);
   private long entryMillis;

@@ -28,6 +28,8 @@ public final class CommitRule {
     /** The import under this attempt is not durable yet. */
     DEFERRED,
     REJECTED,
+    /** {@link CatalogRules#findConflict} has the reason, for which the leader ends the attempt. */
+    CONFLICTING,
     /** The attempt has ended or has lost the sender, whose next directive says so. */
     FENCED
   }
@@ -62,6 +64,8 @@ public final class CommitRule {
     } else if (request.getManifest().getChecksOutputOrder()
         && state.getOutputs().overlapsOtherExport(stage, request.getManifest(), state.getJobs())) {
       return Verdict.REJECTED;
+    } else if (new CatalogRules(state).findConflict(stage, request.getManifest()).isPresent()) {
+      return Verdict.CONFLICTING;
     }
     boolean layout = request.getKind() == CommitKind.COMMIT_KIND_LAYOUT;
     return layout || state.getBlocks().isCommittable(request.getManifest())
@@ -122,7 +126,7 @@ public final class CommitRule {
       job.setUploads(JobStage.collectRequiredUploads(job));
     }
     if (manifest.hasOutputPathHash()) {
-      state.getOutputs().recordCommit(stage, request, state.getVersion());
+      state.getOutputs().recordCommit(stage, request);
     }
     for (ShardListing listing : manifest.getShardListingsList()) {
       state

@@ -70,6 +70,21 @@ final class DownloadTable {
     }
   }
 
+  /** Returns whether a download of another job has replaced a part of {@code output}. */
+  boolean hasReplaced(PublishedOutput output) {
+    return output.getGeneration() > 0
+        && downloads.stream()
+            .anyMatch(download ->
+                download.getPathHash() == output.getPathHash()
+                    && !download.getHasSameResult()
+                    && (download.getGeneration() == output.getGeneration()
+                        || download.getSubmitMillis() > output.getSubmitMillis()));
+  }
+
+  void clearDownloads() {
+    downloads.clear();
+  }
+
   List<MissedPublication> listDownloads() {
     return List.copyOf(downloads);
   }

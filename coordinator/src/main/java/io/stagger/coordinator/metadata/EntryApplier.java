@@ -44,11 +44,14 @@ public final class EntryApplier {
           state
               .getOutputs()
               .recordUnpublishedAttempts(
-                  entry.getRegisterWorker().getUnpublishedAttemptsList(),
-                  state.getJobs(),
-                  state.getVersion());
+                  entry.getRegisterWorker().getUnpublishedAttemptsList(), state.getJobs());
           state.getShards().recordForgottenHosts(state.getWorkers(), entry);
           reports.recordOutputs(entry.getRegisterWorker(), state.getVersion());
+          if (state.getMetadataVersion() > 0) {
+            state
+                .getOutputs()
+                .recordReportedOutputs(entry.getRegisterWorker().getLocalOutputsList());
+          }
           reports.removeReportedHosts(state.getWorkers());
         }
         case RECORD_CLONED_DISK -> state.getShards().recordClonedDisk(entry.getRecordClonedDisk());
@@ -88,7 +91,8 @@ public final class EntryApplier {
         case RECORD_DOWNLOAD -> state.getOutputs().recordDownload(entry.getRecordDownload());
         case RECORD_HISTORY ->
             HistoryRetention.recordHistory(state.getJobs(), entry.getRecordHistory());
-        case UPGRADE_METADATA, DELETE_OUTPUT -> {}
+        case DELETE_OUTPUT -> state.getOutputs().deleteOutput(entry.getDeleteOutput());
+        case UPGRADE_METADATA -> {}
         case COMMAND_NOT_SET -> throw new IllegalStateException("log entry has an unknown command");
       }
     } catch (StaggerException e) {
@@ -100,5 +104,6 @@ public final class EntryApplier {
   /** Converts the state of an earlier release, before the first entry of {@code version}. */
   private void upgradeState(int version) {
     state.setMetadataVersion(version);
+    CatalogUpgrade.upgradeOutputs(state);
   }
 }

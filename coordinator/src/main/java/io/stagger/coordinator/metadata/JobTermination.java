@@ -86,7 +86,7 @@ public final class JobTermination {
       publishResult(job, ended);
     }
     if (job.getSpec().hasExport()) {
-      state.getOutputs().recordJobEnd(job.getId(), state.getVersion());
+      state.getOutputs().recordJobEnd(job.getId());
     }
     jobs.putJob(ended);
     applyRetention(command);

@@ -1,11 +1,15 @@
 package io.stagger.coordinator.metadata;
 
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.proto.DeleteOutput;
 import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.coordinator.proto.Snapshot;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
 import io.stagger.transport.proto.ExportSpec;
+import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.PublicationAttempt;
 import io.stagger.transport.proto.PublishedOutput;
@@ -13,56 +17,55 @@ import io.stagger.transport.proto.ReplacedGeneration;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.UnpublishedAttempt;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
-/** The outputs that exports have written to the hosts' own disks. */
+/** Changes the {@link OutputCatalog} as exports publish, users delete and workers report. */
 public final class OutputTable {
-  /** Replacing an output that is older than these needs every host. */
-  private static final int MAX_OUTPUTS = 1_000;
+  /** Entries of metadata version 0 evict the oldest record beyond this count. */
+  private static final int VERSION_0_RECORD_COUNT = 1_000;
 
   /** Of the replaced generations of one path, and of its attempts. */
   private static final int MAX_HISTORY_LENGTH = 100;
 
-  /** Bounds the replicated state. That of a built-in job has about 2,000 characters. */
+  /** Of the job.json that stands in for a missing {@code JobSpec.source_job_json}. */
   private static final int MAX_JOB_JSON_LENGTH = 8 << 10;
 
+  private static final String CENTROIDS_FILE = "centroids.npy";
+
+  private final ClusterState state;
+  private final OutputCatalog catalog;
+
+  /** The paths of earlier releases' exports, which may have left outputs without a generation. */
   private final Set<Long> pathHashes = new TreeSet<>();
+
   private final DownloadTable downloads = new DownloadTable();
   private final ReportedOutputs reports = new ReportedOutputs();
 
-  /** Those that have a version are in the order of their versions. */
-  private final SequencedMap<Long, PublishedOutput> outputsByPathHash = new LinkedHashMap<>();
+  OutputTable(ClusterState state, BlockTable blocks) {
+    this.state = state;
+    catalog = new OutputCatalog(blocks);
+  }
+
+  public OutputCatalog getCatalog() {
+    return catalog;
+  }
 
   ReportedOutputs getReports() {
     return reports;
   }
 
-  /** Lists the outputs that have changed after the state version {@code version}, newest first. */
-  public List<PublishedOutput> listForHost(String host, long version) {
-    return listPublishedAfter(version).stream()
-        .map(output ->
-            output.toBuilder()
-                .clearAbsentHosts()
-                .clearJobJson()
-                .setIsReceiverAbsent(output.getAbsentHostsList().contains(host))
-                .build())
-        .toList();
-  }
-
-  private List<PublishedOutput> listPublishedAfter(long version) {
-    return outputsByPathHash.sequencedValues().reversed().stream()
-        .filter(output -> output.getVersion() > 0)
-        .takeWhile(output -> output.getVersion() > version)
-        .toList();
+  DownloadTable getDownloads() {
+    return downloads;
   }
 
   /**
@@ -71,9 +74,7 @@ public final class OutputTable {
    */
   boolean overlapsOtherExport(JobStage stage, Manifest checkpoint, JobTable jobs) {
     long pathHash = checkpoint.getOutputPathHash();
-    PublishedOutput published = outputsByPathHash.get(pathHash);
-    return (published != null
-            && published.getGeneration() > ReservedGenerations.getGeneration(stage))
+    return catalog.getOutput(pathHash).getGeneration() > ReservedGenerations.getGeneration(stage)
         || jobs.listActiveJobs().stream()
             .filter(job -> !job.getId().equals(stage.job().getId()))
             .map(job -> JobStage.getLastStage(job).getRecord().getCheckpoint())
@@ -90,7 +91,7 @@ public final class OutputTable {
     if (generation == 0 || !checkpoint.getChecksOutputOrder()) {
       return OptionalLong.empty();
     }
-    PublishedOutput output = getOutput(checkpoint.getOutputPathHash());
+    PublishedOutput output = catalog.getOutput(checkpoint.getOutputPathHash());
     LongStream recorded =
         LongStream.concat(
             LongStream.of(output.getGeneration()),
@@ -108,9 +109,18 @@ public final class OutputTable {
 
   /** Returns whether some machines may have replaced their output, and the export has not ended. */
   public boolean isPublishing(String jobId) {
-    return outputsByPathHash.values().stream()
+    return streamRunningAttempts(jobId).findAny().isPresent();
+  }
+
+  /** Returns whether the running export {@code jobId} has committed a record. */
+  public boolean hasRecordedAttempt(String jobId) {
+    return streamRunningAttempts(jobId).anyMatch(PublicationAttempt::getIsConfirmed);
+  }
+
+  private Stream<PublicationAttempt> streamRunningAttempts(String jobId) {
+    return catalog.listActiveOutputs().stream()
         .flatMap(output -> output.getAttemptsList().stream())
-        .anyMatch(attempt -> isRunning(attempt, jobId));
+        .filter(attempt -> isRunning(attempt, jobId));
   }
 
   /**
@@ -118,7 +128,8 @@ public final class OutputTable {
    * whose generation no confirmed one exceeds.
    */
   public boolean hasUnconfirmedAttempt(JobStage stage, Set<String> hosts) {
-    PublishedOutput output = getOutput(stage.getRecord().getCheckpoint().getOutputPathHash());
+    PublishedOutput output =
+        catalog.getOutput(stage.getRecord().getCheckpoint().getOutputPathHash());
     return output.getAttemptsList().stream()
         .anyMatch(attempt ->
             isRunning(attempt, stage.job().getId())
@@ -127,17 +138,12 @@ public final class OutputTable {
                 && !attempt.getAbsentHostsList().containsAll(hosts));
   }
 
-  private PublishedOutput getOutput(long pathHash) {
-    return outputsByPathHash.getOrDefault(
-        pathHash, PublishedOutput.newBuilder().setPathHash(pathHash).build());
-  }
-
   /**
    * Tells the workers to revert those of {@code attempts} that only a lost history has recorded.
    */
-  void recordUnpublishedAttempts(List<UnpublishedAttempt> attempts, JobTable jobs, long version) {
+  void recordUnpublishedAttempts(List<UnpublishedAttempt> attempts, JobTable jobs) {
     for (UnpublishedAttempt unpublished : attempts) {
-      PublishedOutput output = getOutput(unpublished.getPathHash());
+      PublishedOutput output = catalog.getOutput(unpublished.getPathHash());
       long generation = unpublished.getAttempt().getGeneration();
       boolean isKnown =
           output.getAttemptsList().stream().anyMatch(other -> other.getGeneration() == generation)
@@ -147,40 +153,68 @@ public final class OutputTable {
         List<PublicationAttempt> extended = new ArrayList<>(output.getAttemptsList());
         extended.add(markEnded(unpublished.getAttempt()));
         extended.sort(Comparator.comparingLong(PublicationAttempt::getGeneration));
-        outputsByPathHash.putLast(
-            output.getPathHash(), replaceAttempts(output, extended).setVersion(version).build());
-        evictOldestOutput();
+        announceOutput(replaceAttempts(output, extended));
+        limitRecordCount();
       }
     }
   }
 
-  private void evictOldestOutput() {
-    if (outputsByPathHash.size() > MAX_OUTPUTS) {
-      outputsByPathHash.pollFirstEntry();
+  /** Stores {@code output} with a new version, so that directives carry it to every worker. */
+  private void announceOutput(PublishedOutput.Builder output) {
+    if (state.getMetadataVersion() > 0) {
+      output.setChangeScope(state.getNextScope());
+    }
+    catalog.putLastOutput(output.setVersion(state.getVersion()).build());
+  }
+
+  private void limitRecordCount() {
+    Collection<PublishedOutput> outputs = catalog.getOutputs();
+    if (state.getMetadataVersion() == 0 && outputs.size() > VERSION_0_RECORD_COUNT) {
+      catalog.removeOutput(outputs.iterator().next());
+    } else if (outputs.size() > CatalogRules.MAX_RECORD_COUNT) {
+      outputs.stream().filter(OutputTable::isReusable).findFirst().ifPresent(catalog::removeOutput);
     }
   }
 
-  void recordCommit(JobStage stage, CommitRequest request, long version) {
+  /** Returns whether a new path may take the place of {@code output} in a full catalog. */
+  static boolean isReusable(PublishedOutput output) {
+    return (output.getIsDeleted() || output.getGeneration() == 0)
+        && output.getAttemptsList().stream().allMatch(PublicationAttempt::getHasEnded);
+  }
+
+  public long getGeneration(String location, long pathHash) {
+    return Math.max(
+        catalog.getOutput(pathHash).getGeneration(),
+        catalog
+            .findOutput(List.of(location))
+            .map(match -> match.output().getGeneration())
+            .orElse(0L));
+  }
+
+  void recordCommit(JobStage stage, CommitRequest request) {
     Manifest manifest = request.getManifest();
     long pathHash = manifest.getOutputPathHash();
-    pathHashes.add(pathHash);
+    if (state.getMetadataVersion() == 0) {
+      pathHashes.add(pathHash);
+    }
     if (!manifest.getHasOutputGeneration()) {
       return;
     }
-    PublishedOutput output =
-        outputsByPathHash.computeIfAbsent(
-            pathHash, _ -> PublishedOutput.newBuilder().setPathHash(pathHash).build());
+    PublishedOutput output = catalog.getOutput(pathHash);
     long generation = ReservedGenerations.getGeneration(stage);
     boolean isFinal = request.getKind() == CommitKind.COMMIT_KIND_FINAL;
     if (isFinal && output.getGeneration() == generation) {
       List<PublicationAttempt> attempts = new ArrayList<>(output.getAttemptsList());
       attempts.removeIf(attempt -> attempt.getGeneration() == generation);
-      outputsByPathHash.put(pathHash, replaceAttempts(output, attempts).build());
+      if (state.getMetadataVersion() == 0) {
+        catalog.putOutput(replaceAttempts(output, attempts).build());
+      } else {
+        announceOutput(replaceAttempts(output, attempts));
+      }
     } else if (isFinal || manifest.getConfirmsOutput()) {
       // In the logs of earlier releases, the final commit confirms the publication.
-      outputsByPathHash.putLast(
-          pathHash, confirmPublication(output, stage, manifest).setVersion(version).build());
-      reports.removeReplacedOutputs(getOutput(pathHash));
+      announceOutput(confirmPublication(output, stage, manifest));
+      reports.removeReplacedOutputs(catalog.getOutput(pathHash));
     } else if (manifest.getChecksOutputOrder()) {
       List<PublicationAttempt> attempts = new ArrayList<>(output.getAttemptsList());
       attempts.add(
@@ -190,9 +224,84 @@ public final class OutputTable {
               .setGeneration(generation)
               .addAllAbsentHosts(stage.getAssignment().getAbsentHostsList())
               .build());
-      outputsByPathHash.put(pathHash, replaceAttempts(output, attempts).build());
+      catalog.putOutput(replaceAttempts(output, attempts).build());
+    } else {
+      catalog.putOutput(output);
     }
-    evictOldestOutput();
+    limitRecordCount();
+  }
+
+  void deleteOutput(DeleteOutput command) {
+    CatalogRules rules = new CatalogRules(state);
+    PublishedOutput output = rules.getOutput(command.getPath(), command.getGeneration());
+    if (output.getIsDeleted()) {
+      return;
+    }
+    rules.checkVerified(command.getPath(), output.getGeneration());
+    if (!output.getAttemptsList().stream().allMatch(PublicationAttempt::getHasEnded)) {
+      throw new StaggerException(
+          ErrorCode.CONFLICT,
+          "an export is publishing at %s; wait for its end".formatted(command.getPath()));
+    }
+    announceOutput(output.toBuilder().setIsDeleted(true).clearCentroids().clearJobJson());
+  }
+
+  /** Adds what a host has found on its disk after a restore, unless the records have it. */
+  void recordReportedOutputs(List<PublishedOutput> reported) {
+    for (PublishedOutput report : reported) {
+      PublishedOutput recorded = catalog.getOutput(report.getPathHash());
+      PublishedOutput current =
+          catalog
+              .findOutput(List.of(report.getLocation()))
+              .map(OutputCatalog.Match::output)
+              .filter(named -> named.getGeneration() > recorded.getGeneration())
+              .orElse(recorded);
+      boolean isRunning =
+          current.getAttemptsList().stream()
+              .anyMatch(attempt ->
+                  attempt.getGeneration() == report.getGeneration() && !attempt.getHasEnded());
+      if (report.getGeneration() > current.getGeneration() && !isRunning) {
+        announceOutput(
+            clearGeneration(recorded.toBuilder())
+                .setIsReported(true)
+                .setLocation(report.getLocation())
+                .setGeneration(report.getGeneration())
+                .setSubmitMillis(report.getSubmitMillis())
+                .setSourceJobId(report.getSourceJobId()));
+      } else if (isReplacingDownload(report, current)) {
+        catalog.putOutput(current.toBuilder().setIsReplaced(true).clearCentroids().build());
+      }
+    }
+  }
+
+  /** Only a client of an earlier release downloads to a recorded path. */
+  private static boolean isReplacingDownload(PublishedOutput report, PublishedOutput current) {
+    return report.getGeneration() == 0
+        && current.getGeneration() > 0
+        && report.getSubmitMillis() > current.getSubmitMillis()
+        && !report.getSourceJobId().equals(current.getSourceJobId());
+  }
+
+  /** Clears what describes only the generation of {@code output}, and not its path. */
+  private static PublishedOutput.Builder clearGeneration(PublishedOutput.Builder output) {
+    return output
+        .clearAbsentHosts()
+        .clearJobJson()
+        .clearCentroids()
+        .clearIsDeleted()
+        .clearIsReplaced()
+        .clearIsReported();
+  }
+
+  /** The result of exact rounds starts with the block of the model, which has the whole array. */
+  static PublishedOutput.Builder pinCentroids(PublishedOutput.Builder output, Manifest result) {
+    if (output.getResultNamesList().contains(CENTROIDS_FILE)) {
+      result.getEntriesList().stream()
+          .filter(BlockTable::isResultEntry)
+          .findFirst()
+          .ifPresent(entry -> output.setCentroids(Manifest.newBuilder().addEntries(entry)));
+    }
+    return output;
   }
 
   /** The download's machine may have had the current generation, or one that it has replaced. */
@@ -200,7 +309,8 @@ public final class OutputTable {
     long generation = download.getGeneration();
     downloads.recordDownload(
         download,
-        outputsByPathHash.values().stream()
+        catalog.getOutputs().stream()
+            .filter(output -> !output.getIsReported())
             .filter(output ->
                 output.getGeneration() == generation
                     || output.getReplacedGenerationsList().stream()
@@ -209,28 +319,39 @@ public final class OutputTable {
   }
 
   /** Tells the workers to revert or clean up the attempts of the job {@code jobId}. */
-  void recordJobEnd(String jobId, long version) {
-    for (PublishedOutput output : List.copyOf(outputsByPathHash.values())) {
+  void recordJobEnd(String jobId) {
+    for (PublishedOutput output : catalog.listActiveOutputs()) {
       if (output.getAttemptsList().stream().anyMatch(attempt -> isRunning(attempt, jobId))) {
-        PublishedOutput.Builder ended =
+        announceOutput(
             updateAttempts(
-                output, attempt -> isRunning(attempt, jobId) ? markEnded(attempt) : attempt);
-        outputsByPathHash.putLast(output.getPathHash(), ended.setVersion(version).build());
+                output, attempt -> isRunning(attempt, jobId) ? markEnded(attempt) : attempt));
       }
     }
   }
 
-  private static PublishedOutput.Builder confirmPublication(
+  private PublishedOutput.Builder confirmPublication(
       PublishedOutput earlier, JobStage stage, Manifest manifest) {
     long generation = ReservedGenerations.getGeneration(stage);
     ExportSpec export = stage.job().getSpec().getExport();
     List<ReplacedGeneration> replaced = new ArrayList<>(earlier.getReplacedGenerationsList());
-    for (long observed : manifest.getObservedGenerationsList()) {
+    Set<Long> observedGenerations = new LinkedHashSet<>(manifest.getObservedGenerationsList());
+    if (earlier.getIsDeleted()) {
+      replaced.replaceAll(other -> other.toBuilder().setIsDeleted(true).build());
+    }
+    boolean isUnfinished =
+        earlier.getAttemptsList().stream()
+            .anyMatch(attempt -> attempt.getGeneration() == earlier.getGeneration());
+    if (state.getMetadataVersion() > 0 && (earlier.getIsDeleted() || isUnfinished)) {
+      // No member may have observed it, although an absent host has it.
+      observedGenerations.add(earlier.getGeneration());
+    }
+    for (long observed : observedGenerations) {
       replaced.add(
           ReplacedGeneration.newBuilder()
               .setGeneration(observed)
               .setReplacingGeneration(generation)
               .setPublishMillis(manifest.getOutputPublishMillis())
+              .setIsDeleted(earlier.getIsDeleted() && observed <= earlier.getGeneration())
               .build());
     }
     PublishedOutput.Builder output =
@@ -245,15 +366,11 @@ public final class OutputTable {
       output.clearLastOverwrite();
     } else if (replacesAnyOutput(earlier.getOptionsMap())) {
       output.setLastOverwrite(
-          earlier.toBuilder()
-              .clearReplacedGenerations()
-              .clearAbsentHosts()
-              .clearAttempts()
-              .clearJobJson());
+          clearGeneration(earlier.toBuilder()).clearReplacedGenerations().clearAttempts());
     }
-    String jobJson = export.getOptionsOrDefault(ExportOptions.JOB_JSON, "");
-    return output
-        .setJobJson(jobJson.length() <= MAX_JOB_JSON_LENGTH ? jobJson : "")
+    clearGeneration(output)
+        .setJobJson(selectJobJson(stage.job().getSpec()))
+        .setRealPath(manifest.getOutputRealPath())
         .setLocation(export.getLocation())
         .setSourceJobId(export.getSourceJobId())
         .setSubmitMillis(stage.getAssignment().getSubmitMillis())
@@ -264,9 +381,16 @@ public final class OutputTable {
         .addAllResultNames(manifest.getOutputResultNamesList())
         .clearReplacedGenerations()
         .addAllReplacedGenerations(truncateHistory(replaced))
-        .clearAbsentHosts()
         .addAllAbsentHosts(stage.getAssignment().getAbsentHostsList())
         .setGeneration(generation);
+    return state.getMetadataVersion() == 0 ? output : pinCentroids(output, stage.job().getSource());
+  }
+
+  private static String selectJobJson(JobSpec spec) {
+    String jobJson = spec.getExport().getOptionsOrDefault(ExportOptions.JOB_JSON, "");
+    return spec.getSourceJobJson().isEmpty() && jobJson.length() <= MAX_JOB_JSON_LENGTH
+        ? jobJson
+        : spec.getSourceJobJson();
   }
 
   private static boolean isRunning(PublicationAttempt attempt, String jobId) {
@@ -297,11 +421,12 @@ public final class OutputTable {
   }
 
   void addToAssignment(StageAssignment.Builder assignment) {
-    listPublishedAfter(0).stream()
-        .filter(output -> output.getGeneration() > 0)
-        .forEach(output -> assignment.addPublishedPathHashes(output.getPathHash()));
+    assignment.addAllPublishedPathHashes(
+        catalog.listPathHashes(assignment.getSpec().getExport().getLocation()));
     if (assignment.getAbsentHostsCount() > 0) {
-      assignment.addAllOutputPathHashes(pathHashes);
+      pathHashes.stream()
+          .filter(pathHash -> catalog.getOutput(pathHash).getGeneration() == 0)
+          .forEach(assignment::addOutputPathHashes);
     }
   }
 
@@ -309,8 +434,10 @@ public final class OutputTable {
   void addMissedPublications(StageAssignment.Builder assignment, WorkerTable workers) {
     if (assignment.getAbsentHostsCount() > 0) {
       PublicationHosts hosts = new PublicationHosts(workers);
-      outputsByPathHash.values().forEach(output -> hosts.addIfMissed(output, assignment));
-      reports.addToAssignment(assignment, outputsByPathHash.values(), hosts);
+      List<PublishedOutput> recorded =
+          catalog.getOutputs().stream().filter(output -> !output.getIsReported()).toList();
+      recorded.forEach(output -> hosts.addIfMissed(output, assignment));
+      reports.addToAssignment(assignment, recorded, hosts);
       if (assignment.getSpec().getListingOnly()) {
         addReplacingDownloads(assignment);
       }
@@ -325,7 +452,8 @@ public final class OutputTable {
             download.getPossibleHoldersList().stream()
                 .anyMatch(host -> host.isEmpty() || absentHosts.contains(host)))
         .filter(download ->
-            download.getSubmitMillis() > getOutput(download.getPathHash()).getSubmitMillis())
+            download.getSubmitMillis()
+                > catalog.getOutput(download.getPathHash()).getSubmitMillis())
         .forEach(assignment::addReplacingDownloads);
   }
 
@@ -334,15 +462,13 @@ public final class OutputTable {
         .addToSnapshot(snapshot)
         .addAllOutputPathHashes(pathHashes)
         .addAllReplacingDownloads(downloads.listDownloads())
-        .addAllPublishedOutputs(outputsByPathHash.values());
+        .addAllPublishedOutputs(catalog.getOutputs());
   }
 
   void restoreSnapshot(Snapshot snapshot) {
     reports.restoreSnapshot(snapshot);
     pathHashes.addAll(snapshot.getOutputPathHashesList());
     downloads.restoreDownloads(snapshot.getReplacingDownloadsList());
-    snapshot
-        .getPublishedOutputsList()
-        .forEach(output -> outputsByPathHash.put(output.getPathHash(), output));
+    snapshot.getPublishedOutputsList().forEach(catalog::putOutput);
   }
 }

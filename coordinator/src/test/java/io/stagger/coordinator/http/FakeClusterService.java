@@ -4,6 +4,8 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.api.result.ResultCodec;
 import io.stagger.coordinator.core.ClusterService;
+import io.stagger.coordinator.core.OutputQuery;
+import io.stagger.coordinator.metadata.OutputCatalog.Match;
 import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.DatasetView;
 import io.stagger.coordinator.proto.JobState;
@@ -35,6 +37,8 @@ final class FakeClusterService implements ClusterService {
   volatile int vanishingJobCount;
   final List<JobView> jobs = new CopyOnWriteArrayList<>();
   final List<MemorySegment> blocks = new CopyOnWriteArrayList<>();
+  final List<Match> outputs = new CopyOnWriteArrayList<>();
+  final List<OutputQuery> outputQueries = new CopyOnWriteArrayList<>();
   final List<String> commands = new CopyOnWriteArrayList<>();
   volatile ClusterView cluster = ClusterView.getDefaultInstance();
   volatile JobTimeline timeline = JobTimeline.getDefaultInstance();
@@ -122,6 +126,22 @@ final class FakeClusterService implements ClusterService {
   @Override
   public CompletableFuture<Void> confirmExport(String jobId) {
     return recordCommand("confirm export " + jobId);
+  }
+
+  @Override
+  public CompletableFuture<List<Match>> listOutputs(OutputQuery query) {
+    outputQueries.add(query);
+    return runCall(() -> outputs);
+  }
+
+  @Override
+  public CompletableFuture<MemorySegment> readOutputBlock(String path, long generation) {
+    return runCall(blocks::getFirst);
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteOutput(String path, long generation) {
+    return recordCommand("delete output %s %d".formatted(path, generation));
   }
 
   @Override

@@ -141,8 +141,12 @@ public final class OutputGenerations {
 
   /** Identifies the real path of the local {@code location}. */
   public static long computePathHash(String location) throws IOException {
-    return UUID.nameUUIDFromBytes(FileAccess.resolveRealPath(location).toString().getBytes(UTF_8))
-        .getLeastSignificantBits();
+    return hashRealPath(FileAccess.resolveRealPath(location).toString());
+  }
+
+  /** Like {@link #computePathHash}, without access to the file system. */
+  public static long hashRealPath(String realPath) {
+    return UUID.nameUUIDFromBytes(realPath.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
   /**

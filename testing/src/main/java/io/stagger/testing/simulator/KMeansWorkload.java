@@ -90,6 +90,10 @@ final class KMeansWorkload implements Workload {
         labels.length + " labels");
   }
 
+  void checkFinalCentroids(Round round) {
+    checkCentroids(round, LloydReference.computeClustering(points, initialCentroids, maxRounds));
+  }
+
   void checkExportedResult(Path directory) throws IOException {
     LloydReference.Clustering expected =
         LloydReference.computeClustering(points, initialCentroids, maxRounds);

@@ -1,0 +1,159 @@
+package io.stagger.coordinator.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.api.result.ResultCodec;
+import io.stagger.api.result.ResultPart;
+import io.stagger.client.model.JobStatus;
+import io.stagger.client.model.Json;
+import io.stagger.client.model.OutputRecord;
+import io.stagger.coordinator.core.ClusterService;
+import io.stagger.coordinator.core.OutputQuery;
+import io.stagger.coordinator.metadata.OutputCatalog;
+import io.stagger.coordinator.metadata.OutputCatalog.Match;
+import io.stagger.formats.npy.NpyHeader;
+import io.stagger.transport.proto.PublishedOutput;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The endpoints under {@code /v1/outputs}, which read and change the output catalog. */
+final class OutputRoutes {
+  static final String CENTROIDS_PATH = "/v1/outputs/centroids";
+
+  private static final int DEFAULT_LIMIT = 100;
+  private static final int MAX_LIMIT = 1_000;
+  private static final int MAX_PATH_LENGTH = 4_096;
+
+  private final ClusterService service;
+
+  OutputRoutes(ClusterService service) {
+    this.service = service;
+  }
+
+  void addTo(Router router) {
+    router.addRoute("GET /v1/outputs", this::listOutputs);
+    router.addRoute("GET " + CENTROIDS_PATH, this::readCentroids);
+    router.addRoute("DELETE /v1/outputs", this::deleteOutput);
+  }
+
+  private Response listOutputs(Request request) {
+    return Response.ofJson(
+        ServiceCalls.awaitReply(service.listOutputs(parseQuery(request))).stream()
+            .map(OutputRoutes::convertOutput)
+            .toList());
+  }
+
+  private static OutputQuery parseQuery(Request request) {
+    List<String> paths = parsePaths(request, "path");
+    boolean allowsUnverified = request.getQueryFlag("unverified");
+    if (!paths.isEmpty()) {
+      request.checkQueryNames(Set.of("path", "enclosing", "unverified"));
+      return new OutputQuery.ByPath(paths, request.getQueryFlag("enclosing"), allowsUnverified);
+    }
+    request.checkQueryNames(Set.of("path", "parent", "before", "limit", "unverified"));
+    List<String> parents = parsePaths(request, "parent");
+    String before = request.findQueryParameter("before").orElse(null);
+    int limit =
+        request
+            .findQueryParameter("limit")
+            .map(value -> (int) Request.parseInteger("limit", value, 1, MAX_LIMIT))
+            .orElse(DEFAULT_LIMIT);
+    return parents.isEmpty()
+        ? new OutputQuery.All(before, limit)
+        : new OutputQuery.ByParent(parents, before, limit, allowsUnverified);
+  }
+
+  private static List<String> parsePaths(Request request, String name) {
+    List<String> paths = request.listQueryParameters(name);
+    for (String path : paths) {
+      if (!path.startsWith("/") || path.length() > MAX_PATH_LENGTH) {
+        throw StaggerException.invalidInput(
+            "%s must be an absolute path of at most %d characters, but is '%.100s'"
+                .formatted(name, MAX_PATH_LENGTH, path));
+      }
+    }
+    return paths;
+  }
+
+  private static String parseSinglePath(Request request) {
+    List<String> paths = parsePaths(request, "path");
+    if (paths.size() != 1) {
+      throw StaggerException.invalidInput("expected one path, but found " + paths.size());
+    }
+    return paths.getFirst();
+  }
+
+  private static long parseGeneration(Request request) {
+    return Request.parseInteger(
+        "generation", request.findQueryParameter("generation").orElse(""), 1, Long.MAX_VALUE);
+  }
+
+  private static OutputRecord convertOutput(Match match) {
+    PublishedOutput output = match.output();
+    OutputRecord.State state =
+        output.getIsReplaced() ? OutputRecord.State.REPLACED : OutputRecord.State.CURRENT;
+    return new OutputRecord(
+        match.path(),
+        output.getGeneration(),
+        output.getIsDeleted() ? OutputRecord.State.DELETED : state,
+        output.getSourceJobId().isEmpty() ? null : output.getSourceJobId(),
+        output.getSubmitMillis() == 0
+            ? null
+            : Instant.ofEpochMilli(output.getSubmitMillis()).toString(),
+        output.hasCentroids(),
+        OutputCatalog.isPublishing(output),
+        parseJob(output.getJobJson()));
+  }
+
+  /** An earlier release has recorded no status, or any text that its client sent as job.json. */
+  private static @Nullable JobStatus parseJob(String json) {
+    try {
+      return Json.parse(json.getBytes(UTF_8), JobStatus.class);
+    } catch (IOException e) {
+      return null;
+    }
+  }
+
+  private Response readCentroids(Request request) {
+    request.checkQueryNames(Set.of("path", "generation", "array"));
+    String name = request.getQueryChoice("array", "centroids", "initial-centroids");
+    String path = parseSinglePath(request);
+    MemorySegment block =
+        ServiceCalls.awaitReply(service.readOutputBlock(path, parseGeneration(request)));
+    List<ResultPart> parts =
+        ResultCodec.decode(block).stream().filter(part -> part.name().equals(name)).toList();
+    if (parts.size() != 1
+        || !(parts.getFirst() instanceof ResultPart.ArraySlice array)
+        || array.firstRow() != 0) {
+      throw new StaggerException(
+          ErrorCode.NOT_FOUND, "the record of %s has no whole array '%s'".formatted(path, name));
+    }
+    return new Response(200, "application/octet-stream", encodeArray(array));
+  }
+
+  private static byte[] encodeArray(ResultPart.ArraySlice array) {
+    long[] shape =
+        array.columnCount() == 0
+            ? new long[] {array.getRowCount()}
+            : new long[] {array.getRowCount(), array.columnCount()};
+    ByteBuffer values = array.values().content().asByteBuffer();
+    return ByteBuffer.allocate(NpyHeader.ENCODED_BYTES + values.remaining())
+        .put(NpyHeader.encode(array.values().type(), shape))
+        .put(values)
+        .array();
+  }
+
+  private Response deleteOutput(Request request) {
+    request.checkQueryNames(Set.of("path", "generation"));
+    ServiceCalls.awaitReply(
+        service.deleteOutput(parseSinglePath(request), parseGeneration(request)));
+    return Response.ofSuccess();
+  }
+}

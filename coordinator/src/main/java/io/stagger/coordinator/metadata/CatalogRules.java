@@ -1,0 +1,164 @@
+package io.stagger.coordinator.metadata;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.metadata.OutputCatalog.Match;
+import io.stagger.formats.output.ExportOptions;
+import io.stagger.transport.proto.ExportSpec;
+import io.stagger.transport.proto.ImportedOutput;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.PublishedOutput;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides which lookups, imports and exports the {@link OutputCatalog} permits. */
+public final class CatalogRules {
+  static final int MAX_RECORD_COUNT = 100_000;
+
+  /** What may make a commit of a later attempt acceptable. */
+  public enum Remedy {
+    /** The end of the export that is publishing. */
+    AWAIT_EXPORT,
+    /** A new listing, since the record has changed during the attempt. */
+    RESTART,
+    /** The return of a host that has no member. */
+    AWAIT_HOSTS,
+    NONE
+  }
+
+  /** The reason why a manifest cannot commit. */
+  public record Conflict(Remedy remedy, String message) {}
+
+  private final OutputCatalog catalog;
+  private final ReportedOutputs reports;
+
+  public CatalogRules(ClusterState state) {
+    catalog = state.getOutputs().getCatalog();
+    reports = state.getOutputs().getReports();
+  }
+
+  /**
+   * Throws {@code REFUSED} if a host may have a higher generation than {@code generation} at {@code
+   * path}, which restored metadata lacks. A path without a record has generation 0.
+   */
+  public void checkVerified(String path, long generation) {
+    if (!isVerified(generation)) {
+      throw new StaggerException(ErrorCode.REFUSED, describeUnverified(path));
+    }
+  }
+
+  private boolean isVerified(long generation) {
+    return reports.listUnreportedHosts().isEmpty()
+        || (generation > 0 && generation >= reports.getRollbackScope());
+  }
+
+  private String describeUnverified(String path) {
+    return "the hosts %s have not started since the metadata was restored, and may have a later output at %s; start their workers, or remove them with 'stagger cluster remove'"
+        .formatted(String.join(", ", reports.listUnreportedHosts()), path);
+  }
+
+  /** Returns the record at {@code path}, which must have {@code generation}. */
+  public PublishedOutput getOutput(String path, long generation) {
+    PublishedOutput output =
+        catalog
+            .findOutput(List.of(path))
+            .orElseThrow(() ->
+                new StaggerException(
+                    ErrorCode.NOT_FOUND, path + " is not a recorded output on the workers"))
+            .output();
+    if (output.getGeneration() != generation) {
+      throw new StaggerException(
+          ErrorCode.CONFLICT,
+          "the output %s has generation %d, not %d"
+              .formatted(path, output.getGeneration(), generation));
+    }
+    return output;
+  }
+
+  /** Throws {@code CONFLICT} if {@code export} would write a shared output at a recorded path. */
+  public void checkSharedExport(ExportSpec export) {
+    if (ExportOptions.parse(export.getOptionsMap()).publishShared()
+        && export.getLocation().startsWith("/")
+        && catalog
+            .findOutput(List.of(export.getLocation()))
+            .filter(match -> !match.output().getIsDeleted())
+            .isPresent()) {
+      throw new StaggerException(
+          ErrorCode.CONFLICT,
+          "%s is an output on the workers; export on the workers again, or delete it with 'stagger output delete'"
+              .formatted(export.getLocation()));
+    }
+  }
+
+  /** Finds no conflict for an entry of metadata version 0, which lacks both causes. */
+  public Optional<Conflict> findConflict(JobStage stage, Manifest manifest) {
+    if (manifest.getHasOutputGeneration() && !hasCapacity(stage, manifest.getOutputPathHash())) {
+      return Optional.of(
+          new Conflict(
+              Remedy.NONE,
+              "cannot add %s, since the cluster records at most %d outputs on the workers; delete one with 'stagger output delete', and export while every machine is up"
+                  .formatted(stage.job().getSpec().getExport().getLocation(), MAX_RECORD_COUNT)));
+    }
+    return manifest.getImportedOutputsList().stream()
+        .flatMap(imported -> findImportConflict(stage, imported).stream())
+        .findFirst();
+  }
+
+  /** A new path replaces a deleted record, unless an absent host may still need that. */
+  private boolean hasCapacity(JobStage stage, long pathHash) {
+    return catalog.getOutputs().size() < MAX_RECORD_COUNT
+        || catalog.containsOutput(pathHash)
+        || (stage.getAssignment().getAbsentHostsCount() == 0
+            && catalog.getOutputs().stream().anyMatch(OutputTable::isReusable));
+  }
+
+  private Optional<Conflict> findImportConflict(JobStage stage, ImportedOutput imported) {
+    Remedy awaitHosts =
+        stage.getAssignment().getAbsentHostsCount() > 0 ? Remedy.AWAIT_HOSTS : Remedy.NONE;
+    Optional<Match> match = catalog.findEnclosingOutput(imported.getPathsList());
+    if (match.isPresent() && isOutdated(imported, match.get().output())) {
+      PublishedOutput output = match.get().output();
+      if (OutputCatalog.isPublishing(output)) {
+        return Optional.of(
+            new Conflict(Remedy.AWAIT_EXPORT, "waiting for the export to " + match.get().path()));
+      }
+      Remedy remedy = output.getIsDeleted() || output.getIsReplaced() ? Remedy.NONE : awaitHosts;
+      return Optional.of(
+          new Conflict(
+              stage.getAttemptId() < output.getChangeScope() ? Remedy.RESTART : remedy,
+              describeOutdated(imported, match.get())));
+    }
+    return imported.getGeneration() == 0 || isVerified(imported.getGeneration())
+        ? Optional.empty()
+        : Optional.of(
+            new Conflict(
+                awaitHosts, describeUnverified(String.join(", ", imported.getPathsList()))));
+  }
+
+  private static boolean isOutdated(ImportedOutput imported, PublishedOutput output) {
+    long generation = imported.getGeneration();
+    if (output.getIsDeleted()) {
+      return generation > 0 && generation <= output.getGeneration() && !imported.getIsCopy();
+    }
+    return generation < output.getGeneration()
+        || (generation == output.getGeneration() && output.getIsReplaced());
+  }
+
+  private static String describeOutdated(ImportedOutput imported, Match match) {
+    if (match.output().getIsDeleted()) {
+      return "the output %s was deleted, but a host still has its _GENERATION %d"
+          .formatted(match.path(), imported.getGeneration());
+    }
+    String cause =
+        match.output().getIsReplaced()
+            ? "a download has replaced a part of it"
+            : "a later export has replaced the %s of the hosts that are up with generation %d"
+                .formatted(
+                    imported.getGeneration() == 0
+                        ? "files"
+                        : "_GENERATION " + imported.getGeneration(),
+                    match.output().getGeneration());
+    return "%s is an output on the workers, and %s; export the result again, or delete it with 'stagger output delete'"
+        .formatted(match.path(), cause);
+  }
+}
