@@ -7,3 +7,5 @@
 **Cause.** Spark writes the same two lines for the one value `C:"`, a line break and `# disks of 3.5`. Reading them as a row and a comment would silently change that id.
 
 **Not fixed,** since the bytes have both meanings. `--quotes double` selects the first. `AmbiguousInputTest.readsAFinalBackslashAboveACommentWithAQuote` is expected to fail.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

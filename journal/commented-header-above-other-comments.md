@@ -21,3 +21,5 @@ Without one, the last comment counts as before. Words above numbers are now alwa
 The option decides. `AmbiguousInputTest.keepsTheFirstRowBelowUnfamiliarCommentedNames` is expected to fail.
 
 **Tests.** `DroppedRowTest.findsACommentedHeaderAboveOtherComments`, `ordersColumnsByACommentedHeaderAboveOtherComments`, `selectsColumnsByTheNamesOfAnyLeadingComment` and `skipsAStatedHeaderAboveNumbersBelowACommentedOne` failed before.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

@@ -23,3 +23,5 @@ A further tester (model) lost a shard of only such lines, which had no column co
 `AmbiguousInputTest.keepsTheRowOfAMissingPointThatLooksLikeABlankLine` is expected to fail.
 
 **Tests.** `DroppedRowTest.rejectsAnEmptyRowThatWouldShiftLabels` and `PointImportStageTest.rejectsAnEmptyRowAtTheEndOfAnEarlierFile` failed before.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

@@ -20,3 +20,5 @@ A third lost the vector of the token `##`; `rejectsACommentThatEqualsAWordVector
 `AmbiguousInputTest.keepsAFirstEdgeThatLooksLikeAComment` is expected to fail.
 
 **Tests.** `DroppedRowTest.rejectsACommentThatHasAPointsColumns`, `rejectsACommentThatHasAnEdgesColumns` and `rejectsAPreambleLineThatHasAPointsColumns` failed before.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

@@ -23,3 +23,5 @@ Two parts of these findings had evidence, and are fixed: [a rounded number among
 ## Tests
 
 `AmbiguousInputTest` and `InputRowsTest.addsNoVertexThatIsAnotherInUpperCase` assert the meaning that is not read, and are expected to fail.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

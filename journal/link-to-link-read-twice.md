@@ -16,3 +16,5 @@
 
 The same tree has both intentions. `ln -s ../store/x day-2; ln -s ../store/x latest` gives one shard a second name. A cache that is given two equal shards
 named `day-2` and `latest` writes the same names, targets and bytes, and repeated edges count. So dropping a link loses rows of the second input, and a refusal rejects it.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

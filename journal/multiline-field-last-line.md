@@ -18,3 +18,5 @@ Two stray quotes in two bad rows have the same bytes, so the error names `--quot
 - Its last line is a valid row too. `BadRowTest.rejectsAQuotedFieldThatSpansLinesAndEndsInAValidRow` was expected to fail, and `followsNeitherAClosedFieldWithEscapedQuotesNorAValidRow` has the same two lines as valid rows.
 - It exceeds 8 MiB in an uncompressed upload. A reader cannot fetch a block, and fetching all earlier ones for each split would be quadratic. `UploadedQuotesTest.rejectsAQuotedFieldThatStartsBeforeTheFetchedBlocks` was expected to fail. Merging each split's quote state at the root was not tried.
 - The job has `--quotes double`.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

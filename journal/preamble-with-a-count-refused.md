@@ -11,3 +11,5 @@
 **Cost.** A first edge from `%` to `200`, among targets that are all words, is a comment again, as in 83cadd4. It has the same bytes, and belongs to the known issue of `AmbiguousInputTest.keepsAFirstEdgeThatLooksLikeAComment`.
 
 **Test.** `DroppedRowTest.skipsAPreambleWithANumberWhereTheRowsHaveWords` failed before.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

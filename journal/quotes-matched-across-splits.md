@@ -33,3 +33,5 @@ Every line outside the fast path for integer pairs is searched for quotes. `Form
 **Test.** These failed before: `UploadedQuotesTest.rejectsAQuotedFieldThatStartsBeforeTheFetchedBlocks`; `BadRowTest.rejectsAQuotedFieldThatSpansLinesAndEndsInAValidRow`, `rejectsAQuotedFieldWhoseSkippedLinesExceedTheRowLimit`, `requiresTheQuotingIfValidRowsAreOneRowOfSpark` and `skipsAStrayQuoteBeforeAQuotedFieldThatStartsWithTheDelimiter`.
 
 **What remains.** `b,"c` / more than 1 MiB of valid rows / `a,5"` is one row, or one stray quote and valid rows. The bytes are equal, and only the second reading is within the row limit. `--quotes double` selects that reading if the last line is a bad row too. `BadRowTest.rejectsAQuotedFieldWhoseValidLinesExceedTheRowLimit` is expected to fail.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

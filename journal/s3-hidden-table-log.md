@@ -13,3 +13,5 @@
 
 Delta's data files are ordinary Parquet, and converting a directory to a table does not rewrite them, so their bytes can be equal too. Refusing after any denial would refuse the first,
 which is how buckets are commonly shared. [table-detection.md](table-detection.md) lists the other rejected rules.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

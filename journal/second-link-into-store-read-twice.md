@@ -15,3 +15,5 @@
 **Test.** `ListingCompletenessTest.dropsASecondLinkToAnUnlistedFile` and `listsLinksToTheEntriesOfADirectoryLikeThatDirectory` failed before.
 
 **What remains.** If neither link has the target's name, or both have, the tree has both meanings. `dropsASecondLinkToAnUnlistedFileWithAThirdName` is expected to fail.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

@@ -17,3 +17,5 @@ It is read as a comment, since a refusal would hit every commented CSV that a sp
 `AmbiguousInputTest.keepsTheRowOfAMissingPointThatLooksLikeAPaddedComment` is expected to fail.
 
 **Tests.** `DroppedRowTest.rejectsAnEmptyRowThatWouldShiftLabels`, `doesNotSkipPunctuationAsAHeader` and `treatsAShardOfEmptyRowsLikeEmptyRowsOfOneFile` failed before.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

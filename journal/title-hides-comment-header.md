@@ -13,3 +13,5 @@ The comment must have familiar names or a label such as `Columns:`, so prose suc
 **Cost.** A real header of unfamiliar names beside such a comment needs `--columns`.
 
 **Test.** All seven cases of `DroppedRowTest.rejectsATitleThatWouldHideAReversedCommentHeader` failed before. `readsAHeaderThatHidesNoColumnOrder` has files that stay valid.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

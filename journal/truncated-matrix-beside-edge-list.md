@@ -13,3 +13,5 @@
 **Test.** `DamagedFileTest.rejectsATruncatedMatrixMarketFileBesideAnEdgeList`.
 
 **What remains.** A file that lacks 600 entries beside an edge list of 600 rows has the bytes of two parts from `split`. `rejectsATruncatedMatrixMarketFileBesideExactlyAsManyEdgesAsItLacks` is expected to fail.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.

@@ -24,3 +24,5 @@ This costs one pass over the integer ids of a file that declares a count. Speed 
 
 Otherwise there are two meanings. `7 7 3 / 5 6` beside `8 2 / 2 3` is a split file with a wrong order, or the truncated matrix and the edge list above.
 It stays refused, and the error now advises concatenating the parts. `readsASplitMatrixWithAnIdAboveItsOrderOnlyInALaterPart` is expected to fail.
+
+**Later.** [The text rules are frozen](frozen-text-rules.md) has the present rule and tests.
