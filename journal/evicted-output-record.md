@@ -1,6 +1,6 @@
 # A replaced generation is read after exports to 1,000 other paths
 
-**Found by** a developer (model), on checking the limit of [replaced-generation-read-while-holders-down.md](replaced-generation-read-while-holders-down.md). It is open.
+**Found by** a developer (model), on checking the limit of [replaced-generation-read-while-holders-down.md](replaced-generation-read-while-holders-down.md). It is fixed by the [output catalog](output-catalog.md).
 
 **Symptom.** In the simulator, two hosts miss an overwrite and 1,000 later exports to other paths. They return while the other hosts are down, and a lookup reports their replaced generation.
 
@@ -20,4 +20,4 @@ The logs of 83cadd4 were also applied with the bound, so a change needs a flag i
 
 **Options not built.** Records without `job.json` shrink the snapshot, but not the assignments. Sending only the old records whose locations a job names would miss links and globs, which only workers can resolve.
 
-**Test.** `OutputTableTest.anAssignmentHasTheOldestOf1001MissedPublications` is expected to fail. The simulator's scenario took 25 s, and is not kept.
+**Test.** `OutputCatalogTest.keepsTheOldestOf1001Outputs`. The simulator's scenario took 25 s, and is not kept.
