@@ -8,6 +8,7 @@ import io.stagger.client.model.Sync;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.StageView;
 import io.stagger.coordinator.proto.Straggler;
+import io.stagger.formats.location.Evidence;
 import io.stagger.formats.location.InputVersion;
 import io.stagger.formats.output.ExportTimes;
 import io.stagger.transport.JobMetrics;
@@ -40,6 +41,7 @@ final class JobDocuments {
                   "fingerprints",
                   "schemas",
                   "sideInputs",
+                  Evidence.FIELD_NAME,
                   InputVersion.FIELD_NAME,
                   ExportTimes.FIELD_NAME))
           .collect(Collectors.toUnmodifiableSet());
@@ -115,6 +117,9 @@ final class JobDocuments {
     Map<String, Object> metrics = new TreeMap<>();
     if (summary.getInputVersionsCount() > 0) {
       metrics.put(InputVersion.FIELD_NAME, new TreeMap<>(summary.getInputVersionsMap()));
+    }
+    if (summary.getInputEvidenceCount() > 0) {
+      metrics.put(Evidence.FIELD_NAME, new TreeMap<>(summary.getInputEvidenceMap()));
     }
     if (summary.getSchemasCount() > 0) {
       metrics.put("schemas", new TreeMap<>(summary.getSchemasMap()));

@@ -127,35 +127,12 @@ public final class InputManifest {
     }
   }
 
-  /** Returns the message of {@link #findMissingFiles(Map, Map)}. */
-  public Optional<String> describeMissingFiles(
-      Map<String, Long> listedSizes, Map<String, Long> aliasSizes) {
-    return findMissingFiles(listedSizes, aliasSizes).map(MissingFiles::message);
-  }
-
-  /** Compares each manifest, keyed by its location, with the listed files below its directory. */
-  public static List<MissingFiles> findMissingFiles(
-      Map<String, InputManifest> manifests,
-      NavigableMap<String, Long> listedSizes,
-      Map<String, Long> aliasSizes) {
-    List<MissingFiles> missing = new ArrayList<>();
-    manifests.forEach((name, manifest) -> {
-      String directory = name.substring(0, name.lastIndexOf('/'));
-      // '0' is the character after '/'.
-      manifest
-          .findMissingFiles(
-              listedSizes.subMap(directory + '/', true, directory + '0', false), aliasSizes)
-          .ifPresent(missing::add);
-    });
-    return missing;
-  }
-
   /**
    * Says which files are absent. Throws if a present file does not match.
    *
    * @param aliasSizes the second names of listed files, which the manifest may have or omit
    */
-  public Optional<MissingFiles> findMissingFiles(
+  Optional<String> describeMissingFiles(
       Map<String, Long> listedSizes, Map<String, Long> aliasSizes) {
     for (String name : listedSizes.keySet()) {
       if (!sizesByName.containsKey(name)) {
@@ -176,9 +153,7 @@ public final class InputManifest {
     return missing.stream()
         .findFirst()
         .map(name ->
-            new MissingFiles(
-                "the input lacks %d of the %d files in its %s, such as %s"
-                    .formatted(missing.size(), sizesByName.size(), fileName, name),
-                missing));
+            "the input lacks %d of the %d files in its %s, such as %s"
+                .formatted(missing.size(), sizesByName.size(), fileName, name));
   }
 }

@@ -31,11 +31,8 @@ public record InputStatements(
 
   /** Returns the statement that covers the whole input. It holds only if no file is missing. */
   public Optional<Evidence> findCoveringStatement() {
-    if (manifest != null) {
-      return Optional.of(Evidence.MANIFEST);
-    }
-    if (otherManifests.keySet().stream().anyMatch(this::isInRootDirectory)) {
-      return Optional.of(Evidence.SHARD_MANIFESTS);
+    if (hasRootManifest()) {
+      return Optional.of(manifest == null ? Evidence.SHARD_MANIFESTS : Evidence.MANIFEST);
     }
     boolean isSequence =
         glob.isEmpty()
@@ -75,11 +72,14 @@ public record InputStatements(
 
   /** Describes a gap in numbered names, unless a manifest of the root directory supersedes them. */
   public Optional<String> describeSequenceGap() {
-    return manifest != null || otherManifests.keySet().stream().anyMatch(this::isInRootDirectory)
+    return hasRootManifest()
         ? Optional.empty()
-        : ShardNames.findMissingShards(root, listNamesWithAliases()).stream()
-            .findFirst()
-            .map(MissingFiles::message);
+        : ShardNames.describeMissingShards(root, listNamesWithAliases());
+  }
+
+  /** Returns whether the root directory has a manifest or a shard manifest. */
+  public boolean hasRootManifest() {
+    return manifest != null || otherManifests.keySet().stream().anyMatch(this::isInRootDirectory);
   }
 
   private boolean isInRootDirectory(String location) {

@@ -8,15 +8,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Beam, TensorFlow and Hugging Face state the shard count in each name: part-00003-of-00800. */
 public final class ShardNames {
@@ -30,23 +28,15 @@ public final class ShardNames {
   private static final Pattern CONSECUTIVE_INDEX =
       Pattern.compile("(?<!\\d)(0{6}\\d{6})(\\.[a-z.]*)?$");
 
-  /** Bounds the memory for a name that states a count of up to nine digits. */
-  private static final int MAX_MISSING_NAMES = 100_000;
-
-  private record Sequence(String prefix, int shardCount) {
-    /** The indexes start at 0 or at 1, so 0 and {@code shardCount} denote the same shard. */
-    String formatName(int index) {
-      return prefix + (index == shardCount ? 0 : index) + "-of-" + shardCount;
-    }
-  }
+  private record Sequence(String prefix, int shardCount) {}
 
   private ShardNames() {}
 
   /**
-   * Lists the sequences in the directory {@code location} that have fewer shards than its {@code
+   * Describes a sequence below the directory {@code location} that has fewer shards than its {@code
    * fileNames} state. A glob or a single file may select any of them.
    */
-  public static List<MissingFiles> findMissingShards(String location, List<String> fileNames) {
+  static Optional<String> describeMissingShards(String location, List<String> fileNames) {
     String directory = FileAccess.resolveName(location, "").replaceFirst("/*$", "/");
     Map<Sequence, Set<Integer>> indexesBySequence = new LinkedHashMap<>();
     Map<String, BitSet> indexesByPrefix = new LinkedHashMap<>();
@@ -66,34 +56,18 @@ public final class ShardNames {
             .add(Integer.valueOf(matcher.group(1)));
       }
     }
-    List<MissingFiles> missing = new ArrayList<>();
+    List<String> gaps = new ArrayList<>();
     indexesBySequence.forEach((sequence, indexes) -> {
-      int shardCount = sequence.shardCount();
-      if (indexes.size() < shardCount) {
-        int firstIndex = indexes.contains(shardCount) ? 1 : 0;
-        missing.add(
-            describeSequence(
-                sequence.prefix(),
-                shardCount,
-                indexes.size(),
-                IntStream.range(firstIndex, firstIndex + shardCount)
-                    .filter(index -> !indexes.contains(index))
-                    .mapToObj(sequence::formatName)));
+      if (indexes.size() < sequence.shardCount()) {
+        gaps.add(describeSequence(sequence.prefix(), sequence.shardCount(), indexes.size()));
       }
     });
     indexesByPrefix.forEach((prefix, indexes) -> {
       if (indexes.cardinality() < indexes.length()) {
-        missing.add(
-            describeSequence(
-                prefix,
-                indexes.length(),
-                indexes.cardinality(),
-                IntStream.range(0, indexes.length())
-                    .filter(index -> !indexes.get(index))
-                    .mapToObj(index -> String.format(Locale.ROOT, "%s%012d", prefix, index))));
+        gaps.add(describeSequence(prefix, indexes.length(), indexes.cardinality()));
       }
     });
-    return missing;
+    return gaps.stream().findFirst();
   }
 
   /** Returns whether {@code fileNames} are the shards of one sequence, each exactly once. */
@@ -114,18 +88,6 @@ public final class ShardNames {
         && indexes.last() - indexes.first() + 1 == indexes.size();
   }
 
-  /** Returns the name under which {@link #findMissingShards} would report {@code fileName}. */
-  public static String getCanonicalName(String fileName) {
-    Matcher matcher = INDEX_AND_COUNT.matcher(fileName);
-    if (matcher.find()) {
-      return new Sequence(
-              fileName.substring(0, matcher.start()), Integer.parseInt(matcher.group(2)))
-          .formatName(Integer.parseInt(matcher.group(1)));
-    }
-    Matcher index = CONSECUTIVE_INDEX.matcher(fileName);
-    return index.find() ? fileName.substring(0, index.end(1)) : fileName;
-  }
-
   /** Throws if two names differ only in a compression suffix, as {@code gunzip -k} leaves them. */
   public static void checkNoCompressedCopy(List<String> fileNames) {
     Map<String, String> namesByPlainName = new HashMap<>();
@@ -141,11 +103,8 @@ public final class ShardNames {
     }
   }
 
-  private static MissingFiles describeSequence(
-      String prefix, int expectedCount, int actualCount, Stream<String> missingNames) {
-    return new MissingFiles(
-        "the names of %s* state %d shards, but only %d exist; restore the others, or select the existing ones with a glob"
-            .formatted(prefix, expectedCount, actualCount),
-        missingNames.limit(MAX_MISSING_NAMES).toList());
+  private static String describeSequence(String prefix, int expectedCount, int actualCount) {
+    return "the names of %s* state %d shards, but only %d exist"
+        .formatted(prefix, expectedCount, actualCount);
   }
 }

@@ -1,6 +1,6 @@
 package io.stagger.formats.location;
 
-import static io.stagger.formats.location.ShardNames.findMissingShards;
+import static io.stagger.formats.location.ShardNames.describeMissingShards;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -15,7 +15,7 @@ class ShardNamesTest {
     "s3://b/in/, s3://b/in/day=1/0-of-2 s3://b/in/day=1/1-of-2 s3://b/in/day=2/1-of-2"
   })
   void refusesADirectoryThatLacksAStatedShard(String location, String names) {
-    assertThat(findMissingShards(location, List.of(names.split(" ", -1))).getFirst().message())
+    assertThat(describeMissingShards(location, List.of(names.split(" ", -1))).orElseThrow())
         .contains("state 2 shards, but only 1 exist");
   }
 
@@ -29,19 +29,6 @@ class ShardNamesTest {
     "/in/part-0-of-2, /in/part-0-of-2"
   })
   void acceptsCompleteUncountedAndSelectedShards(String location, String names) {
-    assertThat(findMissingShards(location, List.of(names.split(" ", -1)))).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "/in/a-01-of-02-9f.csv, /in/a-00-of-02-c4.csv",
-    "/in/a-01-of-02-9f.csv, /in/a-02-of-02-c4.csv",
-    "/in/a-2-of-2, /in/a-1-of-2",
-    "/in/a-0-of-2, /in/a-1-of-2",
-    "/in/a-000000000001.csv.gz, /in/a-000000000000.csv.gz"
-  })
-  void reportsTheCanonicalNameOfAMissingShard(String presentName, String missingName) {
-    assertThat(findMissingShards("/in", List.of(presentName)).getFirst().names())
-        .containsExactly(ShardNames.getCanonicalName(missingName));
+    assertThat(describeMissingShards(location, List.of(names.split(" ", -1)))).isEmpty();
   }
 }

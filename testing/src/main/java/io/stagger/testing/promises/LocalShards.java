@@ -71,11 +71,11 @@ record LocalShards(ProcessCluster cluster, InputCatalog inputs) {
                     worker -> worker.id().equals(lost.id()) && worker.state().equals("DOWN")));
     cluster.getClient().removeWorker(lost.id());
     for (Workload workload : Workload.NIGHTLY) {
-      requireDataLoss(recorder, workload);
+      requireRefusal(recorder, workload);
       for (Node worker : survivors) {
         Files.delete(getDirectory(worker, workload).resolve(InputManifest.FILE_NAME));
       }
-      requireDataLoss(recorder, workload);
+      requireRefusal(recorder, workload);
     }
     distributeFiles(survivors);
     for (Workload workload : Workload.NIGHTLY) {
@@ -88,14 +88,14 @@ record LocalShards(ProcessCluster cluster, InputCatalog inputs) {
     }
   }
 
-  private void requireDataLoss(Recorder recorder, Workload workload) {
+  private void requireRefusal(Recorder recorder, Workload workload) {
     JobStatus job =
         cluster
             .getClient()
             .runJob(
                 inputs.getInput(workload).createRequest().setInput(getJobInput(workload)), _ -> {});
     ErrorDetail error = job.error();
-    if (error == null || error.code() != ErrorCode.DATA_LOST) {
+    if (error == null || error.code() != ErrorCode.INVALID_INPUT) {
       recorder.getHistory().appendFailure("a job without a shard ended as " + job);
     }
   }

@@ -14,6 +14,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs jobs on an input with a manifest, after one job has accepted the loss of a shard. */
 class AcceptedLossScenarioTest extends CoordinatorScenario {
@@ -34,37 +36,38 @@ class AcceptedLossScenarioTest extends CoordinatorScenario {
     simulator.runFor(Duration.ofSeconds(1));
     assertThat(runJob(Map.of()).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
     Files.delete(shards.mountHost("host-3").resolve("part-3"));
-    assertThat(runAcceptingLoss("host-3").getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    assertThat(runWithCount("3").getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
   }
 
   @Test
   void aSecondJobAcceptsTheSameLoss() {
-    assertThat(runAcceptingLoss("host-3").getSummary().getMetricsMap())
-        .containsEntry("inputFileCount", 3.0);
+    assertThat(runWithCount("3").getSummary().getMetricsMap()).containsEntry("inputFileCount", 3.0);
   }
 
   @Test
-  void aJobThatAcceptsNoLossOfAClusterHostIsRejected() {
-    assertThat(runJob(Map.of()).getFailure().getMessage()).contains("lacks 1 of the 4 files");
-    assertThat(runAcceptingLoss("retired-host").getFailure().getMessage())
+  void aJobWithoutACountIsRejected() {
+    assertThat(runJob(Map.of()).getFailure().getMessage())
+        .contains("lacks 1 of the 4 files", "--file-count 3");
+    assertThat(runWithCount("any").getFailure().getMessage()).contains("lacks 1 of the 4 files");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"retired-host", "host-1", "host-3"})
+  void theOptionOfAStoredJobAcceptsNoLoss(String host) {
+    assertThat(runJob(Map.of("accept-lost-shards", host)).getFailure().getMessage())
         .contains("lacks 1 of the 4 files");
-  }
-
-  @Test
-  void aSecondJobMustAcceptTheSameHost() {
-    assertThat(runAcceptingLoss("host-1").getFailure().getMessage()).contains("was on host-3");
   }
 
   @Test
   void aLossOnAnotherHostIsRejected() throws IOException {
     Files.delete(shards.mountHost("host-2").resolve("part-2"));
 
-    assertThat(runAcceptingLoss("host-3").getFailure().getMessage())
-        .contains("lacks 2 of the 4 files");
+    assertThat(runWithCount("3").getFailure().getMessage())
+        .contains("has 2 files, but file-count states 3");
   }
 
-  private JobView runAcceptingLoss(String host) {
-    return runJob(Map.of("accept-lost-shards", host));
+  private JobView runWithCount(String fileCount) {
+    return runJob(Map.of("file-count", fileCount));
   }
 
   private JobView runJob(Map<String, String> inputOptions) {

@@ -102,7 +102,8 @@ class EarlierReleaseTableScenarioTest extends CoordinatorScenario {
   }
 
   private void assertRefusesTable() {
-    assertThat(runOnTable("ranks").getFailure().getMessage()).contains("does not exist on host");
+    assertThat(runOnTable("ranks").getFailure().getMessage())
+        .contains("has no evidence", "does not exist on host");
   }
 
   private JobView runOnTable(String table) {

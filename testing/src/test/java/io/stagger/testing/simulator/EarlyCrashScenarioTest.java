@@ -6,7 +6,6 @@ import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.transport.proto.DatasetKind;
-import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,7 +38,7 @@ class EarlyCrashScenarioTest extends ShardScenario {
                 .setAlgorithm("kmeans")
                 .putParameters("k", "3")
                 .setDatasetKind(DatasetKind.DATASET_KIND_POINTS)
-                .setInput(InputSpec.newBuilder().setLocation(shards.getPath().toString())));
+                .setInput(createSpec("", 3).getInput()));
     var state = cluster.findLeader().getState();
     long crashVersion = state.getVersion() + entryCount;
     simulator.runUntil(() -> state.getVersion() >= crashVersion, Duration.ofSeconds(10));

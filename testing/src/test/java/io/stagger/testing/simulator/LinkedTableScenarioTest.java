@@ -35,9 +35,10 @@ class LinkedTableScenarioTest extends CoordinatorScenario {
       Path moved = disks.mountHost("host-" + host).resolve("moved");
       Files.createSymbolicLink(table, Files.move(table, moved));
     }
-    for (String location : List.of(table.toString(), disks.getPath() + "/o*/ranks/part-*")) {
-      assertThat(runOnLocation(location).getFailure().getMessage()).isEmpty();
-    }
+    assertThat(runOnLocation(table.toString(), Map.of()).getFailure().getMessage()).isEmpty();
+    JobView globJob =
+        runOnLocation(disks.getPath() + "/o*/ranks/part-*", Map.of("file-count", "any"));
+    assertThat(globJob.getFailure().getMessage()).isEmpty();
 
     // A name and a host. Unlike a deleted part, a truncated one leaves no gap in the numbers.
     List<String> fields =
@@ -45,14 +46,15 @@ class LinkedTableScenarioTest extends CoordinatorScenario {
     disks.mountHost(fields.get(1));
     Files.writeString(output.resolve(fields.getFirst()), "1\t1\n");
 
-    assertThat(runOnLocation(table.toString()).getFailure().getMessage())
+    assertThat(runOnLocation(table.toString(), Map.of()).getFailure().getMessage())
         .contains("lacks 1 of the parts");
   }
 
-  private JobView runOnLocation(String location) {
+  private JobView runOnLocation(String location, Map<String, String> options) {
     InputSpec.Builder input =
         InputSpec.newBuilder()
             .setLocation(location)
+            .putAllOptions(options)
             .putAllOptions(Map.of("ids", "string", "header", "false"));
     return awaitEnd(submitJob(workload.createSpec().setInput(input)));
   }

@@ -2,16 +2,14 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stagger.transport.proto.JobSpec;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code accept-lost-shards} excuses only the missing files that a named host may have had. */
+/** A count excuses the files that names or manifests miss, but no further one. */
 class MissingShardHolderScenarioTest extends ShardScenario {
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "true, true"})
@@ -24,12 +22,14 @@ class MissingShardHolderScenarioTest extends ShardScenario {
     assertCompletes("");
     Files.delete(getPath(0, "part-0-of-3.tsv"));
     if (isAbsent) {
-      stopLastHost();
+      stopHost(2);
     }
 
-    assertThat(runAcceptingLoss("host-2")).contains("was on host-0");
-    assertThat(runAcceptingLoss("host-0,host-2")).isEmpty();
-    assertThat(runAcceptingLoss("host-2")).contains("was on host-0");
+    String expectedText = hasManifest ? "lacks 1 of the 3 files" : "state 3 shards";
+    assertThat(runJob("")).contains(expectedText);
+    assertCompletes("", 2);
+    assertThat(runJob("")).contains(expectedText);
+    assertThat(runJob("", 3)).contains("has 2 files");
   }
 
   @ParameterizedTest
@@ -37,41 +37,41 @@ class MissingShardHolderScenarioTest extends ShardScenario {
   void acceptsALossBeforeTheFirstListing(boolean isAbsent) throws IOException {
     writeSequence("", 0, 1, 2);
     if (isAbsent) {
-      stopLastHost();
+      stopHost(2);
     } else {
       Files.delete(getPath(2, "part-2-of-3.tsv"));
     }
 
-    assertThat(runAcceptingLoss("host-2")).isEmpty();
-    assertThat(runAcceptingLoss("host-2")).isEmpty();
+    assertCompletes("", 2);
+    assertCompletes("", 2);
   }
 
   @Test
   void acceptsALossAfterTheSameNamesWereWrittenToOtherHosts() throws IOException {
     writeShard(1, "base");
     writeSequence("", 0, 1, 2);
-    assertCompletes("");
+    assertCompletes("", 4);
     Files.delete(getPath(0, "part-0-of-3.tsv"));
     Files.delete(getPath(2, "part-2-of-3.tsv"));
     writeSequence("", 2, 1, 0);
-    stopLastHost();
+    stopHost(2);
 
-    assertThat(runAcceptingLoss("host-2")).isEmpty();
+    assertCompletes("", 3);
   }
 
   @Test
   void anAcceptedLossStaysAcceptedWhileTheInputGrows() throws IOException {
     writeSequence("day=1/", 0, 1, 2);
-    assertCompletes("");
+    assertCompletes("", 3);
     Files.delete(getPath(2, "day=1/part-2-of-3.tsv"));
-    assertThat(runAcceptingLoss("host-2")).isEmpty();
+    assertCompletes("", 2);
 
     writeSequence("day=2/", 0, 1, 2);
-    assertThat(runAcceptingLoss("host-2")).isEmpty();
+    assertCompletes("", 5);
 
     writeSequence("day=3/", 0, 1, 2);
     Files.delete(getPath(1, "day=3/part-1-of-3.tsv"));
-    assertThat(runAcceptingLoss("host-2")).contains("day=3/part-* state 3 shards");
+    assertThat(runJob("", 8)).contains("has 7 files");
   }
 
   @Test
@@ -80,9 +80,9 @@ class MissingShardHolderScenarioTest extends ShardScenario {
     writeFile(0, "day=1/_MANIFEST", "part-0-of-2.tsv\npart-1-of-2.tsv\n");
     writeShard(1, "day=2/part");
     writeFile(1, "day=2/_MANIFEST", "part\t999\n");
-    stopLastHost();
+    stopHost(2);
 
-    assertThat(runAcceptingLoss("host-2")).contains("says 999");
+    assertThat(runJob("", 2)).contains("says 999");
   }
 
   private void writeSequence(String directory, int... hostIndexes) throws IOException {
@@ -91,16 +91,5 @@ class MissingShardHolderScenarioTest extends ShardScenario {
           hostIndexes[index],
           "%spart-%d-of-%d.tsv".formatted(directory, index, hostIndexes.length));
     }
-  }
-
-  private void stopLastHost() {
-    cluster.listWorkers().getLast().losePower();
-    simulator.runFor(Duration.ofMinutes(3));
-  }
-
-  private String runAcceptingLoss(String hosts) {
-    JobSpec.Builder spec = createSpec("");
-    spec.getInputBuilder().putOptions("accept-lost-shards", hosts);
-    return awaitEnd(submitJob(spec)).getFailure().getMessage();
   }
 }

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job reads a table of an output on the workers. */
 class OutputAsInputScenarioTest extends CoordinatorScenario {
@@ -93,7 +92,7 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
     moveOutput(3, "out", "archive");
 
     assertThat(runOnTable("ranks").getFailure().getMessage())
-        .contains("does not exist on host host-3");
+        .contains("does not exist on hosts [host-3]");
   }
 
   @Test
@@ -229,14 +228,10 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  void aReplacedGenerationIsReadOnRequestOrAsACopy() throws IOException {
+  void aReplacedGenerationIsReadAsACopy() throws IOException {
     replaceOutputOnHostsThatStop();
     writeManifest(2);
 
-    inputOptions.put("accept-lost-shards", "host-2,host-3");
-    assertReadsWholeTable("ranks");
-
-    inputOptions.clear();
     Files.writeString(getOutput(1).resolve("_INODE"), "0\n");
     assertReadsGenerationOfHost(0);
   }
@@ -509,21 +504,28 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
 
     assertThat(runOnTable(part).getFailure().getMessage()).isEmpty();
     assertThat(runOnTable(part + "*").getFailure().getMessage()).isEmpty();
-    inputOptions.put("accept-lost-shards", "host-2");
-    assertRefusesLocation("out/ranks");
-    inputOptions.put("accept-lost-shards", "host-3");
+    int partCount = Files.readAllLines(getOutput(0).resolve("_GENERATION_PARTS")).size();
+    for (String fileCount : List.of("any", Integer.toString(partCount))) {
+      inputOptions.put("file-count", fileCount);
+      assertRefusesLocation("out/ranks");
+    }
+    inputOptions.put("file-count", Integer.toString(partCount - 1));
     assertThat(runOnTable("ranks").getFailure().getMessage()).isEmpty();
     inputOptions.clear();
     writeManifest(HOST_COUNT);
     assertThat(runOnTable("ranks").getFailure().getMessage()).isEmpty();
+    inputOptions.put("file-count", "any");
     assertThat(runOnLocation("o*/ranks").getFailure().getMessage()).isEmpty();
   }
 
   @Test
   void aJobReadsAnOutputWithoutAListOfParts() throws IOException {
     exportResult();
+    long vertexCount = (long) sourceJob.getSummary().getMetricsOrThrow("vertexCount");
     for (int host = 0; host < HOST_COUNT; host++) {
       Files.delete(getOutput(host).resolve("_GENERATION_PARTS"));
+      Files.writeString(
+          getOutput(host).resolve("job.json"), "{\"vertexCount\": " + vertexCount + "}");
     }
 
     assertReadsWholeTable("ranks");
@@ -648,6 +650,10 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   void aJobRefusesAnOutputWithAHostOutsideTheCluster() throws IOException {
     exportResult();
     writeExportHosts("host-0\nhost-1\nhost-2\nhost-3\nhost-4\n");
+    for (int host = 0; host < HOST_COUNT; host++) {
+      Files.delete(getOutput(host).resolve("_GENERATION_PARTS"));
+    }
+    inputOptions.put("file-count", "any");
 
     assertThat(runOnTable("ranks").getFailure().getMessage())
         .contains("does not exist on hosts [host-4]");
@@ -672,7 +678,8 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
     if (hasManifest) {
       writeManifest(HOST_COUNT);
     } else {
-      inputOptions.put("accept-lost-shards", "host-3");
+      int partCount = Files.readAllLines(getOutput(0).resolve("_GENERATION_PARTS")).size();
+      inputOptions.put("file-count", Integer.toString(partCount));
     }
 
     assertReadsWholeTable("ranks");
@@ -736,7 +743,6 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("only a manifest in the root of a location shows that the input is complete")
   void aWarmStartWithRoundsFromAnOutputUsesTheManifestOfItsRanks(@TempDir Path directory)
       throws IOException {
     assertWarmStartUsesManifest(createWarmStartSpec("out", Map.of()), directory);
@@ -839,11 +845,18 @@ class OutputAsInputScenarioTest extends CoordinatorScenario {
   }
 
   private void assertReadsWholeTable(String table) {
-    assertReadsTables("out/" + table, 1);
+    assertHasRowsOfTables(runOnTable(table), 1);
   }
 
+  /** A location above an output is no evidence, since an absent host may have another output. */
   private void assertReadsTables(String location, int tableCount) {
-    JobView job = runOnLocation(location);
+    assertThat(runOnLocation(location).getFailure().getMessage()).contains("has no evidence");
+    inputOptions.put("file-count", "any");
+    assertHasRowsOfTables(runOnLocation(location), tableCount);
+    inputOptions.remove("file-count");
+  }
+
+  private void assertHasRowsOfTables(JobView job, int tableCount) {
     assertThat(job.getFailure().getMessage()).isEmpty();
     assertThat(job.getSummary().getMetricsOrThrow("inputRowCount"))
         .isEqualTo(tableCount * sourceJob.getSummary().getMetricsOrThrow("vertexCount"));

@@ -1,7 +1,5 @@
 package io.stagger.testing.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.stagger.testing.disk.SimulatedDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +45,7 @@ class ReplacementMachineScenarioTest extends ShardScenario {
       restartWithEmptyDisk(oldWorker);
     }
 
-    assertThat(runJob("")).contains("[host-0]");
+    assertRefusesLoss("", 2, 3);
   }
 
   /** The import commits its listing before the leader has probed the old worker's address. */
@@ -59,24 +57,27 @@ class ReplacementMachineScenarioTest extends ShardScenario {
     cluster.getNetwork().reassignHost(oldWorker.getHost());
     newWorker.startIfStopped();
     simulator.runUntil(
-        () -> !cluster.findLeader().getState().getShards().listLostDisks().isEmpty(),
+        () -> cluster.findLeader().getState().getWorkers().listWorkers().size() == 4,
         Duration.ofSeconds(5));
-    runJob("/other");
+    runJob("/other", 3);
+    for (int host = 0; host < 3; host++) {
+      Files.delete(getPath(host, "other/shard-" + host));
+    }
     oldWorker.losePower();
     Files.delete(getPath(0, "part-0"));
     simulator.runFor(Duration.ofSeconds(11));
 
-    assertThat(runJob("")).contains("[host-0]");
+    assertRefusesLoss("", 2, 3);
   }
 
   @Test
-  void aWorkerThatRanBesideTheOldOneDoes() {
+  void aNewWorkerReadsTheShardsThatAreStillThere() {
     newWorker.startIfStopped();
     simulator.runFor(Duration.ofSeconds(2));
     oldWorker.losePower();
     restartWithEmptyDisk(oldWorker);
 
-    assertCompletes("");
+    assertCompletes("", 3);
   }
 
   private void restartWithEmptyDisk(SimulatedCluster.WorkerSlot worker) {

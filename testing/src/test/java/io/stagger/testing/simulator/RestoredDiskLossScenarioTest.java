@@ -3,12 +3,11 @@ package io.stagger.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.coordinator.metadata.ClusterState;
+import io.stagger.formats.location.FileCount;
 import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.testing.simulator.SimulatedConsensus.Backup;
-import io.stagger.transport.proto.Failure;
-import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.InputSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,12 +15,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disks of {@code host-3}, which joins after the metadata backup, are replaced. */
 class RestoredDiskLossScenarioTest extends CoordinatorScenario {
@@ -68,7 +67,7 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
     Files.delete(shards.mountHost("host-3").resolve("part-3"));
     if (returnsBeforeRestore) {
       replaceDisks(addedWorkers);
-      assertNamesLostMachine(submitShardJob());
+      assertRefusesLoss(shards.getPath());
     }
     restoreMetadata();
     if (!returnsBeforeRestore) {
@@ -76,7 +75,7 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
     }
     startAllNodes();
 
-    assertNamesLostMachine(submitShardJob());
+    assertRefusesLoss(shards.getPath());
   }
 
   @Test
@@ -108,7 +107,6 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("The restore dates the loss, since an earlier date could hide lost shards.")
   void shardsThatAreNewerThanAReplacementStayUsableAfterARestore() throws IOException {
     backup = cluster.getConsensus().takeBackup();
     replaceDisks(addedWorkers);
@@ -119,7 +117,6 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
     assertCompletesCorrectly(submitShardJob());
   }
 
-  /** Neither the creation nor the first registration of the present disks dates this loss. */
   @Test
   void aRestoreDoesNotHideASecondChangeToTheSameDisks() throws IOException {
     backup = cluster.getConsensus().takeBackup();
@@ -133,10 +130,9 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
     restoreMetadata();
     startAllNodes();
 
-    assertNamesLostMachine(submitShardJob());
+    assertRefusesLoss(shards.getPath());
   }
 
-  /** The spare disks have seen only the first change, so another host or the leader must object. */
   @ParameterizedTest(name = "the original disks return before the restore: {0}")
   @ValueSource(booleans = {false, true})
   void aRestoreDoesNotHideAChangeThatTheSpareDisksMissed(boolean returnsBeforeRestore)
@@ -151,7 +147,6 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
     installDisks(originalDisks);
     writeAndReadShards();
     Files.delete(shards.mountHost("host-3").resolve("part-3"));
-    // Without the listing, only the date of the loss can reveal it.
     for (int shard = 0; shard < 3; shard++) {
       Path file = shards.mountHost("host-" + shard).resolve("part-" + shard);
       Files.move(file, Files.createDirectory(file.resolveSibling("new")).resolve("shard-" + shard));
@@ -162,7 +157,7 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
     }
     installDisks(spareDisks);
 
-    assertNamesLostMachine(submitShardJob(shards.getPath().resolve("new")));
+    assertRefusesLoss(shards.getPath().resolve("new"));
   }
 
   @Test
@@ -182,7 +177,7 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
     restoreMetadata();
     installDisks(spareDisks);
 
-    assertNamesLostMachine(submitShardJob());
+    assertRefusesLoss(shards.getPath());
   }
 
   @Test
@@ -194,7 +189,7 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
     restoreMetadata();
     startAllNodes();
 
-    assertNamesLostMachine(submitShardJob());
+    assertRefusesLoss(shards.getPath());
     ClusterState state = cluster.findLeader().getState();
     assertThat(ClusterState.fromSnapshot(state.toSnapshot()).toSnapshot())
         .isEqualTo(state.toSnapshot());
@@ -235,17 +230,22 @@ class RestoredDiskLossScenarioTest extends CoordinatorScenario {
   }
 
   private String submitShardJob() {
-    return submitShardJob(shards.getPath());
+    return submitShardJob(shards.getPath(), Map.of(FileCount.OPTION, "4"));
   }
 
-  private String submitShardJob(Path location) {
+  private String submitShardJob(Path location, Map<String, String> options) {
     return submitJob(
-        workload.createSpec().setInput(InputSpec.newBuilder().setLocation(location.toString())));
+        workload
+            .createSpec()
+            .setInput(
+                InputSpec.newBuilder().setLocation(location.toString()).putAllOptions(options)));
   }
 
-  private void assertNamesLostMachine(String jobId) {
-    Failure failure = awaitEnd(jobId).getFailure();
-    assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_DATA_LOST);
-    assertThat(failure.getMessage()).contains("[host-3]");
+  private void assertRefusesLoss(Path location) {
+    assertThat(awaitEnd(submitShardJob(location, Map.of())).getFailure().getMessage())
+        .contains("has no evidence that it is complete");
+    String jobId = submitShardJob(location, Map.of(FileCount.OPTION, "4"));
+    assertThat(awaitEnd(jobId).getFailure().getMessage())
+        .contains("has 3 files, but file-count states 4");
   }
 }

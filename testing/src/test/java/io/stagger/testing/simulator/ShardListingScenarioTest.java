@@ -20,7 +20,8 @@ class ShardListingScenarioTest extends ShardScenario {
     assertThat(runJob(suffix)).contains("day=1/part-1");
 
     writeShard(0, "day=1/part-1");
-    assertCompletes(suffix);
+    assertNeedsEvidence(suffix);
+    assertCompletes(suffix, "any");
   }
 
   @Test

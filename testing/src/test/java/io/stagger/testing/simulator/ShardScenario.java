@@ -2,6 +2,7 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.formats.location.FileCount;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
 import java.io.IOException;
@@ -52,7 +53,39 @@ abstract class ShardScenario extends CoordinatorScenario {
     return awaitEnd(submitJob(createSpec(suffix))).getFailure().getMessage();
   }
 
+  /** {@code fileCount} is a number or {@code any}. */
+  JobSpec.Builder createSpec(String suffix, Object fileCount) {
+    JobSpec.Builder spec = createSpec(suffix);
+    spec.getInputBuilder().putOptions(FileCount.OPTION, fileCount.toString());
+    return spec;
+  }
+
+  String runJob(String suffix, Object fileCount) {
+    return awaitEnd(submitJob(createSpec(suffix, fileCount))).getFailure().getMessage();
+  }
+
   void assertCompletes(String suffix) {
     assertThat(runJob(suffix)).isEmpty();
+  }
+
+  void assertCompletes(String suffix, Object fileCount) {
+    assertThat(runJob(suffix, fileCount)).isEmpty();
+  }
+
+  void assertNeedsEvidence(String suffix) {
+    assertThat(runJob(suffix)).contains("has no evidence that it is complete");
+  }
+
+  /** Asserts that no job completes on too few files, whether or not it states a count. */
+  void assertRefusesLoss(String suffix, int actualCount, int expectedCount) {
+    assertNeedsEvidence(suffix);
+    assertThat(runJob(suffix, expectedCount))
+        .contains("has %d files, but file-count states %d".formatted(actualCount, expectedCount));
+  }
+
+  /** Returns once the leader no longer waits for the host. */
+  void stopHost(int host) {
+    cluster.listWorkers().get(host).losePower();
+    simulator.runFor(Duration.ofMinutes(3));
   }
 }

@@ -9,6 +9,7 @@ import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.ChecksumDirectories;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.location.FileCount;
 import io.stagger.formats.location.ListingRoles;
 import io.stagger.formats.location.LocationListing;
 import io.stagger.formats.output.ExportTimes;
@@ -17,16 +18,13 @@ import io.stagger.formats.output.ResultParts;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointColumns;
 import io.stagger.formats.point.PointReader;
-import io.stagger.transport.HistoryPositions;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
-import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.runtime.TaskExecutor;
-import io.stagger.worker.stage.ClockStep;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +35,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -46,32 +43,26 @@ final class HostLister {
   /** Unlike the table's path, a glob keeps the location as the root of the listing. */
   private static final String RANK_TABLE_GLOB = "/rank[s]";
 
-  private final EventLoop loop;
   private final TaskExecutor executor;
   private final List<InputSpec> specs;
   private final Hosts hosts;
   private final ListingRules rules;
   private final SplitResolver resolver;
   private final FileAccess files;
-  private final List<ClockStep> clockSteps;
   private final int worker;
 
   HostLister(
       int worker,
-      EventLoop loop,
       TaskExecutor executor,
       FileAccess files,
-      List<ClockStep> clockSteps,
       ListingRules rules,
       SplitResolver resolver) {
-    this.loop = loop;
     this.executor = executor;
     this.rules = rules;
     specs = rules.specs();
     hosts = rules.hosts();
     this.resolver = resolver;
     this.files = files;
-    this.clockSteps = clockSteps;
     this.worker = worker;
   }
 
@@ -81,12 +72,9 @@ final class HostLister {
   }
 
   void listInputs(Consumer<Listing> onListed) {
-    long nowMillis = loop.currentTimeMillis();
     executor.runBlocking(
         () ->
-            Listing.newBuilder()
-                .addAllInputs(specs.stream().map(spec -> listInput(spec, nowMillis)).toList())
-                .build(),
+            Listing.newBuilder().addAllInputs(specs.stream().map(this::listInput).toList()).build(),
         listing -> {
           if (rules.assignment().getSpec().getListingOnly()) {
             onListed.accept(listing);
@@ -132,7 +120,7 @@ final class HostLister {
   }
 
   /** Repeats the listing if an output on the workers is replaced or deleted during it. */
-  private ListedInput listInput(InputSpec spec, long nowMillis) {
+  private ListedInput listInput(InputSpec spec) {
     try {
       if (!isLocalPath(spec)) {
         return describeInput(spec, _ -> {});
@@ -142,7 +130,7 @@ final class HostLister {
             new HostOutputs(spec.getLocation(), rules.assignment(), hosts, worker);
         try {
           ListedInput input =
-              outputs.divideInput(describeInput(spec, outputs::visitDirectory), nowMillis);
+              outputs.divideInput(describeInput(spec, outputs::visitDirectory), /* nowMillis= */ 0);
           if (outputs.areUnchanged()) {
             return InputCompleteness.isHint(rules.assignment().getSpec(), spec)
                 ? WarmStartHints.describeHint(
@@ -187,11 +175,11 @@ final class HostLister {
         input.setIsJobOutput(true);
       }
       describeManifests(listing, input);
+      input
+          .setGlob(namesRankOutput(spec) ? "" : listing.getGlob())
+          .putAllAliasSizes(listing.getAliasSizes());
       if (isLocalPath(spec)) {
-        input
-            .setRealRoot(Path.of(listing.getRoot()).toRealPath().toString())
-            .setGlob(namesRankOutput(spec) ? "" : listing.getGlob())
-            .putAllAliasSizes(listing.getAliasSizes());
+        input.setRealRoot(Path.of(listing.getRoot()).toRealPath().toString());
       }
     } else {
       Optional<Path> forbiddenRoot = files.findForbiddenRoot(spec.getLocation());
@@ -215,12 +203,6 @@ final class HostLister {
             .setModifiedNanos(files.getModifiedNanos(file))
             .setInodeHash(FileIdentity.computeInodeHash(Path.of(file.name())));
         checksumDirectories.findChecksum(file).ifPresent(listed::setVersionChecksum);
-        long modifiedMillis = TimeUnit.NANOSECONDS.toMillis(listed.getModifiedNanos());
-        clockSteps.stream()
-            .filter(step -> step.mayFollowWrite(modifiedMillis))
-            .map(ClockStep::position)
-            .min(HistoryPositions.ORDER)
-            .ifPresent(listed::setStepPosition);
       }
       input.addFiles(listed);
     }
@@ -247,7 +229,8 @@ final class HostLister {
 
   private LocationListing listLocation(InputSpec spec, Consumer<Path> onDirectory) {
     String glob = namesRankOutput(spec) ? RANK_TABLE_GLOB : "";
-    return files.listLocation(spec.getLocation() + glob, onDirectory);
+    return files.listLocation(
+        spec.getLocation() + glob, FileCount.parse(spec.getOptionsMap()), onDirectory);
   }
 
   private void describeManifests(LocationListing listing, ListedInput.Builder input) {
@@ -261,9 +244,9 @@ final class HostLister {
     if (worker == WorkerTree.ROOT) {
       addManifest(listing, input);
     }
-    listing
-        .readNestedManifests()
-        .forEach((name, manifest) -> input.putNestedManifests(name, manifest.formatText()));
+    for (var manifests : List.of(listing.readNestedManifests(), listing.readShardManifests())) {
+      manifests.forEach((name, manifest) -> input.putNestedManifests(name, manifest.formatText()));
+    }
   }
 
   private void addManifest(LocationListing listing, ListedInput.Builder input) {

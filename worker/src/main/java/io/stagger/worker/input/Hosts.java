@@ -6,10 +6,8 @@ import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The hosts of an attempt. Workers on one host see the same files, and one lists them. */
@@ -23,21 +21,15 @@ final class Hosts {
 
   Hosts(StageAssignment assignment) {
     workers = assignment.getMembersList();
-    // A worker whose disk outlived a loss on its host lists too, which proves that it still runs.
-    Set<Long> survivingDiskIds = new HashSet<>();
-    assignment
-        .getLostDisksList()
-        .forEach(disk -> survivingDiskIds.addAll(disk.getHostDiskIdsList()));
     hostIndexes = new int[workers.size()];
     threadCounts = new int[workers.size()];
     Map<String, Integer> indexesByName = new HashMap<>();
     for (int worker = 0; worker < hostIndexes.length; worker++) {
       Integer known =
           indexesByName.putIfAbsent(workers.get(worker).getHost(), indexesByName.size());
-      listers.set(
-          worker, known == null || survivingDiskIds.contains(workers.get(worker).getDiskId()));
       hostIndexes[worker] = known == null ? indexesByName.size() - 1 : known;
       if (known == null) {
+        listers.set(worker);
         workersByHost.add(new BitSet());
       }
       workersByHost.get(hostIndexes[worker]).set(worker);

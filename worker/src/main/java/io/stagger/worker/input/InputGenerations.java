@@ -244,7 +244,7 @@ final class InputGenerations {
   /**
    * Throws if a lower generation was discarded, and the highest one may lack parts.
    *
-   * @param exemptHosts hosts that the job waits for, or whose loss the user accepts
+   * @param exemptHosts hosts that the job waits for
    */
   static void checkStaleHosts(String location, ListedInput input, Collection<String> exemptHosts) {
     for (ListedOutput output : input.getOutputsList()) {
@@ -261,63 +261,44 @@ final class InputGenerations {
     }
   }
 
-  /**
-   * Throws unless each output has its parts from every host of its export, and no other files.
-   *
-   * @param acceptedHosts hosts whose parts may be missing, or restored without a generation
-   */
-  static void checkWhole(String location, ListedInput input, Collection<String> acceptedHosts) {
+  /** Throws unless each output has its parts from every host of its export, and no other files. */
+  static void checkWhole(String location, ListedInput input) {
     for (ListedOutput output : input.getOutputsList()) {
       String subject = describeOutput(location, output);
-      if (output.getIsSelected()
-          && output.getHasFilesWithoutGeneration()
-          && acceptedHosts.stream().noneMatch(host -> mayHaveLostParts(output, host))) {
+      if (output.getIsSelected() && output.getHasFilesWithoutGeneration()) {
         throw StaggerException.invalidInput(
             "%s, and a host has other files at that path without a _GENERATION, such as a downloaded result; delete one of the two, export the result again, or list all files in a _MANIFEST"
                 .formatted(subject));
       }
       new TreeMap<>(output.getMissingHostsByTableMap())
           .forEach((table, lines) -> {
-            List<String> missingHosts =
-                lines.lines().filter(host -> !acceptedHosts.contains(host)).toList();
+            List<String> missingHosts = lines.lines().toList();
             if (!missingHosts.isEmpty()) {
               throw StaggerException.invalidInput(
-                  "%s, whose %s does not exist on hosts %s of its _GENERATION_HOSTS; wait for a running export, export the result again, list all files in a _MANIFEST, or pass --%s %s"
+                  "%s, whose %s does not exist on hosts %s of its _GENERATION_HOSTS; wait for a running export, export the result again, list all files in a _MANIFEST, or pass --file-count"
                       .formatted(
                           subject,
                           table.isEmpty() ? "_GENERATION" : "table " + table,
-                          missingHosts,
-                          InputCompleteness.ACCEPT_LOST_SHARDS,
-                          String.join(",", missingHosts)));
+                          missingHosts));
             }
           });
     }
   }
 
-  /** Throws if a selected part is missing, unless one of {@code acceptedHosts} wrote it. */
-  static void checkParts(String location, ListedInput input, Collection<String> acceptedHosts) {
+  /** Throws if a selected part is missing. */
+  static void checkParts(String location, ListedInput input) {
     for (ListedOutput output : input.getOutputsList()) {
       var hostsByPart = new TreeMap<>(output.getHostsByMissingPartMap());
-      hostsByPart.values().removeAll(acceptedHosts);
       if (!hostsByPart.isEmpty()) {
         throw StaggerException.invalidInput(
-            "%s, which lacks %d of the parts in its %s, such as %s, or has them truncated; restore them, export the result again, list all files in a _MANIFEST, or pass --%s %s"
+            "%s, which lacks %d of the parts in its %s, such as %s, or has them truncated; restore them, export the result again, list all files in a _MANIFEST, or pass --file-count"
                 .formatted(
                     describeOutput(location, output),
                     hostsByPart.size(),
                     OutputParts.FILE_NAME,
-                    hostsByPart.firstKey(),
-                    InputCompleteness.ACCEPT_LOST_SHARDS,
-                    String.join(",", new TreeSet<>(output.getHostsByMissingPartMap().values()))));
+                    hostsByPart.firstKey()));
       }
     }
-  }
-
-  private static boolean mayHaveLostParts(ListedOutput output, String host) {
-    return !host.isEmpty()
-        && !output.getHostsList().contains(host)
-        && (output.getExportHosts().isEmpty()
-            || output.getExportHosts().lines().anyMatch(host::equals));
   }
 
   private static String describeOutput(String location, ListedOutput output) {
@@ -327,9 +308,9 @@ final class InputGenerations {
   }
 
   /** Lists the hosts that lack the location, apart from those that never had a part of it. */
-  static List<String> listMissingHosts(ListedInput input, Collection<String> exemptHosts) {
+  static List<String> listMissingHosts(ListedInput input) {
     for (ListedOutput output : input.getOutputsList()) {
-      if (output.getContainsLocation() && isWhole(output, exemptHosts)) {
+      if (output.getContainsLocation() && isWhole(output, List.of())) {
         Set<String> exportHosts = output.getExportHosts().lines().collect(Collectors.toSet());
         return input.getMissingHostsList().stream().filter(exportHosts::contains).toList();
       }

@@ -37,14 +37,7 @@ public abstract class InputStage extends RuntimeStage {
             context,
             rules,
             resolver,
-            new HostLister(
-                worker,
-                context.getEventLoop(),
-                executor,
-                context.getFiles(),
-                context.listClockSteps(),
-                rules,
-                resolver));
+            new HostLister(worker, executor, context.getFiles(), rules, resolver));
   }
 
   /**

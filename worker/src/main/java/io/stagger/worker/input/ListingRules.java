@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.location.InputManifest;
-import io.stagger.transport.HistoryPositions;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageAssignment;
@@ -23,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** Merges the listings of hosts, and rejects a listing that may be only a part of the input. */
@@ -49,19 +47,22 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
     Listing.Builder merged = mergeListings(listings).toBuilder();
     for (int index = 0; index < specs.size(); index++) {
       ListedInput input = merged.getInputs(index);
+      InputSpec spec = specs.get(index);
       if (input.getOutputsCount() > 0) {
-        if (new InputCompleteness(assignment, hosts, specs.get(index), input, ByteString.EMPTY)
-            .isHint()) {
+        if (InputCompleteness.isHint(assignment.getSpec(), spec)) {
           input = InputGenerations.removeShadowedFiles(input);
         }
+        ListedInput sections = mergeSections(spec, InputGenerations.listSections(input));
         merged.setInputs(
             index,
-            mergeSections(specs.get(index), InputGenerations.listSections(input)).toBuilder()
+            sections.toBuilder()
+                .setMatchesParts(
+                    OutputPartEvidence.matchesParts(
+                        spec.getLocation(), input, sections.getFilesList()))
+                .setTruncatedPart(OutputPartEvidence.findTruncatedPart(input).orElse(""))
                 .addAllOutputs(InputGenerations.summarizeOutputs(input, hosts)));
       }
-      var completeness =
-          new InputCompleteness(
-              assignment, hosts, specs.get(index), merged.getInputs(index), ByteString.EMPTY);
+      var completeness = new InputCompleteness(assignment, hosts, spec, merged.getInputs(index));
       merged
           .getInputsBuilder(index)
           .setNeedsAllChecksums(mayLackReplicas(completeness))
@@ -71,22 +72,33 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
   }
 
   private boolean needsRowCounts(InputCompleteness completeness) {
-    return !assignment.hasCheckpoint()
-        && completeness.input().getFilesCount() > 0
+    return !hasCheckedListing()
+        && !assignment.getSpec().getListingOnly()
+        && !completeness.isHint()
+        && completeness.hasLocalShards()
         && completeness.input().getManifestChecksumsCount() == 0
-        && completeness.findMissingHost().isPresent();
+        && completeness.findEvidence().isEmpty();
   }
 
-  /** Another listing may reach only the absent or lost copies of a file, which have other times. */
+  /** Another listing may reach only the absent copies of a file, which have other times. */
   private boolean mayLackReplicas(InputCompleteness completeness) {
     ListedInput input = completeness.input();
-    return input.getHasSeparateDirectories()
-        && input.getManifestChecksumsCount() > 0
-        && (assignment.getAbsentHostsCount() > 0
-            || !completeness.listHostsWithLostDisks().isEmpty())
-        // The refusal of an incomplete input must not wait for checksums.
-        && input.getManifest().lines().count()
-            <= (long) input.getFilesCount() + input.getAliasSizesCount();
+    if (!input.getHasSeparateDirectories() || assignment.getAbsentHostsCount() == 0) {
+      return false;
+    }
+    // The refusal of an incomplete input must not wait for checksums. The text of a manifest may
+    // arrive only with them.
+    return input.getManifestChecksumsCount() > 0
+        ? input.getManifest().lines().count()
+            <= (long) input.getFilesCount() + input.getAliasSizesCount()
+        : !completeness.isHint()
+            && input.getOutputsCount() == 0
+            && completeness.findEvidence().isPresent();
+  }
+
+  /** The checkpoint of an earlier release has no evidence. */
+  private boolean hasCheckedListing() {
+    return assignment.getCheckpoint().getSummary().getInputEvidenceCount() > 0;
   }
 
   private ListedInput mergeSections(InputSpec spec, List<ListedInput> sections) {
@@ -158,7 +170,10 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
         .forEach((name, text) -> {
           if (!first.getNestedManifestsOrDefault(name, text).equals(text)) {
             throw StaggerException.invalidInput(
-                name + " differs between hosts; each copy must list the files of all machines");
+                name.endsWith(InputManifest.FILE_NAME)
+                    ? name + " differs between hosts; each copy must list the files of all machines"
+                    : name
+                        + " differs between hosts; give each producer its own index, and delete outdated manifests");
           }
         });
     if (first.hasManifest()
@@ -178,7 +193,6 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
         .clearManifestChecksums()
         .addAllManifestChecksums(manifestChecksums)
         .setRealRoot(Collections.min(List.of(first.getRealRoot(), second.getRealRoot())))
-        .setMaxAgeMillis(Math.max(first.getMaxAgeMillis(), second.getMaxAgeMillis()))
         .setHasSeparateDirectories(
             first.getHasSeparateDirectories()
                 || second.getHasSeparateDirectories()
@@ -203,11 +217,6 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
     }
     ListedFile.Builder merged =
         (first.hasVersionChecksum() || !second.hasVersionChecksum() ? first : second).toBuilder();
-    Stream.of(first, second)
-        .filter(ListedFile::hasStepPosition)
-        .map(ListedFile::getStepPosition)
-        .min(HistoryPositions.ORDER)
-        .ifPresent(merged::setStepPosition);
     return merged
         .setHosts(Hosts.mergeSets(first.getHosts(), second.getHosts()))
         .setModifiedNanos(Math.max(first.getModifiedNanos(), second.getModifiedNanos()))
@@ -261,28 +270,30 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
       throws InvalidProtocolBufferException, NoSuchAlgorithmException {
     ListingCheckpoint checkpoint = createCheckpoint(listing.getInputsList());
     Manifest.Builder manifest = Manifest.newBuilder();
+    // A restart must find the same files, so it keeps their evidence.
+    manifest
+        .getSummaryBuilder()
+        .putAllInputEvidence(assignment.getCheckpoint().getSummary().getInputEvidenceMap());
     List<ListedInput> requiredInputs = new ArrayList<>();
-    Set<String> lostHosts = new TreeSet<>();
     for (int index = 0; index < specs.size(); index++) {
       ListedInput input = listing.getInputs(index);
-      ListingCheckpoint totals = specs.size() == 1 ? checkpoint : createCheckpoint(List.of(input));
-      var completeness =
-          new InputCompleteness(assignment, hosts, specs.get(index), input, totals.getDigest());
-      if (!assignment.hasCheckpoint()) {
-        completeness.checkComplete();
-        if (!completeness.isHint() && !assignment.getSpec().getListingOnly()) {
-          InputSpec spec = specs.get(index);
-          String acceptedHosts = spec.getOptionsOrDefault(InputCompleteness.ACCEPT_LOST_SHARDS, "");
-          InputGenerations.checkParts(
-              spec.getLocation(), input, List.of(acceptedHosts.split(",", -1)));
-        }
+      var completeness = new InputCompleteness(assignment, hosts, specs.get(index), input);
+      if (!hasCheckedListing()) {
+        manifest
+            .getSummaryBuilder()
+            .putInputEvidence(
+                InputFormat.of(assignment, index, specs.get(index), input).name(),
+                completeness.checkComplete().getLabel());
       }
-      completeness.addToCheckpoint(manifest);
+      if (completeness.needsAllHosts()) {
+        manifest.setNeedsAllHosts(true);
+      }
       if (!completeness.isHint()) {
         requiredInputs.add(input);
-        lostHosts.addAll(completeness.listLostHosts());
       }
       if (index == 0 && assignment.getKind() != StageKind.STAGE_KIND_JOIN) {
+        ListingCheckpoint totals =
+            specs.size() == 1 ? checkpoint : createCheckpoint(List.of(input));
         manifest
             .getSummaryBuilder()
             .putMetrics("inputFileCount", (double) totals.getFileCount())
@@ -295,14 +306,13 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
       var previous = ListingCheckpoint.parseFrom(assignment.getCheckpoint().getMetadata());
       // The checkpoints of earlier releases cover hints too.
       if (!previous.equals(checkpoint)) {
-        checkUnchanged(previous, required, lostHosts);
+        checkUnchanged(previous, required);
       }
     }
     return manifest.setMetadata(required.toByteString());
   }
 
-  private void checkUnchanged(
-      ListingCheckpoint previous, ListingCheckpoint current, Set<String> lostHosts) {
+  private void checkUnchanged(ListingCheckpoint previous, ListingCheckpoint current) {
     if (!previous.equals(current)) {
       String message =
           "the files of %s changed during the import, from %d files of %d bytes to %d of %d"
@@ -312,7 +322,7 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
                   previous.getTotalBytes(),
                   current.getFileCount(),
                   current.getTotalBytes());
-      throw InputCompleteness.createMissingFilesError(message, assignment, lostHosts);
+      throw InputCompleteness.createMissingFilesError(message, assignment);
     }
   }
 

@@ -13,8 +13,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Proves by its row count that a table is complete although hosts lack its directory. An earlier
- * release creates none on a host without a part, and writes no list of parts.
+ * Proves by its row count that a table of an earlier release, which wrote no list of parts, is
+ * complete.
  */
 final class TableRowCounts {
   private TableRowCounts() {}
@@ -55,6 +55,7 @@ final class TableRowCounts {
     Set<TableDeclaration> declarations = Set.copyOf(input.getDeclarationsByHostMap().values());
     // A job.json on only one host is a download, which a missing host may have superseded.
     return input.getDeclarationsByHostCount() > 1
+        && input.getFilesCount() > 0
         && declarations.size() == 1
         && input.getFilesList().stream().allMatch(ListedFile::hasRowCount)
         && input.getFilesList().stream().mapToLong(ListedFile::getRowCount).sum()

@@ -1,10 +1,8 @@
 package io.stagger.worker.input;
 
-import io.stagger.formats.output.OutputParts;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.ListedOutput;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -17,13 +15,13 @@ final class WarmStartHints {
   static ListedInput describeHint(ListedInput input, long exportMillis) {
     ListedInput.Builder hint = input.toBuilder();
     for (ListedOutput.Builder output : hint.getOutputsBuilderList()) {
-      Set<Path> missingStems =
+      Set<String> missingStems =
           output.getHostsByMissingPartMap().keySet().stream()
-              .map(WarmStartHints::getStem)
+              .map(OutputPartEvidence::getStem)
               .collect(Collectors.toSet());
       List<ListedFile> wholeFiles =
           output.getContent().getFilesList().stream()
-              .filter(file -> !missingStems.contains(getStem(file.getName())))
+              .filter(file -> !missingStems.contains(OutputPartEvidence.getStem(file.getName())))
               .toList();
       output.getContentBuilder().clearFiles().addAllFiles(wholeFiles);
     }
@@ -44,9 +42,5 @@ final class WarmStartHints {
                     .clearExportMillis()
                     .build())
         .toList();
-  }
-
-  private static Path getStem(String name) {
-    return OutputParts.removeExtensions(Path.of(name)).getFileName();
   }
 }

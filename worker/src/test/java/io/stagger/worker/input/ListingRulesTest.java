@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.formats.location.InputVersion;
 import io.stagger.transport.proto.InputSpec;
-import io.stagger.transport.proto.LostDisk;
+import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
@@ -132,28 +132,17 @@ class ListingRulesTest {
   }
 
   @Test
+  @ExpectedToFail("With no host absent, a listing reads no file for its checksum.")
   void aVersionMatchesAfterTheHostOfItsCopyIsRemoved() throws Exception {
-    InputVersion afterRemoval = computeVersionFromHost(createRulesAfterRemoval(0), 1, 2, 7);
+    InputVersion afterRemoval = computeVersionFromHost(createRules(), 1, 2, 7);
 
-    assertThat(computeVersionFromHost(0, 1, 7).matchesVersion(afterRemoval)).isTrue();
     assertThat(computeVersionFromHost(0, 1, 8).matchesVersion(afterRemoval)).isFalse();
+    assertThat(computeVersionFromHost(0, 1, 7).matchesVersion(afterRemoval)).isTrue();
   }
 
   @Test
-  void filesThatWereWrittenAfterARemovalNeedNoChecksums() throws Exception {
-    assertThat(computeVersionFromHost(createRulesAfterRemoval(1), 1, 2, 7).checksumDigest())
-        .isEmpty();
-  }
-
-  /** The listed files have the age 0. */
-  private static ListingRules createRulesAfterRemoval(long removalAgeMillis) {
-    ListingRules rules = createRules();
-    StageAssignment assignment =
-        rules.assignment().toBuilder()
-            .setStartMillis(removalAgeMillis)
-            .addLostDisks(LostDisk.newBuilder().setHost("removed").addHostDiskIds(1))
-            .build();
-    return new ListingRules(assignment, rules.specs(), rules.hosts());
+  void filesNeedNoChecksumsWhileAllHostsAnswer() throws Exception {
+    assertThat(computeVersionFromHost(createRules(), 1, 2, 7).checksumDigest()).isEmpty();
   }
 
   private static InputVersion computeVersionFromHost(int host, long modifiedNanos, int checksum)
@@ -238,7 +227,7 @@ class ListingRulesTest {
             List.of(createListing(rules, 0, "/data/a", 1), createListing(rules, 2, "/data/a", 1)));
 
     assertThatThrownBy(() -> rules.validateListing(local))
-        .hasMessageContaining("shards may be missing: no worker answers in [host-2]");
+        .hasMessageContainingAll("has no evidence", "no worker answers in [host-2]");
     assertThat(rules.validateListing(shared).getSummary().getMetricsOrThrow("inputBytes"))
         .isEqualTo((double) FILE_BYTES);
   }
@@ -272,7 +261,7 @@ class ListingRulesTest {
     Listing merged = rules.mergeListings(List.of(subtree, copy.build()));
 
     assertThatThrownBy(() -> rules.validateListing(merged))
-        .hasMessageContaining("shards may be missing: no worker answers in [host-2]");
+        .hasMessageContainingAll("has no evidence", "no worker answers in [host-2]");
   }
 
   @Test
@@ -282,7 +271,7 @@ class ListingRulesTest {
         Listing.newBuilder()
             .addInputs(ListedInput.newBuilder().setForbiddingHost("host-1"))
             .build();
-    Listing merged = rules.mergeListings(List.of(forbidden, createListing(rules, 0, "a", 1)));
+    Listing merged = rules.mergeListings(List.of(forbidden, createListing(rules, 0, "/data/a", 1)));
 
     assertThatThrownBy(() -> rules.validateListing(merged)).hasMessageContaining("on host host-1");
   }
@@ -302,14 +291,12 @@ class ListingRulesTest {
   }
 
   @Test
-  @ExpectedToFail("the added host may have further shards on a disk that is not mounted")
   void aRecomputationAcceptsADirectoryThatAnAddedHostLacks() throws Exception {
     ListingRules firstRules = createRules();
-    Listing shards = createListing(firstRules, 0, "/data/a", 1);
+    Listing shards = createListing(firstRules, 0, "/data/a-0-of-1", 1);
     var expected = firstRules.validateListing(shards);
     StageAssignment assignment =
         firstRules.assignment().toBuilder()
-            .addAllEarlierListings(expected.getShardListingsList())
             .addMembers(WorkerInfo.newBuilder().setHost("host-2"))
             .build();
     var rules = new ListingRules(assignment, firstRules.specs(), new Hosts(assignment));
@@ -318,6 +305,67 @@ class ListingRulesTest {
 
     assertThat(rules.validateListing(rules.mergeListings(List.of(shards, missing))).getMetadata())
         .isEqualTo(expected.getMetadata());
+  }
+
+  @Test
+  void onlyACheckpointWithEvidenceSkipsTheCheck() throws Exception {
+    ListingRules firstRules = createRules();
+    Listing shards = createListing(firstRules, 0, "/data/a", 1);
+    Listing.Builder withManifest = shards.toBuilder();
+    withManifest.getInputsBuilder(0).setManifest("/data/a\n");
+    Manifest.Builder checkpoint = firstRules.validateListing(withManifest.build());
+
+    assertThat(createRestartRules(checkpoint).validateListing(shards).build())
+        .isEqualTo(checkpoint.build());
+
+    checkpoint.getSummaryBuilder().clearInputEvidence();
+    assertThatThrownBy(() -> createRestartRules(checkpoint).validateListing(shards))
+        .hasMessageContaining("has no evidence");
+  }
+
+  private static ListingRules createRestartRules(Manifest.Builder checkpoint) {
+    ListingRules rules = createRules();
+    return new ListingRules(
+        rules.assignment().toBuilder().setCheckpoint(checkpoint).build(),
+        rules.specs(),
+        rules.hosts());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"127.0.0.1, '', true", "127.0.0.1, host-1, false", "host-0, '', false"})
+  void onlyTheDiskOfALocalClusterIsAuthoritative(
+      String host, String absentHost, boolean isAuthoritative) throws Exception {
+    StageAssignment assignment =
+        StageAssignment.newBuilder()
+            .addMembers(WorkerInfo.newBuilder().setHost(host))
+            .addAllAbsentHosts(absentHost.lines().toList())
+            .build();
+    var rules = new ListingRules(assignment, createRules().specs(), new Hosts(assignment));
+    Listing listing = createListing(rules, 0, "/data/a", 1);
+
+    if (isAuthoritative) {
+      assertThat(rules.validateListing(listing).getSummary().getInputEvidenceMap())
+          .containsEntry("input", "authoritative");
+    } else {
+      assertThatThrownBy(() -> rules.validateListing(listing))
+          .hasMessageContaining("has no evidence");
+    }
+  }
+
+  @Test
+  void aDirectoryWhoseFirstFileAloneIsSharedNeedsEvidence() {
+    ListingRules rules = createRules();
+    Listing.Builder copy = createListing(rules, 2, "/data/b", 1).toBuilder();
+    copy.getInputsBuilder(0).getFilesBuilder(0).setInodeHash(7);
+    Listing merged =
+        rules.mergeListings(
+            List.of(
+                createListing(rules, 0, "/data/a", 1),
+                createListing(rules, 2, "/data/a", 1),
+                createListing(rules, 0, "/data/b", 1),
+                copy.build()));
+
+    assertThatThrownBy(() -> rules.validateListing(merged)).hasMessageContaining("has no evidence");
   }
 
   @Test

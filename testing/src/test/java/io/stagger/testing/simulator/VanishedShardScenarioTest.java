@@ -2,7 +2,6 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stagger.transport.proto.JobSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,9 +12,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-class ShardHistoryScenarioTest extends ShardScenario {
+/** Files vanish or are replaced on machines that stay up. */
+class VanishedShardScenarioTest extends ShardScenario {
   @ParameterizedTest
   @CsvSource({
     "/links, /./links",
@@ -31,35 +30,33 @@ class ShardHistoryScenarioTest extends ShardScenario {
       Files.createSymbolicLink(getPath(host, "current"), Path.of("links"));
     }
     writeShards("links/part-");
-    assertCompletes(first);
+    assertCompletes(first, 3);
     Files.delete(getPath(2, "links/part-2"));
 
-    assertThat(runJob(second)).contains("[host-2]", "links/part-2");
-    assertCompletes("/links/part-[01]");
+    assertRefusesLoss(second, 2, 3);
+    assertCompletes("/links/part-[01]", 2);
   }
 
   @Test
   void findsAnEmptiedHostAlthoughAnotherGainsAFile() throws IOException {
     writeShards("part-");
-    assertCompletes("");
+    assertCompletes("", 3);
     Files.delete(getPath(0, "part-0"));
     writeShard(1, "part-3");
 
-    assertThat(runJob("")).contains("[host-0]");
+    assertRefusesLoss("", 3, 4);
   }
 
   @Test
   void findsAnOldDiskWithOnlySomeShardsUntilTheLossIsAccepted() throws IOException {
     writeShards("part-0");
     writeShards("part-1");
-    assertCompletes("");
+    assertCompletes("", 6);
     Files.delete(getPath(1, "part-11"));
-    assertThat(runJob("")).contains("[host-1]", "part-11");
+    assertRefusesLoss("", 5, 6);
 
-    JobSpec.Builder spec = createSpec("/part-*");
-    spec.getInputBuilder().putOptions("accept-lost-shards", "host-1");
-    assertThat(awaitEnd(submitJob(spec)).getFailure().getMessage()).isEmpty();
-    assertCompletes("");
+    assertCompletes("/part-*", 5);
+    assertCompletes("", 5);
   }
 
   @Test
@@ -68,40 +65,38 @@ class ShardHistoryScenarioTest extends ShardScenario {
     writeShard(0, "day=1/part-0");
     writeShard(1, "day=1/part-1");
     writeShard(1, "day=1/part-2");
-    assertCompletes("");
+    assertCompletes("", 6);
 
     for (int host = 0; host < 3; host++) {
       Files.delete(getPath(host, "day=0/part-" + host));
     }
     writeShard(0, "day=2/part-0");
-    assertCompletes("");
+    assertCompletes("", 4);
 
     Files.move(getPath(1, "day=1/part-1"), getPath(1, "day=1/part-1.tsv"));
     Files.delete(getPath(1, "day=1/part-2"));
     writeShard(0, "day=1/part-2");
     Files.delete(getPath(0, "day=2/part-0"));
     writeShard(1, "day=2/part-rewritten");
-    assertCompletes("");
+    assertCompletes("", 4);
   }
 
   @Test
-  @ExpectedToFail("The expiry of a directory's oldest file leaves the same files.")
   void findsTheLossOfTheOldestShardOfAHostThatHasOthers() throws IOException {
     writeShards("part-0");
     writeShards("part-1");
-    assertCompletes("");
+    assertCompletes("", 6);
     Files.delete(getPath(0, "part-00"));
 
-    assertThat(runJob("")).isNotEmpty();
+    assertRefusesLoss("", 5, 6);
   }
 
   @Test
-  @ExpectedToFail("A writer that skips an empty partition leaves the same files.")
   void findsAShardThatWasDeletedBeforeAnyListing() throws IOException {
     writeShards("part-0000");
     Files.delete(getPath(1, "part-00001"));
 
-    assertThat(runJob("")).isNotEmpty();
+    assertRefusesLoss("", 2, 3);
   }
 
   @Test
@@ -109,11 +104,11 @@ class ShardHistoryScenarioTest extends ShardScenario {
     for (int host = 0; host < 3; host++) {
       writeShard(host, "crawler=" + host + "/part-0");
     }
-    assertCompletes("");
+    assertCompletes("", 3);
     Files.delete(getPath(0, "crawler=0/part-0"));
     writeShard(1, "crawler=1/part-1");
 
-    assertThat(runJob("")).contains("[host-0]");
+    assertRefusesLoss("", 3, 4);
   }
 
   @Test
@@ -123,11 +118,11 @@ class ShardHistoryScenarioTest extends ShardScenario {
     for (int host = 0; host < 3; host++) {
       Files.setLastModifiedTime(getPath(host, "part-" + host), time);
     }
-    assertCompletes("");
-    assertCompletes("/part-0*");
+    assertCompletes("", 3);
+    assertCompletes("/part-0*", 1);
     Files.delete(getPath(2, "part-2"));
 
-    assertThat(runJob("")).contains("[host-2]");
+    assertRefusesLoss("", 2, 3);
   }
 
   @Test
@@ -136,28 +131,28 @@ class ShardHistoryScenarioTest extends ShardScenario {
       writeShard(host, "volume-" + host + "/part-" + host);
       Files.createSymbolicLink(getPath(host, "links"), Path.of("volume-" + host));
     }
-    assertCompletes("/links");
+    assertCompletes("/links", 3);
     Files.createDirectory(getPath(0, "volume-9"));
     Files.delete(getPath(0, "links"));
     Files.createSymbolicLink(getPath(0, "links"), Path.of("volume-9"));
 
-    assertThat(runJob("/links")).contains("[host-0]");
+    assertRefusesLoss("/links", 2, 3);
   }
 
   @Test
   void acceptsReplacedDeltasAndAnUnevenExpiry() throws IOException {
     writeShards("base-");
     writeShards("delta-1-");
-    assertCompletes("");
+    assertCompletes("", 6);
 
     for (int host = 0; host < 3; host++) {
       Files.delete(getPath(host, "delta-1-" + host));
     }
     writeShards("delta-2-");
-    assertCompletes("");
+    assertCompletes("", 6);
 
     Files.delete(getPath(1, "base-1"));
-    assertCompletes("");
+    assertCompletes("", 5);
   }
 
   @ParameterizedTest
@@ -168,15 +163,15 @@ class ShardHistoryScenarioTest extends ShardScenario {
         writeShard(host, pattern.formatted(day, host));
       }
     }
-    assertCompletes("");
+    assertCompletes("", 6);
     Files.delete(getPath(0, pattern.formatted(2, 0)));
-    assertThat(runJob("")).contains("[host-0]");
+    assertRefusesLoss("", 5, 6);
     writeShard(0, pattern.formatted(3, 0));
-    assertThat(runJob("")).contains("[host-0]");
+    assertRefusesLoss("", 6, 7);
 
     Files.delete(getPath(1, pattern.formatted(2, 1)));
     Files.delete(getPath(2, pattern.formatted(2, 2)));
-    assertCompletes("");
+    assertCompletes("", 4);
   }
 
   @Test
@@ -184,16 +179,16 @@ class ShardHistoryScenarioTest extends ShardScenario {
     writeShards("base/part-");
     writeShards("day=1/part-");
     writeShards("day=2/part-");
-    assertCompletes("");
+    assertCompletes("", 9);
 
     Files.delete(getPath(1, "day=1/part-1"));
     Files.delete(getPath(2, "day=1/part-2"));
     Files.delete(getPath(2, "day=2/part-2"));
     writeShard(2, "day=3/part-2");
-    assertCompletes("");
+    assertCompletes("", 7);
 
     Files.delete(getPath(1, "day=2/part-1"));
-    assertThat(runJob("")).contains("[host-1]");
+    assertRefusesLoss("", 6, 7);
   }
 
   @Test
@@ -201,21 +196,21 @@ class ShardHistoryScenarioTest extends ShardScenario {
     for (String night : new String[] {"night-1", "night-2"}) {
       writeShards(night + "/part-");
       linkCurrentDirectory(night);
-      assertCompletes("/current");
+      assertCompletes("/current", 3);
     }
     Files.delete(getPath(2, "night-1/part-2"));
 
-    assertThat(runJob("/night-1")).contains("[host-2]");
+    assertRefusesLoss("/night-1", 2, 3);
   }
 
   @Test
   void countsALinkToAListedFileAsPresent() throws IOException {
     writeShards("part-");
     writeShard(1, "part-copy");
-    assertCompletes("");
+    assertCompletes("", 4);
     Files.delete(getPath(1, "part-copy"));
     Files.createSymbolicLink(getPath(1, "part-copy"), Path.of("part-1"));
-    assertCompletes("");
+    assertCompletes("", 3);
 
     writeFile(2, "_MANIFEST", "part-0\npart-1\npart-2\npart-copy\n");
     assertCompletes("");
@@ -230,15 +225,14 @@ class ShardHistoryScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail("A host that has replaced its delta before the others leaves the same files.")
   void findsALostDirectoryOfAHostThatHasReplacedAllOfItsSeries() throws IOException {
     writeShards("base/part-");
     writeShards("day=1/part-");
-    assertCompletes("");
+    assertCompletes("", 6);
     Files.delete(getPath(0, "day=1/part-0"));
     writeShard(0, "day=2/part-0");
 
-    assertThat(runJob("")).isNotEmpty();
+    assertRefusesLoss("", 6, 7);
   }
 
   @ParameterizedTest
@@ -247,7 +241,7 @@ class ShardHistoryScenarioTest extends ShardScenario {
     emptyLastHostAfterAJob(pattern, 2);
     writeShards(pattern.formatted(2));
 
-    assertThat(runJob("")).contains("[host-2]");
+    assertRefusesLoss("", 7, 9);
   }
 
   @Test
@@ -256,16 +250,15 @@ class ShardHistoryScenarioTest extends ShardScenario {
     writeShards("day-2-");
     writeFile(2, "day-2-2", "a.io\tb.io\n".repeat(60));
 
-    assertCompletes("");
+    assertCompletes("", 7);
   }
 
   @Test
-  @ExpectedToFail("A host that replaces its only shard every day leaves the same files.")
   void findsAnEmptiedHostThatHasWrittenAsManyShardsAsItLost() throws IOException {
     emptyLastHostAfterAJob("day-%d-", 1);
     writeShards("day-1-");
 
-    assertThat(runJob("")).isNotEmpty();
+    assertRefusesLoss("", 5, 6);
   }
 
   @Test
@@ -275,52 +268,52 @@ class ShardHistoryScenarioTest extends ShardScenario {
     Files.delete(getPath(0, "day-0-0"));
     Files.delete(getPath(1, "day-0-1"));
 
-    assertThat(runJob("")).contains("[host-2]");
+    assertRefusesLoss("", 7, 9);
   }
 
   @Test
   void findsAnOlderBackupThatWasRestoredWithWholeSeconds() throws IOException {
     writeShards("day-0-");
     writeShards("day-1-");
-    assertCompletes("");
+    assertCompletes("", 6);
     Files.delete(getPath(2, "day-1-2"));
     Path restored = getPath(2, "day-0-2");
     Instant time = Files.getLastModifiedTime(restored).toInstant();
     assertThat(time).isNotEqualTo(time.truncatedTo(ChronoUnit.SECONDS));
     Files.setLastModifiedTime(restored, FileTime.from(time.truncatedTo(ChronoUnit.SECONDS)));
 
-    assertThat(runJob("")).contains("[host-2]");
+    assertRefusesLoss("", 5, 6);
   }
 
   @Test
   void acceptsALinkThatReturnsToAnEarlierSnapshot() throws IOException {
     writeShards("v1/day-1-");
     linkCurrentDirectory("v1");
-    assertCompletes("/current");
+    assertCompletes("/current", 3);
     writeShards("v2/day-2-");
     for (int host = 0; host < 3; host++) {
       Files.createLink(getPath(host, "v2/day-1-" + host), getPath(host, "v1/day-1-" + host));
     }
     linkCurrentDirectory("v2");
-    assertCompletes("/current");
+    assertCompletes("/current", 6);
 
     linkCurrentDirectory("v1");
 
-    assertCompletes("/current");
+    assertCompletes("/current", 3);
   }
 
   @Test
   void findsALostShardOfADirectoryThatHasMovedAwayAndBack() throws IOException {
     writeShards("a/day-0-");
     linkCurrentDirectory("a");
-    assertCompletes("/current");
+    assertCompletes("/current", 3);
     moveLinkedDirectory("a", "b");
     writeShards("b/day-1-");
-    assertCompletes("/current");
+    assertCompletes("/current", 6);
     moveLinkedDirectory("b", "a");
     Files.delete(getPath(2, "a/day-1-2"));
 
-    assertThat(runJob("/current")).contains("[host-2]");
+    assertRefusesLoss("/current", 5, 6);
   }
 
   private void moveLinkedDirectory(String source, String target) throws IOException {
@@ -334,7 +327,7 @@ class ShardHistoryScenarioTest extends ShardScenario {
     for (int day = 0; day < dayCount; day++) {
       writeShards(pattern.formatted(day));
     }
-    assertCompletes("");
+    assertCompletes("", 3 * dayCount);
     for (int day = 0; day < dayCount; day++) {
       Files.delete(getPath(2, pattern.formatted(day) + 2));
     }
