@@ -4,6 +4,16 @@
 A machine that is down hides what it has, so each fix told the lookup more about absent machines: missed publications, the machines' join versions, reported downloads, reported outputs after a restore.
 At 9d369297, ten known issues and seven leads were cases of this one search, and the worst started k-means from an older night with exit code 0.
 
+Five of those leads were from reading only. Each gave the predicted wrong answer in the simulator at 9d369297:
+
+| Fault | The search | Test of the catalog |
+|---|---|---|
+| Machines join, an overwrite is cancelled, and the output's machines stop | Found no output | `AbsentOutputScenarioTest` |
+| Machines are replaced by ones with fewer workers, and the others stop | Found no output | `AbsentOutputScenarioTest` |
+| A machine with a later download is silent for 2 s | Found the replaced generation | `OutputCatalogScenarioTest.aLookupIsIndependentOfSilentWorkers` |
+| A machine has another name than in its download's report, and stops | Found the replaced generation | `CatalogUpgradeTest` |
+| Restored metadata knows an output only from reports | Gave a download no generation to report | `OutputCatalogScenarioTest.aRestoredRecordIsRefusedUntilTheHostsOfALaterExportHaveReportedIt` |
+
 **Invariant.** One Raft record decides a path's generation. Directories are copies of it.
 
 ## Options
