@@ -1,5 +1,7 @@
 # A job fails when its input may have lost shards
 
+Superseded by [shards-need-evidence](shards-need-evidence.md).
+
 ## Problem
 
 Machine-local input is the union of what the machines list. At 637f048 the only guard was that every *registered* machine answers. After `cluster remove`, or a return with a wiped disk, the smaller listing looked complete: PageRank exited 0 with 442,113 of 498,474 vertices.
