@@ -3,6 +3,7 @@ package io.stagger.coordinator.core;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.OutputLookup;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.AttemptReport;
@@ -118,8 +119,10 @@ final class BrokenLinkPolicy {
     while (true) {
       Map<WorkerInfo, Integer> linkCounts = new LinkedHashMap<>();
       for (Link link : listBrokenLinks(selected)) {
-        linkCounts.merge(link.peer(), 1, Integer::sum);
-        linkCounts.merge(link.reporter(), 1, Integer::sum);
+        if (avoidsLink(job, link)) {
+          linkCounts.merge(link.peer(), 1, Integer::sum);
+          linkCounts.merge(link.reporter(), 1, Integer::sum);
+        }
       }
       List<WorkerInfo> current = selected;
       selected =
@@ -133,6 +136,15 @@ final class BrokenLinkPolicy {
         return selected;
       }
     }
+  }
+
+  /**
+   * An export on the workers tests each link itself, since it may have healed, and a host without a
+   * member keeps its earlier output.
+   */
+  private boolean avoidsLink(JobRecord job, Link link) {
+    return !ExportOptions.parse(job.getSpec().getExport().getOptionsMap()).onWorkers()
+        || Objects.requireNonNull(evidenceByLink.get(link)).blockedJobIds.contains(job.getId());
   }
 
   /** Describes a broken link among {@code workers} that has just blocked {@code job}, if any. */

@@ -84,7 +84,7 @@ final class JobScheduler {
     diskShortages = new DiskShortagePolicy(term, sessions, monitor, aborter, admission);
     lateWorkers = new LateWorkerPolicy(sessions, admission);
     brokenLinks = new BrokenLinkPolicy(term, sessions, admission);
-    failingHosts = new FailingHostPolicy(term.getState(), sessions);
+    failingHosts = new FailingHostPolicy(term.getState());
     deadlines = new DeadlineTracker(term, sessions);
     jobs = term.getState().getJobs();
   }

@@ -4,7 +4,6 @@ import io.stagger.api.StaggerException;
 import io.stagger.formats.location.FileAccess;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -33,22 +32,6 @@ public final class ExportTimes {
     return OBJECT_START
         .matcher(removeSubmitTime(jobJson))
         .replaceFirst("$0\n  \"" + FIELD_NAME + "\" : \"" + submitTime + "\",");
-  }
-
-  /**
-   * Returns {@code submitTime}, or a later time than that of the output on the workers that is
-   * being replaced at {@code location}. The leader's clock has dated that output, but not a local
-   * job.
-   */
-  public static Instant orderAfterReplaced(String location, Instant submitTime) {
-    if (FileAccess.isS3Location(location)
-        || !Files.exists(Path.of(location, OutputGenerations.FILE_NAME))) {
-      return submitTime;
-    }
-    long replacedMillis = readSubmitMillis(FileAccess.createUnrestricted(), location);
-    return submitTime.toEpochMilli() > replacedMillis
-        ? submitTime
-        : Instant.ofEpochMilli(replacedMillis + 1);
   }
 
   /** Undoes {@link #setSubmitTime}. */

@@ -17,10 +17,12 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Restores or deletes the earlier outputs that the ended attempts of exports have left in their
- * staging directories on this machine.
+ * Resolves the staging directories that the ended attempts of exports have left on this machine. It
+ * publishes the {@link PreparedOutput} of the recorded generation, and deletes the others. Earlier
+ * releases renamed before the record, so their unconfirmed attempts are reverted.
  *
  * <p>Every worker of the machine may do so, at once or after a crash. Each first renames the
  * staging directory, which fences the publisher and all earlier callers, and then continues from
@@ -35,7 +37,7 @@ public final class RetainedOutputs {
   /**
    * An ended attempt of the export {@code jobId}.
    *
-   * @param isConfirmed whether all machines have published {@code generation}, so that it stays
+   * @param isConfirmed whether the cluster has recorded {@code generation}, so that it stays
    */
   public record Attempt(String jobId, String location, long generation, boolean isConfirmed) {}
 
@@ -57,17 +59,37 @@ public final class RetainedOutputs {
     return jobId + "-" + generation;
   }
 
+  /** Returns the attempt that has prepared {@code generation} of {@code location} here, if any. */
+  public Optional<Attempt> findPreparedAttempt(String location, long generation)
+      throws IOException {
+    long pathHash = OutputGenerations.computePathHash(location);
+    for (Path directory : listStagingDirectories(location, "", ".*")) {
+      Optional<PreparedOutput> prepared =
+          PreparedOutput.readMarker(directory)
+              .filter(marker -> marker.generation() == generation && marker.pathHash() == pathHash);
+      if (prepared.isPresent()) {
+        return Optional.of(new Attempt(prepared.get().jobId(), location, generation, true));
+      }
+    }
+    return Optional.empty();
+  }
+
   /**
-   * Reverts the unconfirmed ones of {@code attempts}, which are those of one path, newest first. It
-   * stops below a generation above {@code confirmedGeneration}, which may itself be reverted later.
+   * Resolves {@code attempts}, which are those of one path, newest first. A revert stops below a
+   * generation above {@code confirmedGeneration}, which may itself be reverted later.
+   *
+   * @param policy what {@code confirmedGeneration} may replace; null if it must not be published
    */
-  public void resolveAttempts(List<Attempt> attempts, long confirmedGeneration) throws IOException {
+  public void resolveAttempts(
+      List<Attempt> attempts, long confirmedGeneration, @Nullable ReplacementPolicy policy)
+      throws IOException {
     for (Attempt attempt : attempts) {
       preventExpiry(attempt);
     }
     for (Attempt attempt : attempts) {
       Optional<Path> directory = findStagingDirectory(attempt);
-      if (directory.isPresent() && !tryResolve(attempt, directory.get(), confirmedGeneration)) {
+      if (directory.isPresent()
+          && !tryResolve(attempt, directory.get(), confirmedGeneration, policy)) {
         return;
       }
     }
@@ -86,7 +108,8 @@ public final class RetainedOutputs {
   }
 
   /** Returns false if another worker has taken over, or a later attempt is undecided. */
-  private boolean tryResolve(Attempt attempt, Path directory, long confirmedGeneration)
+  private boolean tryResolve(
+      Attempt attempt, Path directory, long confirmedGeneration, @Nullable ReplacementPolicy policy)
       throws IOException {
     StagingArea staging = getStagingArea(attempt, "-" + UUID.randomUUID() + TAKEOVER_SUFFIX);
     Path ownDirectory = Path.of(staging.getLocation());
@@ -94,7 +117,12 @@ public final class RetainedOutputs {
       Files.move(directory, ownDirectory, StandardCopyOption.ATOMIC_MOVE);
       revokeClaims(attempt);
       long generation = OutputGenerations.readGeneration(staging.observeTarget());
-      if (!attempt.isConfirmed() && generation == attempt.generation()) {
+      Optional<PreparedOutput> prepared = PreparedOutput.readMarker(ownDirectory);
+      if (prepared.isPresent()) {
+        if (policy != null && attempt.generation() == confirmedGeneration) {
+          prepared.get().publishContent(staging, attempt.location(), policy);
+        }
+      } else if (!attempt.isConfirmed() && generation == attempt.generation()) {
         restoreTarget(attempt, staging);
       } else if (!attempt.isConfirmed()
           && generation > Math.max(attempt.generation(), confirmedGeneration)) {
@@ -138,15 +166,19 @@ public final class RetainedOutputs {
   }
 
   private Optional<Path> findStagingDirectory(Attempt attempt) throws IOException {
-    Path original = Path.of(getStagingArea(attempt, "").getLocation());
-    Pattern pathPattern =
-        Pattern.compile(Pattern.quote(original.toString()) + "(-\\d+|-.*" + TAKEOVER_SUFFIX + ")?");
-    try (Stream<Path> siblings = Files.list(original.resolveSibling(""))) {
-      return siblings
-          .filter(sibling -> pathPattern.matcher(sibling.toString()).matches())
-          .findAny();
+    String token = formatToken(attempt.jobId(), attempt.generation());
+    String suffixPattern = "(-\\d+|-.*" + TAKEOVER_SUFFIX + ")?";
+    return listStagingDirectories(attempt.location(), token, suffixPattern).stream().findAny();
+  }
+
+  private List<Path> listStagingDirectories(String location, String token, String suffixPattern)
+      throws IOException {
+    Path prefix = Path.of(files.getStagingArea(location, token).getLocation());
+    Pattern pathPattern = Pattern.compile(Pattern.quote(prefix.toString()) + suffixPattern);
+    try (Stream<Path> siblings = Files.list(prefix.resolveSibling(""))) {
+      return siblings.filter(sibling -> pathPattern.matcher(sibling.toString()).matches()).toList();
     } catch (NoSuchFileException e) {
-      return Optional.empty();
+      return List.of();
     }
   }
 

@@ -31,7 +31,6 @@ public final class StagedOutput implements AutoCloseable {
   private final String location;
   private final ReplacementPolicy policy;
   private final StagingArea staging;
-  private final List<String> earlierFiles;
   private boolean isCreator;
 
   private StagedOutput(FileAccess files, String location, ReplacementPolicy policy, String token)
@@ -39,7 +38,7 @@ public final class StagedOutput implements AutoCloseable {
     this.location = location;
     this.policy = policy;
     staging = files.getStagingArea(location, token);
-    earlierFiles = policy.checkTarget(location, staging.observeTarget());
+    policy.checkTarget(location, staging.observeTarget());
   }
 
   /** Throws if an output could not be published at {@code location}. Changes nothing. */
@@ -93,11 +92,6 @@ public final class StagedOutput implements AutoCloseable {
     return staging.getLocation();
   }
 
-  /** Returns what {@link ReplacementPolicy#checkNoAddedFiles} must accept for the publication. */
-  public List<String> listEarlierFiles() {
-    return earlierFiles;
-  }
-
   /**
    * Gives this local output a directory for each table and array of {@code resultNames}, so that a
    * machine without a part differs from one that has lost its parts.
@@ -127,36 +121,54 @@ public final class StagedOutput implements AutoCloseable {
   public void publish(
       byte[] jobJson, Set<String> otherResultNames, StagingArea.TargetCheck additionalCheck) {
     try {
-      Set<String> resultNames = new HashSet<>(otherResultNames);
-      if (!policy.deletesAddedFiles()) {
-        staging
-            .listContentFiles()
-            .forEach(file -> ReplacementPolicy.findResultName(file).ifPresent(resultNames::add));
-      }
-      staging.writeMarker(jobJson);
-      staging.replaceTarget(target -> {
-        ReplacementPolicy.checkNoAddedFiles(
-            location, policy.checkTarget(location, target), resultNames);
-        additionalCheck.checkTarget(target);
-      });
+      staging.replaceTarget(completeContent(jobJson, otherResultNames, additionalCheck));
     } catch (IOException e) {
       throw ResultWriter.createWriteError(location, e);
     }
   }
 
-  /** Restores what this local output has replaced, if it was published as {@code generation}. */
-  public void revertPublication(long generation) {
+  /**
+   * Does the writes and checks of {@link #publish} for a local output, and leaves only its rename.
+   * The returned action repeats the checks and renames.
+   */
+  public Runnable preparePublication(
+      byte[] jobJson,
+      Set<String> otherResultNames,
+      StagingArea.TargetCheck additionalCheck,
+      PreparedOutput marker) {
+    StagingArea.TargetCheck check;
     try {
-      if (OutputGenerations.readGeneration(staging.observeTarget()) == generation) {
-        staging.restoreTarget(target -> {
-          if (OutputGenerations.readGeneration(target) != generation) {
-            throw new IOException("another export has replaced generation " + generation);
-          }
-        });
-      }
+      check = completeContent(jobJson, otherResultNames, additionalCheck);
+      check.checkTarget(staging.observeTarget());
+      marker.writeMarker(Path.of(staging.getLocation()));
     } catch (IOException e) {
       throw ResultWriter.createWriteError(location, e);
     }
+    return () -> {
+      try {
+        staging.replaceTarget(check);
+      } catch (IOException e) {
+        throw ResultWriter.createWriteError(location, e);
+      }
+    };
+  }
+
+  /** Adds {@link #JOB_FILE}, and returns all checks of the target. */
+  private StagingArea.TargetCheck completeContent(
+      byte[] jobJson, Set<String> otherResultNames, StagingArea.TargetCheck additionalCheck)
+      throws IOException {
+    Set<String> resultNames = new HashSet<>(otherResultNames);
+    if (!policy.deletesAddedFiles()) {
+      staging
+          .listContentFiles()
+          .forEach(file -> ReplacementPolicy.findResultName(file).ifPresent(resultNames::add));
+    }
+    staging.writeMarker(jobJson);
+    return target -> {
+      ReplacementPolicy.checkNoAddedFiles(
+          location, policy.checkTarget(location, target), resultNames);
+      additionalCheck.checkTarget(target);
+    };
   }
 
   /**

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,7 +97,9 @@ class RetainedOutputsTest {
 
     new RetainedOutputs(files)
         .resolveAttempts(
-            List.of(createAttempt(4, false), createAttempt(3, true), createAttempt(2, false)), 3);
+            List.of(createAttempt(4, false), createAttempt(3, true), createAttempt(2, false)),
+            3,
+            null);
 
     assertOnlyGeneration(3);
   }
@@ -123,6 +126,74 @@ class RetainedOutputsTest {
     assertOnlyGeneration(1);
   }
 
+  @Test
+  void publishesOnlyTheRecordedGenerationOfThePreparedOnes() throws IOException {
+    for (long generation = 2; generation <= 4; generation++) {
+      prepareGeneration(generation);
+    }
+
+    resolveAttempts(3, createAttempt(4, false), createAttempt(3, true), createAttempt(2, true));
+
+    assertOnlyGeneration(3);
+  }
+
+  /** A crash follows the exchange, and leaves the earlier output under {@code name}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"previous", "claim"})
+  void neitherRepeatsNorRevertsTheRenameOfAPreparedOutput(String name) throws IOException {
+    prepareGeneration(2).run();
+    try (Stream<Path> entries = Files.walk(directory, 2)) {
+      Path previous =
+          entries.filter(path -> path.toString().contains("/previous-")).findAny().orElseThrow();
+      Files.move(previous, Path.of(previous.toString().replace("/previous-", "/" + name + "-")));
+    }
+
+    resolveAttempts(2, createAttempt(2, false));
+
+    assertOnlyGeneration(2);
+  }
+
+  @Test
+  void aPreparedOutputDoesNotReplaceALaterGeneration() throws IOException {
+    prepareGeneration(2);
+    publishGeneration(3).close();
+
+    resolveAttempts(2, createAttempt(2, true));
+
+    assertOnlyGeneration(3);
+  }
+
+  @Test
+  void discardsThePreparedOutputOfADeletedRecord() throws IOException {
+    prepareGeneration(2);
+
+    new RetainedOutputs(files).resolveAttempts(List.of(createAttempt(2, true)), 2, null);
+
+    assertOnlyGeneration(1);
+  }
+
+  @Test
+  void findsAPreparedAttemptOnlyByItsPathAndGeneration() throws IOException {
+    prepareGeneration(2);
+    var retained = new RetainedOutputs(files);
+
+    assertThat(retained.findPreparedAttempt(output.toString(), 2)).hasValue(createAttempt(2, true));
+    assertThat(retained.findPreparedAttempt(output.toString(), 3)).isEmpty();
+    assertThat(retained.findPreparedAttempt(output + "-other", 2)).isEmpty();
+  }
+
+  private Runnable prepareGeneration(long generation) throws IOException {
+    long pathHash = OutputGenerations.computePathHash(output.toString());
+    return stageGeneration(generation)
+        .preparePublication(
+            JOB_JSON, Set.of(), _ -> {}, new PreparedOutput("job", pathHash, generation, 1));
+  }
+
+  private void resolveAttempts(long recordedGeneration, Attempt... attempts) throws IOException {
+    new RetainedOutputs(files)
+        .resolveAttempts(List.of(attempts), recordedGeneration, ReplacementPolicy.of(true));
+  }
+
   private StagedOutput stageGeneration(long generation) throws IOException {
     StagedOutput staged =
         StagedOutput.create(
@@ -147,7 +218,8 @@ class RetainedOutputsTest {
             LongStream.of(generations)
                 .mapToObj(generation -> createAttempt(generation, false))
                 .toList(),
-            1);
+            1,
+            null);
   }
 
   private void assertOnlyGeneration(long generation) {

@@ -100,15 +100,41 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  void anExportThatFailsOnOneMachineRestoresTheEarlierOutput() throws IOException {
+  void anExportThatFailsOnOneMachineBeforeItsRecordChangesNoOutput() throws IOException {
     String exportId = overwriteUntilCheckpoint();
     Files.delete(mountHost(3).resolve("out/job.json"));
 
     assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("has no job.json");
 
     assertWholeOutput("out");
-    assertThat(mountHost(0).toFile().list()).containsOnly("alias", "out");
     assertThat(mountHost(0).resolve("out/job.json")).content().contains("first");
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(mountHost(0).toFile().list()).containsOnly("alias", "out");
+  }
+
+  @Test
+  void anExportThatFailsOnOneMachineAfterItsRecordCompletesWithoutIt() throws IOException {
+    String exportId = overwriteUntilRecord();
+    Files.delete(mountHost(3).resolve("out/job.json"));
+
+    assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+
+    assertWholeOutput("out", 3);
+    assertHighestGenerationIsWhole();
+  }
+
+  @Test
+  void noMachineRenamesBeforeTheRecord() {
+    overwriteUntilRecord();
+
+    assertThat(countNewOutputs()).isZero();
+  }
+
+  @Test
+  void anExportThatIsCancelledBeforeItsRecordChangesNoOutput() throws IOException {
+    cancelAfterCrash(overwriteUntilCheckpoint());
+
+    assertOnlyOutput("first");
   }
 
   @Test
@@ -156,15 +182,15 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
 
   /** Three workers crash once {@code publishedCount} machines have published, so it must wait. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {0, 1, 2, 3, 4})
   void anExportThatIsCancelledDuringItsPublicationLeavesAWholeOutput(int publishedCount)
       throws IOException {
-    String exportId = overwriteUntilCheckpoint();
+    String exportId = overwriteUntilRecord();
     simulator.runUntil(() -> countNewOutputs() >= publishedCount, Duration.ofSeconds(5));
 
     cancelAfterCrash(exportId);
 
-    assertOnlyOutput("first");
+    assertOnlyOutput("second");
   }
 
   @Test
@@ -180,34 +206,33 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  void anExportThatFailsInALaterAttemptRestoresTheEarlierOutput() throws IOException {
+  void aMachineThatReturnsWithADamagedOutputDoesNotFailALaterAttempt() throws IOException {
     String exportId = overwriteUntilCheckpoint();
     cluster.listWorkers().get(3).losePower();
     simulator.runUntil(() -> countNewOutputs() == 3, Duration.ofSeconds(5));
     Path archive = Files.move(mountHost(3).resolve("out/job.json"), root.resolve("job.json"));
     restartStoppedWorkers();
-    assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("has no job.json");
+    assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    assertWholeOutput("out", 3);
+
     Files.move(archive, mountHost(3).resolve("out/job.json"));
-
-    assertOnlyOutput("first");
-  }
-
-  /**
-   * An added file prevents the revert as a read-only disk does, and no worker restarts after it.
-   */
-  @Test
-  void aMachineThatCannotRevertRestoresTheEarlierOutputOnceItCan() throws IOException {
-    String exportId = overwriteUntilCheckpoint();
-    cluster.listWorkers().get(3).losePower();
-    simulator.runUntil(() -> countNewOutputs() == 3, Duration.ofSeconds(5));
-    Files.createFile(mountHost(0).resolve("out/report.csv"));
-    cancelAfterCrash(exportId);
-    assertThat(hasNewOutput(0)).isTrue();
-
-    Files.delete(mountHost(0).resolve("out/report.csv"));
     simulator.runFor(Duration.ofSeconds(10));
 
-    assertOnlyOutput("first");
+    assertHighestGenerationIsWhole();
+  }
+
+  /** A missing job.json prevents the rename as a read-only disk does, and no worker restarts. */
+  @Test
+  void aMachineThatCannotRenameFinishesACancelledExportOnceItCan() throws IOException {
+    String exportId = overwriteUntilRecord();
+    Path archive = Files.move(mountHost(1).resolve("out/job.json"), root.resolve("job.json"));
+    cancelAfterCrash(exportId);
+    assertThat(readGeneration(1)).isLessThan(readGeneration(0));
+
+    Files.move(archive, mountHost(1).resolve("out/job.json"));
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertOnlyOutput("second");
   }
 
   /** A file in place of the parent directory fails every write, as a read-only disk does. */
@@ -238,7 +263,7 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   @CsvSource({"1, 1", "0, 0", "0, 1"})
   void aFailedExportLeavesAWholeOutputWhileAMachineThatHasPublishedIsDown(
       int firstFailingHost, int lastFailingHost) throws IOException {
-    String exportId = overwriteUntilCheckpoint();
+    String exportId = overwriteUntilRecord();
     long firstGeneration = readGeneration(0);
     for (int host = firstFailingHost; host <= lastFailingHost; host++) {
       Files.delete(mountHost(host).resolve("out/job.json"));
@@ -265,7 +290,7 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   @Test
   void anExportGoesOnWithoutAFailingMachineWhileAMachineThatHasPublishedIsSilent()
       throws IOException {
-    String exportId = overwriteUntilCheckpoint();
+    String exportId = overwriteUntilRecord();
     Files.delete(mountHost(1).resolve("out/job.json"));
     simulator.runUntil(() -> hasNewOutput(3), Duration.ofSeconds(5));
     cluster.listWorkers().get(3).getProcess().pause();
@@ -296,7 +321,6 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("The export ends before the leader knows that a publisher cannot revert")
   void aFailureDirectlyAfterACrashLeavesAWholeOutput() throws IOException {
     failDirectlyAfterPublisherCrash();
 
@@ -322,7 +346,7 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
             cluster.findLeader().getState().getJobs().listRunningStages().stream()
                 .anyMatch(stage ->
                     stage.getAssignment().hasCheckpoint()
-                        && stage.getAttempt().getNextSequence() > 0),
+                        && stage.getAttempt().getNextSequence() > 1),
         Duration.ofSeconds(30));
     Files.delete(mountHost(1).resolve("out/job.json"));
     simulator.runUntil(() -> hasNewOutput(3), Duration.ofSeconds(5));
@@ -334,7 +358,7 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
 
   @Test
   void anExportThatFailsOnOneMachineAfterADrainLeavesAWholeOutput() throws IOException {
-    String exportId = overwriteUntilCheckpoint();
+    String exportId = overwriteUntilRecord();
     cluster.listWorkers().get(2).losePower();
     Files.delete(mountHost(1).resolve("out/job.json"));
     client.call(service -> service.drainWorker("worker-3"));
@@ -347,8 +371,7 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  void aFailureRestoresTheEarlierOutputIfTheMachineThatIsDownHasMissedTheExport()
-      throws IOException {
+  void aFailureLeavesAWholeOutputIfTheMachineThatIsDownHasMissedTheExport() throws IOException {
     cluster.listWorkers().get(3).losePower();
     simulator.runFor(Duration.ofSeconds(5));
     String exportId = overwriteUntilCheckpoint();
@@ -358,12 +381,13 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     Files.delete(mountHost(1).resolve("out/job.json"));
     cluster.listWorkers().get(2).startIfStopped();
 
-    assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("has no job.json");
+    assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    assertWholeOutput("out", List.of(0, 2));
   }
 
   @Test
   void anExportThatFailsOnEveryRunningMachineEnds() throws IOException {
-    String exportId = overwriteUntilCheckpoint();
+    String exportId = overwriteUntilRecord();
     for (int host = 0; host < 3; host++) {
       Files.delete(mountHost(host).resolve("out/job.json"));
     }
@@ -372,12 +396,16 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
 
     assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("has no job.json");
 
+    for (int host = 0; host < 3; host++) {
+      Files.writeString(mountHost(host).resolve("out/job.json"), "{\"globalRounds\": 1}");
+    }
     restartStoppedWorkers();
-    assertWholeOutput("out");
+    simulator.runFor(Duration.ofSeconds(5));
+    assertOnlyOutput("second");
   }
 
   @Test
-  @ExpectedToFail("Disks change one at a time, and no worker runs that could complete or revert")
+  @ExpectedToFail("Disks change one at a time, and no worker runs that could complete it")
   void aPublicationLeavesAWholeOutputWhileAllWorkersAreDown() throws IOException {
     overwriteUntilCheckpoint();
     simulator.runUntil(() -> countNewOutputs() > 0, Duration.ofSeconds(5));
@@ -387,9 +415,8 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     assertHighestGenerationIsWhole();
   }
 
-  /** An added file prevents the revert as a read-only disk does. */
+  /** A revert would have to delete the added file. */
   @Test
-  @ExpectedToFail("The export has ended, so the other machines revert and cannot complete it")
   void aCancelledExportLeavesAWholeOutputWhileAMachineCannotRevert() throws IOException {
     String exportId = overwriteUntilCheckpoint();
     cluster.listWorkers().get(3).losePower();
@@ -456,11 +483,12 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
 
     restoreCluster(backup);
 
-    assertOnlyOutput("first");
+    assertOnlyOutput("second");
   }
 
   @Test
-  void aPublicationIsRevertedIfTheBackupHasItsAttemptButNotItsCheckpoint() throws IOException {
+  @ExpectedToFail("The restore is undeclared, and no worker has stored a later position")
+  void aPublicationIsFinishedIfTheBackupHasItsAttemptButNotItsCheckpoint() throws IOException {
     awaitEnd(submitExport("out", true, "first"));
     String exportId = submitExport("out", true, "second");
     simulator.runUntil(
@@ -477,7 +505,7 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
 
     restartStoppedWorkers();
 
-    assertOnlyOutput("first");
+    assertOnlyOutput("second");
   }
 
   /** Only host-0 has deleted its earlier output, so a revert would mix the two. */
@@ -501,32 +529,18 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     cluster.listWorkers().forEach(worker -> worker.getDisk().setDeletionFailing(true));
     simulator.runFor(Duration.ofSeconds(5));
 
-    assertThat(getJobState(exportId)).isEqualTo(JobState.JOB_STATE_RUNNING);
-    cluster.listWorkers().forEach(worker -> worker.getDisk().setDeletionFailing(false));
-    assertThat(awaitEnd(exportId).hasFailure()).isFalse();
+    assertThat(getJobState(exportId)).isEqualTo(JobState.JOB_STATE_COMPLETE);
     assertOnlyOutput("second");
   }
 
   @Test
-  void anExportEndsIfADataDiskKeepsFailing() throws IOException {
-    exportBesideFailingDataDisk();
-
-    simulator.runFor(Duration.ofSeconds(5));
-    assertWholeOutput("out");
-  }
-
-  @Test
-  @ExpectedToFail("A worker whose disk passes the probe stays in the export.")
   void anExportCompletesIfADataDiskKeepsFailing() throws IOException {
-    assertThat(exportBesideFailingDataDisk()).isEqualTo(JobState.JOB_STATE_COMPLETE);
-  }
-
-  private JobState exportBesideFailingDataDisk() {
     String exportId = overwriteUntilCheckpoint();
     cluster.listWorkers().getLast().getDisk().setDeletionFailing(true);
     simulator.runFor(Duration.ofSeconds(90));
-    assertThat(getJobState(exportId)).isNotEqualTo(JobState.JOB_STATE_RUNNING);
-    return getJobState(exportId);
+
+    assertThat(getJobState(exportId)).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    assertWholeOutput("out");
   }
 
   @Test
@@ -590,6 +604,58 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     assertOnlyOutput("second");
   }
 
+  /** Only the hosts of the link have an earlier output, so no other one can report it. */
+  @Test
+  void anOverwriteIncludesBothEndsOfAHealedLink() throws IOException {
+    cluster.getNetwork().cutLink("host-0", "host-1");
+    cluster.getNetwork().cutLink("host-1", "host-0");
+    assertCompletesCorrectly(submitJob(workload.createSpec()));
+    cluster.getNetwork().healLinks();
+    for (int host = 0; host < 2; host++) {
+      Path output = Files.createDirectory(mountHost(host).resolve("out" + host));
+      Files.writeString(output.resolve("job.json"), "{\"globalRounds\": 1}");
+    }
+
+    for (String name : List.of("out0", "out1")) {
+      assertThat(awaitEnd(submitExport(name, true, "second")).hasFailure()).isFalse();
+      assertWholeOutput(name);
+    }
+  }
+
+  @Test
+  void anExportCountsAHostBehindABrokenLinkAsAbsent() throws IOException {
+    awaitEnd(submitExport("out", true, "first"));
+    for (int host = 0; host < 3; host++) {
+      cluster.getNetwork().cutLink("host-3", "host-" + host);
+      cluster.getNetwork().cutLink("host-" + host, "host-3");
+    }
+
+    assertThat(awaitEnd(submitExport("out", true, "second")).hasFailure()).isFalse();
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertWholeOutput("out", 3);
+    assertThat(mountHost(3).toFile().list()).containsOnly("alias");
+  }
+
+  @Test
+  void aDeletionRemovesEveryDirectoryIncludingThatOfAMachineThatIsDown() throws IOException {
+    awaitEnd(submitExport("out", true, "first"));
+    long generation = readGeneration(0);
+    cluster.listWorkers().get(3).losePower();
+
+    client.call(
+        service -> service.deleteOutput(disks.getPath().resolve("out").toString(), generation));
+    simulator.runFor(Duration.ofSeconds(2));
+
+    for (int host = 0; host < 3; host++) {
+      assertThat(mountHost(host).toFile().list()).containsOnly("alias");
+    }
+    assertThat(awaitEnd(submitExport("out", false, "second")).hasFailure()).isFalse();
+    restartStoppedWorkers();
+    assertThat(mountHost(3).toFile().list()).containsOnly("alias");
+    assertWholeOutput("out", 3);
+  }
+
   private void restoreCluster(Backup backup) {
     cluster.listNodes().forEach(NodeSlot::losePower);
     simulator.runFor(Duration.ofSeconds(2));
@@ -641,6 +707,16 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
         () ->
             cluster.findLeader().getState().getJobs().listRunningStages().stream()
                 .anyMatch(stage -> stage.getRecord().hasCheckpoint()),
+        Duration.ofSeconds(5));
+    return exportId;
+  }
+
+  private String overwriteUntilRecord() {
+    String exportId = overwriteUntilCheckpoint();
+    simulator.runUntil(
+        () ->
+            cluster.findLeader().getState().getJobs().listRunningStages().stream()
+                .anyMatch(stage -> stage.getRecord().getCheckpoint().getConfirmsOutput()),
         Duration.ofSeconds(5));
     return exportId;
   }

@@ -3,7 +3,7 @@ package io.stagger.worker.export;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.api.result.ResultPart;
-import io.stagger.formats.output.ReplacementPolicy;
+import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.Manifest;
@@ -14,13 +14,11 @@ import io.stagger.worker.stage.AbsentHostsException;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.WorkQueue;
 import java.nio.ByteBuffer;
-import java.time.Duration;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,19 +26,24 @@ import org.jspecify.annotations.Nullable;
  * its own disk or to a location that all workers share. The second holder of a block steals the
  * parts that the first has not started.
  *
- * <p>No worker publishes its {@link WorkerOutput} until all have written their parts and the root
- * has committed a checkpoint. That checkpoint lets a later attempt replace what this one has
- * published. Every machine keeps its earlier output until a second checkpoint confirms that all
- * have published, and restores it if the export ends before that. If a machine that cannot restore
- * it is down, the leader instead restarts a failed attempt without the machine that has failed.
+ * <p>An output on the workers is published in four steps:
+ *
+ * <ol>
+ *   <li>A checkpoint registers the attempt, so that {@link StaleOutputs} finds its directories.
+ *   <li>Every machine completes and checks its staging directory.
+ *   <li>A second checkpoint records the generation. Up to here, no output has changed.
+ *   <li>Every machine renames its directory, and the root ends the stage.
+ * </ol>
+ *
+ * <p>Nothing reverts. After a failure in the last step, a new attempt writes a higher generation
+ * without that machine. If the export ends instead, {@link StaleOutputs} does the renames. A shared
+ * output has only the first and the last step.
  *
  * <p>A host without a worker keeps its part of an earlier output, and deletes it when it returns
  * and learns of the newer generation. It cannot do so for an output without a generation, so
  * replacing one of those needs every host, unless the hosts share one directory.
  */
 final class PublishingExportStage extends ResultStage {
-  private static final Duration RECORD_RETRY_DELAY = Duration.ofSeconds(1);
-
   private static final String CENTROIDS = "centroids";
 
   private final WorkerOutput output;
@@ -48,7 +51,7 @@ final class PublishingExportStage extends ResultStage {
   private final WorkerTree tree;
 
   private final WorkQueue<ExportTask> queue;
-  private long pathHash;
+  private String realPath = "";
   private String stagingLocation = "";
   private boolean needsAllHosts;
   private @Nullable ResultWriter arrayWriter;
@@ -64,27 +67,17 @@ final class PublishingExportStage extends ResultStage {
   private final Set<String> partLines = new TreeSet<>();
   private final Set<Long> observedGenerations = new TreeSet<>();
 
-  /** This worker and the children that have not published, or later not ended the publication. */
-  private int publishingCount;
-
-  /** Why a machine could not publish; empty if none is known. */
-  private String publishFailure = "";
+  /** This worker and the children that have not prepared, or later not published. */
+  private int pendingCount;
 
   PublishingExportStage(StageContext context) {
     super(context);
 
-    output =
-        new WorkerOutput(
-            context.getFiles(),
-            context.getUnpublishedAttempts(),
-            assignment,
-            context.getWorkerIndex());
-
+    output = new WorkerOutput(context.getFiles(), assignment, context.getWorkerIndex());
     tree = new WorkerTree(context.getGroups());
 
     queue = new TaskStealing(channel, worker).createQueue(tasks, executor.getThreadCount());
     writingCount = tree.listChildren(worker).length + executor.getThreadCount();
-    publishingCount = tree.listChildren(worker).length + 1;
   }
 
   @Override
@@ -104,12 +97,11 @@ final class PublishingExportStage extends ResultStage {
               sendMessage(child, ExportMessage.Kind.KIND_STAGING_CREATED);
             }
           }
-          pathHash = staging.pathHash();
+          realPath = staging.realPath();
           stagingLocation = staging.location();
           if (staging.earlierGeneration() > 0) {
             observedGenerations.add(staging.earlierGeneration());
           }
-          written.addAllEarlierFiles(staging.earlierFiles());
           addDirectories(staging.isCreator() ? 1 : 0, staging.hasEarlierOutput());
           ResultWriter writer = createWriter(staging.location());
           arrayWriter = writer;
@@ -130,7 +122,6 @@ final class PublishingExportStage extends ResultStage {
         partLines.addAll(message.getPartLinesList());
         resultNames.addAll(message.getResultNamesList());
         observedGenerations.addAll(message.getObservedGenerationsList());
-        written.addAllEarlierFiles(message.getEarlierFilesList());
         addDirectories(message.getDirectoryCount(), message.getReplacesOutput());
         written.addAllArrayTasks(message.getArrayTasksList());
         onWritten();
@@ -139,14 +130,17 @@ final class PublishingExportStage extends ResultStage {
       case KIND_STEAL_GRANT ->
           queue.onGrant(sender, message.getGrantedTasksList().stream().map(tasks::get).toList());
       case KIND_DRAINED -> queue.onDrained(sender);
-      case KIND_PUBLISH -> {
+      case KIND_PREPARE -> {
         partLines.addAll(message.getPartLinesList());
+        resultNames.addAll(message.getResultNamesList());
+        prepareOutput();
+      }
+      case KIND_PREPARED -> onPrepared();
+      case KIND_PUBLISH -> {
         resultNames.addAll(message.getResultNamesList());
         publishOutput();
       }
-      case KIND_PUBLISHED -> onPublished(message.getFailure());
-      case KIND_END_PUBLICATION -> endPublication(message.getFailure());
-      case KIND_PUBLICATION_ENDED -> onPublicationEnded();
+      case KIND_PUBLISHED -> onPublished();
       default -> throw new IllegalStateException("unexpected kind " + message.getKind());
     }
   }
@@ -231,7 +225,7 @@ final class PublishingExportStage extends ResultStage {
     if (worker == WorkerTree.ROOT && output.isShared()) {
       completeSharedOutput();
     } else if (worker == WorkerTree.ROOT) {
-      commitPublication();
+      startPublication();
     } else {
       channel.send(
           tree.getParent(worker),
@@ -258,17 +252,12 @@ final class PublishingExportStage extends ResultStage {
             Objects.requireNonNull(arrayWriter),
             (task, onBlock) -> context.getBlocks().read(task.block(), onBlock))
         .writeLastArrays(
-            written.getArrayTasksList().stream().map(tasks::get).toList(), this::commitAndPublish);
+            written.getArrayTasksList().stream().map(tasks::get).toList(),
+            () -> commitCheckpoint(createManifest(), this::publishOutput));
   }
 
-  private void commitPublication() {
-    // Each machine repeats this check when it publishes.
-    if (!output.reportsFailuresLocally()) {
-      ReplacementPolicy.checkNoAddedFiles(
-          assignment.getSpec().getExport().getLocation(),
-          written.getEarlierFilesList(),
-          resultNames);
-    }
+  private void startPublication() {
+    long pathHash = OutputGenerations.hashRealPath(realPath);
     long hostCount =
         assignment.getMembersList().stream().map(WorkerInfo::getHost).distinct().count();
     boolean isShared = written.getDirectoryCount() == 1 && hostCount > 1;
@@ -278,39 +267,42 @@ final class PublishingExportStage extends ResultStage {
             ? assignment.getCheckpoint().getNeedsAllHosts()
             : (written.getReplacesOutput()
                 || assignment.getOutputPathHashesList().contains(pathHash));
-    needsAllHosts =
-        replacesOutput && !isShared && !assignment.getPublishedPathHashesList().contains(pathHash);
+    observedGenerations.addAll(assignment.getCheckpoint().getObservedGenerationsList());
+    boolean hasGeneration =
+        assignment.getPublishedPathHashesList().contains(pathHash)
+            || !observedGenerations.isEmpty();
+    needsAllHosts = replacesOutput && !isShared && (assignment.hasCheckpoint() || !hasGeneration);
     if (needsAllHosts && assignment.getAbsentHostsCount() > 0) {
       throw new AbsentHostsException(
           "replacing %s needs every machine, unlike a new output path"
               .formatted(assignment.getSpec().getExport().getLocation()),
           assignment);
     }
-    observedGenerations.addAll(assignment.getCheckpoint().getObservedGenerationsList());
     if (isShared) {
       executor.runBlocking(
           () -> {
             output.writeSingleHost(stagingLocation);
             return output;
           },
-          _ -> commitAndPublish());
+          _ -> registerAttempt());
     } else {
-      commitAndPublish();
+      registerAttempt();
     }
   }
 
-  private void commitAndPublish() {
-    commitCheckpoint(createManifest(), this::publishOutput);
+  private void registerAttempt() {
+    commitCheckpoint(createManifest(), this::prepareOutput);
   }
 
-  private void confirmPublication(long publishMillis) {
+  private void commitRecord(long publishMillis) {
     commitCheckpoint(
         createManifest()
             .setSequence(1)
             .setConfirmsOutput(true)
+            .setOutputRealPath(realPath)
             .setOutputPublishMillis(publishMillis)
             .addAllOutputResultNames(resultNames),
-        () -> endPublication(""));
+        this::publishOutput);
   }
 
   private void commitCheckpoint(Manifest.Builder manifest, Runnable onCommitted) {
@@ -332,84 +324,61 @@ final class PublishingExportStage extends ResultStage {
         });
   }
 
-  private void publishOutput() {
-    for (int child : tree.listChildren(worker)) {
-      channel.send(
-          child,
-          ExportMessage.newBuilder()
-              .setKind(ExportMessage.Kind.KIND_PUBLISH)
-              .addAllPartLines(partLines)
-              .addAllResultNames(resultNames)
-              .build());
-    }
+  private void prepareOutput() {
     Set<String> names = Set.copyOf(resultNames);
     List<String> parts = List.copyOf(partLines);
-    publishAndRecord(() -> output.publishStaging(names, parts));
-  }
-
-  /** {@code publish} returns the failure that other machines must learn, or "". */
-  private void publishAndRecord(Callable<String> publish) {
+    startStep(
+        ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_PREPARE).addAllPartLines(parts));
     executor.runBlocking(
         () -> {
-          String failure = publish.call();
-          return output.tryRecordPublication() ? Optional.of(failure) : Optional.<String>empty();
-        },
-        failure ->
-            failure.ifPresentOrElse(
-                this::onPublished,
-                () ->
-                    context
-                        .getEventLoop()
-                        .schedule(RECORD_RETRY_DELAY, () -> publishAndRecord(() -> ""))));
-  }
-
-  private void onPublished(String failure) {
-    if (publishFailure.isEmpty()) {
-      publishFailure = failure;
-    }
-    if (--publishingCount > 0) {
-      return;
-    }
-    if (worker != WorkerTree.ROOT) {
-      sendOutcome(tree.getParent(worker), ExportMessage.Kind.KIND_PUBLISHED);
-    } else if (publishFailure.isEmpty() && !output.isShared()) {
-      executor.runBlocking(output::readPublishMillis, this::confirmPublication);
-    } else {
-      endPublication(publishFailure);
-    }
-  }
-
-  private void endPublication(String failure) {
-    publishFailure = failure;
-    publishingCount = tree.listChildren(worker).length + 1;
-    for (int child : tree.listChildren(worker)) {
-      sendOutcome(child, ExportMessage.Kind.KIND_END_PUBLICATION);
-    }
-    executor.runBlocking(
-        () -> {
-          output.endPublication(failure.isEmpty());
+          output.prepareStaging(names, parts);
           return output;
         },
-        _ -> onPublicationEnded());
+        _ -> onPrepared());
   }
 
-  private void onPublicationEnded() {
-    if (--publishingCount > 0) {
+  private void onPrepared() {
+    if (--pendingCount > 0) {
       return;
     }
-    if (worker == WorkerTree.ROOT && !publishFailure.isEmpty()) {
-      throw new StaggerException(ErrorCode.JOB_FAILED, publishFailure);
-    } else if (worker == WorkerTree.ROOT) {
+    if (worker == WorkerTree.ROOT) {
+      executor.runBlocking(
+          () -> OutputGenerations.readChangeMillis(Path.of(stagingLocation)), this::commitRecord);
+    } else {
+      sendMessage(tree.getParent(worker), ExportMessage.Kind.KIND_PREPARED);
+    }
+  }
+
+  private void publishOutput() {
+    Set<String> names = Set.copyOf(resultNames);
+    startStep(ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_PUBLISH));
+    executor.runBlocking(
+        () -> {
+          output.publishStaging(names);
+          return output;
+        },
+        _ -> onPublished());
+  }
+
+  private void onPublished() {
+    if (--pendingCount > 0) {
+      return;
+    }
+    if (worker == WorkerTree.ROOT) {
       context.commit(
           CommitKind.COMMIT_KIND_FINAL, createManifest().setSequence(2).build(), _ -> {});
     } else {
-      sendMessage(tree.getParent(worker), ExportMessage.Kind.KIND_PUBLICATION_ENDED);
+      sendMessage(tree.getParent(worker), ExportMessage.Kind.KIND_PUBLISHED);
     }
   }
 
-  private void sendOutcome(int receiver, ExportMessage.Kind kind) {
-    channel.send(
-        receiver, ExportMessage.newBuilder().setKind(kind).setFailure(publishFailure).build());
+  private void startStep(ExportMessage.Builder request) {
+    ExportMessage message = request.addAllResultNames(resultNames).build();
+    int[] children = tree.listChildren(worker);
+    pendingCount = children.length + 1;
+    for (int child : children) {
+      channel.send(child, message);
+    }
   }
 
   private void sendMessage(int receiver, ExportMessage.Kind kind) {
@@ -420,6 +389,8 @@ final class PublishingExportStage extends ResultStage {
     if (output.isShared()) {
       return Manifest.newBuilder();
     }
-    return Manifest.newBuilder().setOutputPathHash(pathHash).setHasOutputGeneration(true);
+    return Manifest.newBuilder()
+        .setOutputPathHash(OutputGenerations.hashRealPath(realPath))
+        .setHasOutputGeneration(true);
   }
 }

@@ -5,18 +5,20 @@ import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.GenerationFile;
 import io.stagger.formats.output.OutputGenerations;
+import io.stagger.formats.output.ReplacementPolicy;
 import io.stagger.formats.output.RetainedOutputs;
 import io.stagger.transport.proto.PublicationAttempt;
 import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.ReplacedGeneration;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -24,21 +26,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reverts unconfirmed publications, and deletes the generations that exports have replaced without
- * this machine. The leader repeats all publications to a new process, and each is applied only
- * once, because a user may since have restored an older output.
+ * Makes this machine's directories follow the catalog. It finishes the renames of an export that
+ * has ended after its record, and deletes the generations that were replaced or deleted. The leader
+ * repeats all records to a new process, and each is applied only once, because a user may since
+ * have restored an older output.
  */
 public final class StaleOutputs {
   private static final Logger LOG = LoggerFactory.getLogger(StaleOutputs.class);
 
-  /** The leader keeps the last publication of each of 1,000 paths. */
-  private static final int MAX_PATH_COUNT = 2_000;
+  /** Accepts any job's output, but no file that a user has added to it. */
+  private static final ReplacementPolicy RESULT_ONLY_POLICY =
+      new ReplacementPolicy(_ -> true, false);
 
   private final FileAccess files;
   private final @Nullable Path stateFile;
 
-  /** The generation of the last applied publication of each path, oldest first. */
-  private final SequencedMap<Long, Long> generationsByPathHash = new LinkedHashMap<>();
+  /** The generation of the last applied record of each path, negated if that was deleted. */
+  private final Map<Long, Long> generationsByPathHash = new LinkedHashMap<>();
 
   /** The last publication of each path, if it could not be applied. */
   private final Map<Long, PublishedOutput> failedByPathHash = new ConcurrentHashMap<>();
@@ -61,8 +65,7 @@ public final class StaleOutputs {
         failedByPathHash.remove(output.getPathHash());
       } catch (IOException | UncheckedIOException | StaggerException e) {
         if (!output.equals(failedByPathHash.put(output.getPathHash(), output))) {
-          LOG.warn(
-              "cannot revert or delete the stale output {}; retrying", findLocation(output), e);
+          LOG.warn("cannot publish or delete the output {}; retrying", findLocation(output), e);
         }
       }
     }
@@ -90,59 +93,105 @@ public final class StaleOutputs {
   }
 
   private boolean applyPublication(PublishedOutput output) throws IOException {
-    // Reverting an attempt sets the time as well, but is no restore by a user.
+    // A deletion would race with the renames. The record comes again when that export ends.
+    if (output.getAttemptsList().stream()
+        .anyMatch(attempt -> attempt.getIsConfirmed() && !attempt.getHasEnded())) {
+      return false;
+    }
+    // Resolving an attempt sets the time as well, but is no restore by a user.
     long changeMillis = OutputGenerations.readChangeMillis(Path.of(findLocation(output)));
-    new RetainedOutputs(files).resolveAttempts(listEndedAttempts(output), output.getGeneration());
+    resolveAttempts(output);
     long applied = generationsByPathHash.getOrDefault(output.getPathHash(), 0L);
-    if (applied == output.getGeneration()) {
+    long current = output.getIsDeleted() ? -output.getGeneration() : output.getGeneration();
+    // A reported generation may lack parts, so it replaces nothing.
+    if (applied == current || (output.getIsReported() && !output.getIsDeleted())) {
       return false;
     }
     // Without a record of its own, a worker knows only from the leader that its host missed one.
-    if (applied > 0 || output.getIsReceiverAbsent()) {
-      for (ReplacedGeneration replaced : output.getReplacedGenerationsList()) {
-        if (replaced.getReplacingGeneration() > applied
-            && changeMillis <= replaced.getPublishMillis()) {
-          deleteIfStale(output, replaced);
-        }
+    boolean mayHaveMissedExport = applied != 0 || output.getIsReceiverAbsent();
+    for (ReplacedGeneration replaced : output.getReplacedGenerationsList()) {
+      boolean isMissed =
+          mayHaveMissedExport && replaced.getReplacingGeneration() > Math.abs(applied);
+      boolean isUnchanged =
+          changeMillis <= replaced.getPublishMillis()
+              || isUnfinished(output, replaced.getGeneration());
+      if (isUnchanged && (output.getIsDeleted() || (isMissed && replaced.getIsDeleted()))) {
+        deleteWithdrawn(output, replaced.getGeneration());
+      } else if (isUnchanged && isMissed) {
+        deleteReplaced(output, replaced);
       }
     }
-    generationsByPathHash.putLast(output.getPathHash(), output.getGeneration());
-    if (generationsByPathHash.size() > MAX_PATH_COUNT) {
-      generationsByPathHash.pollFirstEntry();
+    if (output.getIsDeleted()) {
+      deleteWithdrawn(output, output.getGeneration());
     }
+    generationsByPathHash.put(output.getPathHash(), current);
     return true;
   }
 
-  private static List<RetainedOutputs.Attempt> listEndedAttempts(PublishedOutput output) {
-    return output.getAttemptsList().reversed().stream()
-        .filter(PublicationAttempt::getHasEnded)
-        .map(attempt ->
+  /** A paused worker may rename such a generation after the next one is recorded. */
+  private static boolean isUnfinished(PublishedOutput output, long generation) {
+    return output.getAttemptsList().stream()
+        .anyMatch(attempt -> attempt.getGeneration() == generation);
+  }
+
+  private void resolveAttempts(PublishedOutput output) throws IOException {
+    var retained = new RetainedOutputs(files);
+    List<RetainedOutputs.Attempt> attempts = new ArrayList<>();
+    ReplacementPolicy policy = createPolicy(output);
+    if (output.getIsReported()) {
+      // One machine has renamed it, so a lost history has recorded it, and all had prepared it.
+      retained
+          .findPreparedAttempt(output.getLocation(), output.getGeneration())
+          .ifPresent(attempts::add);
+      policy = RESULT_ONLY_POLICY;
+    }
+    for (PublicationAttempt attempt : output.getAttemptsList().reversed()) {
+      if (attempt.getHasEnded()) {
+        attempts.add(
             new RetainedOutputs.Attempt(
                 attempt.getJobId(),
                 attempt.getLocation(),
                 attempt.getGeneration(),
-                attempt.getIsConfirmed()))
-        .toList();
+                attempt.getIsConfirmed()));
+      }
+    }
+    retained.resolveAttempts(
+        attempts, output.getGeneration(), output.getIsDeleted() ? null : policy);
   }
 
-  private void deleteIfStale(PublishedOutput output, ReplacedGeneration replaced)
+  private static ReplacementPolicy createPolicy(PublishedOutput export) {
+    return ExportOptions.parse(export.getOptionsMap()).createPolicy(export.getSourceJobId());
+  }
+
+  private void deleteReplaced(PublishedOutput output, ReplacedGeneration replaced)
       throws IOException {
     PublishedOutput export =
         replaced.getReplacingGeneration() <= output.getLastOverwrite().getGeneration()
             ? output.getLastOverwrite()
             : output;
-    var replacement =
+    deleteGeneration(
+        export, replaced.getGeneration(), createPolicy(export), export.getResultNamesList());
+  }
+
+  /** A record has only the result names of its own generation, and an old one has none. */
+  private void deleteWithdrawn(PublishedOutput output, long generation) throws IOException {
+    List<String> resultNames = output.getResultNamesList();
+    if (generation != output.getGeneration() || resultNames.isEmpty() || output.getIsReported()) {
+      String[] entryNames = new File(output.getLocation()).list();
+      resultNames = entryNames == null ? List.of() : List.of(entryNames);
+    }
+    deleteGeneration(output, generation, RESULT_ONLY_POLICY, resultNames);
+  }
+
+  private void deleteGeneration(
+      PublishedOutput output, long generation, ReplacementPolicy policy, List<String> resultNames)
+      throws IOException {
+    String location = output.getLocation();
+    if (OutputGenerations.deleteIfStale(
+        files,
         new OutputGenerations.Replacement(
-            export.getLocation(),
-            export.getPathHash(),
-            replaced.getGeneration(),
-            ExportOptions.parse(export.getOptionsMap()).createPolicy(export.getSourceJobId()),
-            Set.copyOf(export.getResultNamesList()));
-    if (OutputGenerations.deleteIfStale(files, replacement)) {
-      LOG.info(
-          "deleted the output {}, which generation {} has replaced",
-          export.getLocation(),
-          replaced.getReplacingGeneration());
+            location, output.getPathHash(), generation, policy, Set.copyOf(resultNames)))) {
+      LOG.info("deleted generation {} of {}, which is no longer current", generation, location);
     }
   }
 

@@ -7,25 +7,25 @@ import io.stagger.api.StaggerException;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.ExportTimes;
+import io.stagger.formats.output.GenerationGuard;
 import io.stagger.formats.output.InputProtection;
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.OutputParts;
+import io.stagger.formats.output.PreparedOutput;
 import io.stagger.formats.output.ReplacementPolicy;
 import io.stagger.formats.output.RetainedOutputs;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.store.TargetState;
 import io.stagger.transport.proto.JobSpec;
-import io.stagger.transport.proto.PublicationAttempt;
 import io.stagger.transport.proto.StageAssignment;
-import io.stagger.transport.proto.UnpublishedAttempt;
 import io.stagger.transport.proto.WorkerInfo;
-import io.stagger.worker.stage.UnpublishedAttempts;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -33,60 +33,44 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One worker's view of an output. The workers on one file system or object store share a staging
  * directory, which the worker that created it publishes or deletes. Every method blocks.
  */
 final class WorkerOutput implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(WorkerOutput.class);
-
-  /** At one try a second, this outlasts the exit of a worker whose disk is dead. */
-  private static final int MAX_RECORD_FAILURES = 60;
-
   /**
    * The state of the disk when the attempt started.
    *
-   * @param pathHash identifies the output's real path; 0 on S3
+   * @param realPath that of the output; empty on S3
    * @param earlierGeneration 0 if the earlier output has none, or another worker is the creator
-   * @param earlierFiles see {@link StagedOutput#listEarlierFiles}
    */
   record Staging(
       String location,
       boolean isCreator,
       boolean hasEarlierOutput,
-      long pathHash,
-      long earlierGeneration,
-      List<String> earlierFiles) {}
+      String realPath,
+      long earlierGeneration) {}
 
   private final FileAccess files;
-  private final UnpublishedAttempts unpublishedAttempts;
   private final StageAssignment assignment;
   private final ExportOptions options;
   private final String location;
   private final String host;
   private final long ownGeneration;
   private @Nullable StagedOutput ownedOutput;
-  private @Nullable UnpublishedAttempt unpublishedAttempt;
   private long earlierGeneration;
   private boolean isClosed;
 
-  /** The staging directory may hold the earlier output, which {@link RetainedOutputs} needs. */
-  private boolean retainsStaging;
+  /**
+   * Set from the preparation to the rename. The cluster may have recorded this generation then, so
+   * only {@link RetainedOutputs} may delete the staging directory.
+   */
+  private @Nullable Runnable pendingRename;
 
-  private boolean isPublished;
-  private int recordFailureCount;
-
-  WorkerOutput(
-      FileAccess files,
-      UnpublishedAttempts unpublishedAttempts,
-      StageAssignment assignment,
-      int worker) {
+  WorkerOutput(FileAccess files, StageAssignment assignment, int worker) {
     host = assignment.getMembers(worker).getHost();
     this.files = files;
-    this.unpublishedAttempts = unpublishedAttempts;
     this.assignment = assignment;
     options = ExportOptions.parse(assignment.getSpec().getExport().getOptionsMap());
     location = assignment.getSpec().getExport().getLocation();
@@ -122,12 +106,14 @@ final class WorkerOutput implements AutoCloseable {
         RetainedOutputs.formatToken(
             assignment.getJobId(), ownGeneration, assignment.getAttemptId());
     if (isOnS3() && !isRoot) {
-      return new Staging(
-          files.getStagingArea(location, token).getLocation(), false, false, 0, 0, List.of());
+      return new Staging(files.getStagingArea(location, token).getLocation(), false, false, "", 0);
     }
     if (!isOnS3() && !Path.of(location).isAbsolute()) {
       throw StaggerException.invalidInput(
           "an output on the workers' disks must be an absolute path, but is " + location);
+    }
+    if (isShared()) {
+      new GenerationGuard(location).checkDirectory();
     }
     if (options.overwrite()) {
       checkInputsSurvive(token);
@@ -135,7 +121,7 @@ final class WorkerOutput implements AutoCloseable {
     StagedOutput staged = StagedOutput.create(files, location, createPolicy(), token);
     if (isOnS3()) {
       ownedOutput = staged;
-      return new Staging(staged.getStagingLocation(), true, false, 0, 0, List.of());
+      return new Staging(staged.getStagingLocation(), true, false, "", 0);
     }
     if (staged.isCreator()) {
       ownedOutput = staged;
@@ -150,7 +136,6 @@ final class WorkerOutput implements AutoCloseable {
                     Stream.of(host), assignment.getMembersList().stream().map(WorkerInfo::getHost))
                 .distinct()
                 .toList());
-        recordUnpublishedAttempt();
       }
       if (isShared() || !assignment.hasCheckpoint()) {
         deleteEarlierAttempts(staged);
@@ -160,30 +145,8 @@ final class WorkerOutput implements AutoCloseable {
         staged.getStagingLocation(),
         staged.isCreator(),
         Files.exists(Path.of(location, StagedOutput.JOB_FILE)),
-        OutputGenerations.computePathHash(location),
-        earlierGeneration,
-        isShared() || !staged.isCreator() ? List.of() : staged.listEarlierFiles());
-  }
-
-  private void recordUnpublishedAttempt() throws IOException {
-    unpublishedAttempt =
-        UnpublishedAttempt.newBuilder()
-            .setPathHash(OutputGenerations.computePathHash(location))
-            .setAttempt(
-                PublicationAttempt.newBuilder()
-                    .setJobId(assignment.getJobId())
-                    .setLocation(location)
-                    .setGeneration(ownGeneration))
-            .build();
-    unpublishedAttempts.addAttempt(unpublishedAttempt);
-  }
-
-  /**
-   * Returns whether a host may have published an earlier attempt. The leader then needs each
-   * failure from the host that has it, to go on without that host. Does not block.
-   */
-  boolean reportsFailuresLocally() {
-    return assignment.hasCheckpoint();
+        FileAccess.resolveRealPath(location).toString(),
+        earlierGeneration);
   }
 
   /** The parts that the job itself has published are not its input, even if a glob reaches them. */
@@ -229,77 +192,56 @@ final class WorkerOutput implements AutoCloseable {
   }
 
   /**
-   * Returns the message of a failure that other machines must learn, or "". {@code resultNames} are
+   * Completes and checks the staging directory of an output on the workers. {@code resultNames} are
    * the tables and arrays that have parts on any machine.
    */
-  synchronized String publishStaging(Set<String> resultNames, List<String> partLines)
+  synchronized void prepareStaging(Set<String> resultNames, List<String> partLines)
       throws IOException {
     if (ownedOutput != null && !isClosed) {
-      retainsStaging = !isShared();
-      try {
-        if (!isShared()) {
-          ownedOutput.createResultDirectories(resultNames);
-          OutputParts.writeParts(files, ownedOutput.getStagingLocation(), partLines);
-        }
-        ownedOutput.publish(formatJobJson().getBytes(UTF_8), resultNames, this::checkNoNewerOutput);
-      } catch (StaggerException e) {
-        if (isShared() || reportsFailuresLocally()) {
-          throw e;
-        }
-        return String.valueOf(e.getMessage());
-      }
-      isPublished = true;
-    }
-    return "";
-  }
-
-  /**
-   * Must return true before this worker reports its publication. Throws only if errors of the data
-   * directory last.
-   */
-  synchronized boolean tryRecordPublication() throws IOException {
-    try {
-      if (isPublished && unpublishedAttempt != null) {
-        unpublishedAttempts.removeAttempt(unpublishedAttempt);
-      }
-      return true;
-    } catch (IOException e) {
-      if (++recordFailureCount > MAX_RECORD_FAILURES) {
-        throw new IOException(
-            "cannot record the publication in the worker's data directory: " + e, e);
-      }
-      LOG.warn("cannot record the publication at {}: {}", location, e.toString());
-      return false;
+      ownedOutput.createResultDirectories(resultNames);
+      OutputParts.writeParts(files, ownedOutput.getStagingLocation(), partLines);
+      var marker =
+          new PreparedOutput(
+              assignment.getJobId(),
+              OutputGenerations.computePathHash(location),
+              ownGeneration,
+              earlierGeneration);
+      pendingRename =
+          ownedOutput.preparePublication(
+              formatJobJson().getBytes(UTF_8),
+              resultNames,
+              target -> checkNoNewerOutput(marker, target),
+              marker);
     }
   }
 
-  /** Returns the file system time at which this machine has published. */
-  long readPublishMillis() throws IOException {
-    return OutputGenerations.readChangeMillis(Path.of(location));
-  }
-
-  /** Deletes the replaced output if the publication {@code isConfirmed}, or else restores it. */
-  synchronized void endPublication(boolean isConfirmed) throws IOException {
-    if (ownedOutput != null && retainsStaging && !isClosed) {
-      if (isConfirmed) {
-        deleteEarlierAttempts(ownedOutput);
+  /** Publishes this worker's staging directory, and deletes the output that it replaces. */
+  synchronized void publishStaging(Set<String> resultNames) throws IOException {
+    if (ownedOutput != null && !isClosed) {
+      if (isShared()) {
+        ownedOutput.publish(
+            formatJobJson().getBytes(UTF_8),
+            resultNames,
+            target -> {
+              new GenerationGuard(location).checkTarget(target);
+              checkNoLaterExport(target);
+            });
       } else {
-        ownedOutput.revertPublication(ownGeneration);
+        Objects.requireNonNull(pendingRename).run();
+        pendingRename = null;
+        deleteEarlierAttempts(ownedOutput);
       }
-      retainsStaging = false;
     }
     close();
   }
 
-  /** The generation that was there at the start may be higher if another cluster wrote it. */
-  private void checkNoNewerOutput(TargetState target) throws IOException {
-    long generation = OutputGenerations.readGeneration(target);
-    if (generation > ownGeneration && generation != earlierGeneration) {
-      throw new IOException("another export has published the newer generation " + generation);
+  private void checkNoNewerOutput(PreparedOutput marker, TargetState target) throws IOException {
+    if (marker.isSupersededBy(target)) {
+      throw new IOException(
+          "another export has published the newer generation "
+              + OutputGenerations.readGeneration(target));
     }
-    if (options.overwrite() && assignment.getIsFromEarlierTerm()) {
-      checkNoLaterExport(target);
-    }
+    checkNoLaterExport(target);
   }
 
   /**
@@ -307,6 +249,9 @@ final class WorkerOutput implements AutoCloseable {
    * does not cover the exports since its submission. A time in the future is from a wrong clock.
    */
   private void checkNoLaterExport(TargetState target) throws IOException {
+    if (!options.overwrite() || !assignment.getIsFromEarlierTerm()) {
+      return;
+    }
     Optional<Instant> submitTime =
         target.readFile(StagedOutput.JOB_FILE).flatMap(ExportTimes::findSubmitTime);
     if (submitTime.isPresent()
@@ -320,11 +265,11 @@ final class WorkerOutput implements AutoCloseable {
     }
   }
 
-  /** Deletes what was not published. */
+  /** Deletes the staging directory, unless it is prepared and not renamed. */
   @Override
   public synchronized void close() {
     isClosed = true;
-    if (ownedOutput != null && !retainsStaging) {
+    if (ownedOutput != null && pendingRename == null) {
       ownedOutput.close();
     }
   }

@@ -10,7 +10,6 @@ import io.stagger.transport.runtime.Cancellable;
 import io.stagger.worker.stage.ClockStep;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
-import io.stagger.worker.stage.UnpublishedAttempts;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -26,8 +25,6 @@ interface AttemptHost {
 
   /** Asks the leader for the holders of {@code block} that are up. */
   Cancellable locateBlock(BlockRef block, Consumer<List<WorkerInfo>> onHolders);
-
-  UnpublishedAttempts getUnpublishedAttempts();
 
   List<ClockStep> listClockSteps();
 

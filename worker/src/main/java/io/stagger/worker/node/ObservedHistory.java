@@ -32,7 +32,6 @@ public final class ObservedHistory {
   private final TaskPool diskPool;
   private final KnownHosts knownHosts;
   private final ClockHistory clock;
-  private final UnpublishedAttemptStore unpublishedAttempts;
   private final OutputLocations outputLocations;
   private HistoryPosition position = HistoryPosition.getDefaultInstance();
   private HistoryPosition savedPosition = position;
@@ -50,16 +49,11 @@ public final class ObservedHistory {
     this.diskPool = diskPool;
     knownHosts = new KnownHosts(disk, diskPool);
     clock = new ClockHistory(disk, diskPool);
-    unpublishedAttempts = new UnpublishedAttemptStore(disk);
     outputLocations = new OutputLocations(disk, diskPool);
   }
 
   OutputLocations getOutputLocations() {
     return outputLocations;
-  }
-
-  UnpublishedAttemptStore getUnpublishedAttempts() {
-    return unpublishedAttempts;
   }
 
   ClockHistory getClock() {
@@ -79,7 +73,6 @@ public final class ObservedHistory {
     diskPool.submit(
         () -> {
           List<String> names = disk.listFiles();
-          unpublishedAttempts.loadAttempts(names);
           outputLocations.loadLocations(names);
           return names;
         },
@@ -120,6 +113,12 @@ public final class ObservedHistory {
       advancePosition(directive.getNextScope(), directive.getStateVersion());
       saveIfChanged();
     }
+  }
+
+  /** An attempt proves that its id was allocated, before a directive has that position. */
+  void recordAttempt(long attemptId) {
+    advancePosition(attemptId + 1, 0);
+    saveIfChanged();
   }
 
   /** Retains {@code blocks}, and continues from a {@code current} position that may be older. */

@@ -25,7 +25,6 @@ import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageBlocks;
 import io.stagger.worker.stage.StageContext;
-import io.stagger.worker.stage.UnpublishedAttempts;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -289,11 +288,6 @@ final class StageAttempt implements StageContext {
   @Override
   public FileAccess getFiles() {
     return environment.files();
-  }
-
-  @Override
-  public UnpublishedAttempts getUnpublishedAttempts() {
-    return host.getUnpublishedAttempts();
   }
 
   @Override

@@ -31,7 +31,6 @@ import io.stagger.worker.export.StaleOutputs;
 import io.stagger.worker.stage.ClockStep;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
-import io.stagger.worker.stage.UnpublishedAttempts;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
@@ -305,7 +304,6 @@ public final class WorkerNode {
         Registration.newBuilder()
             .setWorker(worker)
             .setPreviousIncarnation(previousIncarnation)
-            .addAllUnpublishedAttempts(history.getUnpublishedAttempts().listAttempts())
             .addAllLocalOutputs(outputScan.listOutputs())
             .addAllInventory(environment.store().listBlocks());
     if (hasUnreportedRollback) {
@@ -333,6 +331,7 @@ public final class WorkerNode {
     ExportSpec export = assignment.getSpec().getExport();
     if (Boolean.parseBoolean(export.getOptionsMap().get(ExportOptions.ON_WORKERS))) {
       history.getOutputLocations().addLocations(List.of(export.getLocation()));
+      history.recordAttempt(assignment.getAttemptId());
     }
     if (assignment.getKind() != StageKind.STAGE_KIND_UNSPECIFIED) {
       attempts.startAttempt(assignment);
@@ -380,11 +379,6 @@ public final class WorkerNode {
           requestId ->
               WorkerMessage.newBuilder().setLocate(request.setRequestId(requestId)).build(),
           reply -> onHolders.accept(reply.getHoldersList()));
-    }
-
-    @Override
-    public UnpublishedAttempts getUnpublishedAttempts() {
-      return history.getUnpublishedAttempts();
     }
 
     @Override

@@ -44,8 +44,6 @@ public interface StageContext extends StageLinks, StageThreads, StageControl {
   /** Returns the known backward steps of the clock that dates this host's files. */
   List<ClockStep> listClockSteps();
 
-  UnpublishedAttempts getUnpublishedAttempts();
-
   /**
    * Returns the decoded blocks that the stages of this job share on this worker. Import puts each
    * partition here, so iteration starts without reading it back.

@@ -169,6 +169,22 @@ class ExportStageTest {
   }
 
   @Test
+  void aSharedExportDoesNotReplaceAnOutputOnTheWorkers() {
+    startDiskExport("first", _ -> "shared");
+    harness.awaitFinalCommit();
+    ExportSpec.Builder spec =
+        ExportSpec.newBuilder()
+            .setLocation(directory + "/shared/out")
+            .putOptions("publish-shared", "true")
+            .putOptions("overwrite", "true");
+
+    harness.startAttempt(createAssignment(harness, spec), ExportStage::createStage);
+
+    assertThat(harness.awaitFailure().getMessage()).contains("marks an output on the workers");
+    assertThat(directory.resolve("shared/out/job.json")).content().contains("first");
+  }
+
+  @Test
   void sharedOutputIsNotPublishedOnSeparateDisks() {
     harness.startAttempt(
         createAssignment(harness, ExportSpec.newBuilder().putOptions("publish-shared", "true")),
@@ -182,9 +198,12 @@ class ExportStageTest {
   }
 
   @Test
-  void anAbsentHostPreventsReplacingAnOutputOnSeparateDisks() throws IOException {
+  void anAbsentHostPreventsReplacingAnOutputWithoutAGeneration() throws IOException {
     startDiskExport("first", worker -> "disk-" + worker, "host-down");
     harness.awaitFinalCommit();
+    for (int worker = 0; worker < WORKER_COUNT; worker++) {
+      Files.delete(directory.resolve("disk-" + worker + "/out/_GENERATION"));
+    }
 
     startDiskExport("second", worker -> "disk-" + worker, "host-down");
     assertThat(harness.awaitFailure().getMessage()).contains("no worker answers in [host-down]");

@@ -203,6 +203,96 @@ class StaleOutputsTest {
     assertThat(output).doesNotExist();
   }
 
+  @Test
+  void deletesNothingUntilTheExportHasEnded() throws IOException {
+    publication.addAttemptsBuilder().setGeneration(6).setIsConfirmed(true);
+    restartWorker();
+    assertThat(output).exists();
+
+    publication.clearAttempts();
+    restartWorker();
+
+    assertThat(output).doesNotExist();
+  }
+
+  @Test
+  void aReportedGenerationReplacesNothing() throws IOException {
+    publication.setIsReported(true);
+
+    restartWorker();
+
+    assertThat(output).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesTheDirectoryOfADeletedRecord(boolean isNewWorker) throws IOException {
+    if (isNewWorker) {
+      Files.delete(directory.resolve("state"));
+    }
+    deleteFirstRecord();
+
+    assertThat(directory.resolve("data")).isEmptyDirectory();
+  }
+
+  @Test
+  void deletesAnOutputWhoseRecordHasNoResultNames() throws IOException {
+    publication.clearResultNames().clearOptions();
+
+    deleteFirstRecord();
+
+    assertThat(output).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"report.csv", "analysis/part-00000.tsv", "weights.npy"})
+  void aDeletionWaitsUntilAnAddedFileIsMoved(String name) throws IOException {
+    Path addedFile = writeFile(name);
+    deleteFirstRecord();
+    assertThat(addedFile).exists();
+
+    Files.delete(addedFile);
+    restartWorker();
+
+    assertThat(output).doesNotExist();
+  }
+
+  @Test
+  void appliesADeletionOnlyOnce() throws IOException {
+    Path archive = Files.move(output, directory.resolve("archive"));
+    deleteFirstRecord();
+    Files.move(archive, output);
+
+    restartWorker();
+
+    assertThat(output).exists();
+  }
+
+  @Test
+  void aDeletionAlsoRemovesTheGenerationThatItsExportMissed() throws IOException {
+    publication.setIsDeleted(true);
+
+    restartWorker();
+
+    assertThat(output).doesNotExist();
+  }
+
+  @Test
+  void aMissedDeletionAppliesAlthoughAnExportWithoutOverwriteFollowed() throws IOException {
+    publication.removeOptions(ExportOptions.OVERWRITE);
+    publication.getReplacedGenerationsBuilder(0).setIsDeleted(true);
+
+    restartWorker();
+
+    assertThat(output).doesNotExist();
+  }
+
+  private void deleteFirstRecord() throws IOException {
+    publication.setGeneration(5).clearReplacedGenerations().clearIsReceiverAbsent();
+    publication.setIsDeleted(true);
+    restartWorker();
+  }
+
   private Path writeFile(String name) throws IOException {
     Path file = output.resolve(name);
     Files.createDirectories(file.getParent());

@@ -21,14 +21,12 @@ import io.stagger.transport.proto.PlacementChange;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.StageStatistics;
-import io.stagger.transport.proto.UnpublishedAttempt;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.Cancellable;
 import io.stagger.worker.stage.ClockStep;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
-import io.stagger.worker.stage.UnpublishedAttempts;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -312,17 +310,6 @@ public final class StageHarness {
     FakeLeader(WorkerInfo info, SimulatedProcess process) {
       this.info = info;
       this.process = process;
-    }
-
-    @Override
-    public UnpublishedAttempts getUnpublishedAttempts() {
-      return new UnpublishedAttempts() {
-        @Override
-        public void addAttempt(UnpublishedAttempt attempt) {}
-
-        @Override
-        public void removeAttempt(UnpublishedAttempt attempt) {}
-      };
     }
 
     @Override

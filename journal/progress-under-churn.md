@@ -1,0 +1,50 @@
+# Nothing may postpone repair, a job's start or a checkpoint without limit
+
+- **Found by:** a reviewer (model) of the design, with stress scripts on real processes.
+- **Symptom:** with one worker down and a join every second, nothing was repaired for 25 s and no job started. A second lost disk then destroyed a stored dataset.
+  With a worker replaced every 6.5 s, PageRank restarted every 13 s and never reached its 15 s checkpoint.
+
+## Conditions examined
+
+| Condition | Postponed | Bounded before? | Now |
+|---|---|---|---|
+| `isSettling()` in the repair scan | Second and third copies | No | Removed |
+| `isSettling()` in the scheduler | Starts and restarts of stages | No | Registrations less than 2 s apart share one wait of 5 s. |
+| Each scan queued the blocks in table order | Every block behind copies that keep timing out, as across a broken link | No | Order by safe copies plus failed attempts; a block tries every target before it repeats one. |
+| A new attempt reset the checkpoint timer | Graph checkpoints | No | Each attempt and each lost worker halves the first delay. Later delays equal the time since the fault. |
+| A takeover abandoned a snapshot, after it had reset the timer | Graph checkpoints | No | It is repeated at once. |
+| The restart for returned workers discarded the running round | Exact rounds, seeding, point imports | No | From the third attempt on, it needs a checkpoint of that attempt. |
+| The interval of `CheckpointCommitter` | Exact rounds | Yes: the first round commits at once, later ones within 5 s | Unchanged |
+| `awaitsFinalSnapshot`, and the backoff of final snapshots | Graph checkpoints | Yes: only while the estimate falls within two steps of the tolerance; 64 exchanges | Unchanged |
+| Background replication yields to tasks | The import's second copy, and so the first commit | Yes: 14 s | Unchanged |
+| The delay after completion | Third copies | Yes: 2 s for each job | Unchanged |
+| `healthyVersion` | The scan | Yes: set only by a scan that finds nothing | Unchanged |
+| Timeouts under overload | The detection of a failure | Yes: 60 s | Unchanged |
+| A worker's queue of four repair downloads | Copies to it | Yes: in order, with timeouts of 10 and 60 s | Unchanged |
+| Full disks | Third copies | No, deliberately: [they yield to second copies](third-copies-block-repair.md) | Unchanged |
+| A fixed round count | Checkpoints | No: it has none | Unchanged, see below |
+
+## Options
+
+- **Checkpoint timer that spans attempts.** Not built. With restarts at a divisor of the interval, every checkpoint would fall at the start of an attempt and save nothing.
+- **A checkpoint at the start of each later attempt.** Not built, for the same reason.
+- **Halving, then doubling.** Chosen. One fault costs about one more checkpoint, and it needs no second threshold.
+- **Checkpoints for `--rounds`.** Not built. A custom job's `decodeResult` need not restore its values exactly, which a run to a tolerance absorbs and a fixed count does not.
+  Such a job still starts again after each lost worker.
+
+## A wrong guess
+
+Ordering by failed attempts alone still failed the test. An unreachable target always had a free slot, so it took exactly the blocks that others could have copied,
+and their attempt counts grew fastest. Rotating the targets fixed that.
+
+## Results
+
+One run each, on four cores that also ran other work.
+
+| Stress script | Before | After |
+|---|---|---|
+| A lost disk, with a join every second | No repair in 25 s, no job, dataset lost | Repair in 1.5 s, the job completes, dataset intact |
+| A replaced worker every 6.5 s | No progress in 170 s | Complete in 58 s, after 7 kills |
+
+- **Cost, not measured:** while a whole cluster restarts, the first workers now copy blocks whose other holder is seconds away. Those copies are surplus.
+- **Tests:** `WorkerChurnScenarioTest` and `CheckpointProgressTest`. All six failed before.
