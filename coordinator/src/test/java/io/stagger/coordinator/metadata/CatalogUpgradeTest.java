@@ -3,10 +3,13 @@ package io.stagger.coordinator.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.PublishedOutput;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -81,6 +84,21 @@ class CatalogUpgradeTest {
 
     assertThat(log.getOutput("/out").getGeneration()).isEqualTo(generation + 1);
     assertThat(log.getOutput("/out").hasCentroids()).isFalse();
+  }
+
+  @Test
+  void anExportWithoutAHostLearnsThePathsOfOutputsWithoutAGeneration() {
+    log.exportResult(jobId, "/recorded");
+    String exportId = log.startExport(jobId, "/old");
+    log.commitManifest(
+        exportId, CommitKind.COMMIT_KIND_FINAL, Manifest.newBuilder().setOutputPathHash(7));
+    log.endJob(exportId, JobState.JOB_STATE_COMPLETE);
+    upgradeMetadata();
+    log.markDown(3);
+
+    JobStage export = log.getStage(log.startExport(jobId, "/new"));
+
+    assertThat(export.getAssignment().getOutputPathHashesList()).containsExactly(7L);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.WorkerState;
 import io.stagger.formats.output.ExportOptions;
+import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.transport.proto.ExportSpec;
@@ -174,10 +175,12 @@ class AbsentHostScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  void anExportWithoutAHostLearnsThePathsOfEarlierOutputs(@TempDir Path directory) {
+  void anExportWithoutAHostLearnsOnlyOfTheOutputAtItsPath(@TempDir Path directory)
+      throws IOException {
     startCluster(4, 1L << 32);
     JobView job = awaitEnd(submitJob(workload.createSpec()));
     awaitEnd(submitExportOnWorkers(job, directory.resolve("first")));
+    awaitEnd(submitExportOnWorkers(job, directory.resolve("second")));
     cluster.listWorkers().get(3).losePower();
     simulator.runFor(Duration.ofSeconds(4));
 
@@ -191,10 +194,8 @@ class AbsentHostScenarioTest extends CoordinatorScenario {
                 .listRunningStages()
                 .getFirst()
                 .getAssignment()
-                .getOutputPathHashesList())
-        .hasSize(1)
-        .isEqualTo(
-            ClusterState.fromSnapshot(state.toSnapshot()).toSnapshot().getOutputPathHashesList());
+                .getPublishedPathHashesList())
+        .containsExactly(OutputGenerations.computePathHash(directory.resolve("second").toString()));
   }
 
   @ParameterizedTest
