@@ -7,3 +7,4 @@
 - **Cost:** each S3 listing of an output or its parent runs three times.
 - **Still open:** three truncated listings or `HEAD` responses in a row pass as an empty prefix or file. A listing from PyArrow has no response headers, so repetition only narrows the trigger. The input listing in `input_protection.py` is not repeated.
 - **Tests:** `test_truncated_header_of_any_response_is_retried`, and `test_consecutive_truncated_listings_are_retried` (expected to fail), in `python/tests/test_incomplete_reads.py`.
+- **Replaced** by [complete responses from botocore](s3-complete-responses-and-fenced-writes.md), which closes the open case.

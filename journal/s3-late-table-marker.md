@@ -16,4 +16,4 @@ As for parts, this assumes that the server does not complete a copy long after r
 
 **Open.** The tester also saw a stray array in 7 of 197 PageRank outputs that replaced a k-means output, under random late requests.
 A late copy of the tombstone gives that result: a 36-byte object that is no valid `.npy` file, under the name of a deleted array.
-`aLateCopyLeavesNoTombstoneInPlaceOfAnEarlierArray` is expected to fail. No fix was tried. The same one does not fit, since a repeated deletion needs the tombstone again.
+The same fix does not fit, since a repeated deletion needs the tombstone again. It was [fixed later](s3-complete-responses-and-fenced-writes.md).

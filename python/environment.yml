@@ -1,6 +1,7 @@
 # The packages and tools that bin/test-python installs.
 dependencies:
   - python=3.12
+  - botocore
   - mypy
   - numpy
   - pandas

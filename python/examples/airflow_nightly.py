@@ -2,6 +2,9 @@
 
 A retried task attaches to its job if that is running or complete, and otherwise runs it again.
 STAGGER_CLUSTER names the cluster directory, and CRAWL_ROOT a shared directory or an s3:// prefix.
+Their listings are complete, so the inputs need no `file_count`.
+A night starts from the latest earlier output. If that is an output on the workers, withdraw it
+with `stagger.Client().delete_output(location)`, not by removing its directories.
 """
 
 import logging

@@ -3,9 +3,11 @@ import os
 import shutil
 import socket
 import subprocess
+import threading
 import time
 from contextlib import ExitStack
 from dataclasses import dataclass
+from http.server import HTTPServer
 from pathlib import Path
 
 import pytest
@@ -65,8 +67,46 @@ def is_listening(port):
         return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
+@pytest.fixture(scope="session", autouse=True)
+def isolate_aws_environment():
+    """No test uses the developer's credentials, endpoint or proxy, or a metadata service."""
+    with pytest.MonkeyPatch.context() as patch:
+        for name in list(os.environ):
+            if name.startswith(("AWS_", "STAGGER_S3_")):
+                patch.delenv(name)
+        patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        patch.setenv("no_proxy", "127.0.0.1")
+        yield
+
+
+@pytest.fixture
+def start_http_server():
+    """Return a function that serves a handler class on the loopback interface, with its URL."""
+    with ExitStack() as servers:
+
+        def start_server(handler_class):
+            server = servers.enter_context(HTTPServer(("127.0.0.1", 0), handler_class))
+            threading.Thread(target=server.serve_forever, args=[0.01]).start()
+            servers.callback(server.shutdown)
+            return f"http://127.0.0.1:{server.server_port}"
+
+        yield start_server
+
+
+@pytest.fixture
+def start_s3_mock(start_http_server, monkeypatch):
+    """Return a function that makes a handler class the client's S3 endpoint."""
+
+    def start_mock(handler_class):
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", start_http_server(handler_class))
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "test-key")
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
+
+    return start_mock
+
+
 @pytest.fixture(scope="session")
-def s3_filesystem(tmp_path_factory):
+def s3_filesystem(tmp_path_factory, isolate_aws_environment):
     """A SeaweedFS server with the bucket `bucket`, or None if `weed` is not on the path."""
     if not shutil.which("weed"):
         assert os.environ.get("CI") != "true", "CI=true requires weed on the PATH"
@@ -82,8 +122,6 @@ def s3_filesystem(tmp_path_factory):
         patch.setenv("AWS_ENDPOINT_URL_S3", url)
         patch.setenv("AWS_ACCESS_KEY_ID", "test-key")
         patch.setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
-        patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-        patch.delenv("STAGGER_S3_CREDENTIALS", raising=False)
         try:
             wait_until(lambda: is_listening(port))
             filesystem = fs.S3FileSystem(

@@ -122,7 +122,8 @@ def test_exports_to_a_new_s3_prefix_and_warm_starts_from_it(client, s3_filesyste
 def test_string_ids_come_back_unchanged(client, tmp_path):
     ids = ["007", "7", "NA", 'a"b', '"c', "#d", "e\tf", "g\nh", " é "]
     pd.DataFrame({"src": ids, "dst": ids[::-1]}).to_parquet(tmp_path / "links.parquet")
-    request = stagger.define_pagerank(tmp_path / "links.parquet")
+    options = {"ids": "string", "trim": False}
+    request = stagger.define_pagerank(stagger.Input(tmp_path / "links.parquet", options=options))
     output = client.run_job(request, tmp_path / "output", output_format="tsv")
     assert sorted(output.read_table("ranks").id) == sorted(ids)
 
@@ -193,8 +194,24 @@ def test_straggler_and_trace_survive_a_full_restart(cluster, client, tmp_path):
 
 def test_warm_starts_from_a_tsv_output_with_any_string_ids(client, tmp_path):
     ids = ["NA", "null", "#a", "two\nlines"]
-    edges = tmp_path / "edges.parquet"
-    pd.DataFrame({"src": ids, "dst": ids[1:] + ids[:1]}).to_parquet(edges)
+    edges = stagger.Input(tmp_path / "edges.parquet", options={"ids": "string"})
+    pd.DataFrame({"src": ids, "dst": ids[1:] + ids[:1]}).to_parquet(edges.location)
     first = client.run_job(stagger.define_pagerank(edges), tmp_path / "first", output_format="tsv")
     second = client.run_job(stagger.define_pagerank(edges, warm_start=first), tmp_path / "second")
     assert sorted(second.read_table("ranks").id) == sorted(ids)
+
+
+def test_overwrite_on_s3_replaces_and_deletes_arrays(client, s3_filesystem, tmp_path):
+    if s3_filesystem is None:
+        pytest.skip("weed is not on the path")
+    rows, location = tmp_path / "rows.tsv", "s3://bucket/arrays"
+    rows.write_text("1 2\n2 3\n3 1\n40 1\n")
+    client.run_job(stagger.define_kmeans(rows, k=2), location)
+    s3_filesystem.open_output_stream("bucket/arrays/cluster-sizes.npy").close()
+
+    topics = client.run_job(stagger.define_kmeans(rows, k=3), location, overwrite=True)
+    assert len(topics.read_array("cluster-sizes")) == 3
+    client.run_job(stagger.define_pagerank(rows), location, overwrite=True)
+
+    entries = s3_filesystem.get_file_info(fs.FileSelector("bucket/arrays", recursive=True))
+    assert {entry.path.split("/")[2] for entry in entries if entry.is_file} == {"job.json", "ranks"}

@@ -1,8 +1,7 @@
 import bz2
 import gzip
 import io
-import threading
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 
 import numpy as np
@@ -13,10 +12,12 @@ import stagger
 
 PART = b"3\t3.79E-5\n4\t0.25\n"
 CENTROIDS = np.arange(1000.0)
-LISTING = (
-    b"<ListBucketResult><CommonPrefixes><Prefix>runs/01/</Prefix></CommonPrefixes>"
-    b"</ListBucketResult>"
-)
+LISTING_PAGES = [
+    b"<IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken>"
+    b"<CommonPrefixes><Prefix>runs/01/</Prefix></CommonPrefixes>",
+    b"<IsTruncated>false</IsTruncated><CommonPrefixes><Prefix>runs/02/</Prefix></CommonPrefixes>",
+]
+STATUS_LINE = b"HTTP/1.1 200 OK\r\n"
 
 
 @pytest.fixture(scope="module")
@@ -78,8 +79,8 @@ def test_summary_table_may_have_fewer_rows(job_json, tmp_path, algorithm, name):
 
 
 @pytest.fixture
-def pending_truncations(job_json, monkeypatch):
-    """For each next response of a mock S3 server, whether it ends after its status line."""
+def pending_truncations(job_json, start_s3_mock, monkeypatch):
+    """For each next response of a mock S3 server, the byte count after which it ends, or None."""
     truncations = []
     array_file = io.BytesIO()
     np.save(array_file, CENTROIDS)
@@ -87,37 +88,57 @@ def pending_truncations(job_json, monkeypatch):
 
     class Handler(BaseHTTPRequestHandler):
         def do_HEAD(self):
-            self.wfile.write(b"HTTP/1.1 200 OK\r\n")
-            if truncations and truncations.pop(0):
-                return
-            body = bodies.get(self.path.rpartition("/")[2], LISTING)
-            self.wfile.write(b"Connection: close\r\nContent-Length: %d\r\n\r\n" % len(body))
-            if self.command == "GET":
-                self.wfile.write(body)
+            entries = LISTING_PAGES["continuation-token" in self.path]
+            if "prefix=runs%2F02%2Fjob.json" in self.path:
+                entries = b"<IsTruncated>false</IsTruncated>"
+                entries += b"<Contents><Key>runs/02/job.json</Key></Contents>"
+            listing = b"<ListBucketResult>%b</ListBucketResult>" % entries
+            body = bodies.get(self.path.rpartition("/")[2], listing)
+            response = STATUS_LINE + b"Connection: close\r\n"
+            response += b"Last-Modified: Sat, 09 Jan 2027 10:00:00 GMT\r\n"
+            response += b'ETag: "1"\r\nContent-Length: %d\r\n\r\n' % len(body)
+            response += body if self.command == "GET" else b""
+            self.wfile.write(response[: truncations.pop(0) if truncations else None])
 
         def do_GET(self):
             self.do_HEAD()
 
-    with HTTPServer(("127.0.0.1", 0), Handler) as server:
-        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://127.0.0.1:{server.server_port}")
-        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "test-key")
-        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
-        monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-        threading.Thread(target=server.serve_forever).start()
-        yield truncations
-        server.shutdown()
+    start_s3_mock(Handler)
+    monkeypatch.setattr("time.sleep", lambda _: None)
+    return truncations
+
+
+def assert_latest_output_is_read():
+    output = stagger.find_latest_output("s3://bucket/runs")
+    assert output is not None
+    assert output.location == "s3://bucket/runs/02"
+    assert np.array_equal(output.read_array("centroids"), CENTROIDS)
 
 
 def test_truncated_header_of_any_response_is_retried(pending_truncations):
     for request_index in range(25):
-        pending_truncations[:] = [False] * request_index + [True]
-        output = stagger.find_latest_output("s3://bucket/runs")
-        assert output is not None
-        assert np.array_equal(output.read_array("centroids"), CENTROIDS)
+        pending_truncations[:] = [None] * request_index + [len(STATUS_LINE)]
+        assert_latest_output_is_read()
     assert pending_truncations
 
 
-@pytest.mark.xfail(strict=True, reason="PyArrow reports a truncated header as an empty listing")
-def test_consecutive_truncated_listings_are_retried(pending_truncations):
-    pending_truncations += [True] * 3
-    assert stagger.find_latest_output("s3://bucket/runs") is not None
+@pytest.mark.filterwarnings("ignore:tzname")
+def test_truncation_at_any_byte_is_retried(pending_truncations):
+    for byte_count in [*range(130), *range(130, 300, 17)]:
+        pending_truncations[:] = [byte_count, None] * 20
+        assert_latest_output_is_read()
+        assert pending_truncations
+
+
+@pytest.mark.parametrize("request_index", range(8))
+def test_consecutive_truncated_listings_are_retried(pending_truncations, request_index):
+    pending_truncations += [None] * request_index + [len(STATUS_LINE)] * 3
+    assert_latest_output_is_read()
+    assert not pending_truncations
+
+
+@pytest.mark.parametrize("request_index", range(8))
+def test_lasting_truncation_raises(pending_truncations, request_index):
+    pending_truncations += [None] * request_index + [len(STATUS_LINE)] * 100
+    with pytest.raises(stagger.StaggerError, match="UNAVAILABLE"):
+        assert_latest_output_is_read()

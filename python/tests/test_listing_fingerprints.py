@@ -4,9 +4,9 @@ import stagger
 from stagger.fingerprints import _matches_version
 
 
-def test_listing_has_the_accepted_lost_hosts(client, tmp_path, monkeypatch):
+def test_listing_has_the_file_count(client, tmp_path, monkeypatch):
     (tmp_path / "edges.csv").write_text("1,2\n2,1\n")
-    source = stagger.Input(tmp_path / "edges.csv", options={"accept-lost-shards": "host-3"})
+    source = stagger.Input(tmp_path / "edges.csv", file_count=1)
     bodies_by_path = {}
     send_request = client._send_request
 
@@ -15,9 +15,9 @@ def test_listing_has_the_accepted_lost_hosts(client, tmp_path, monkeypatch):
         return send_request(method, path, body)
 
     monkeypatch.setattr(client, "_send_request", record_request)
-    client.run_job(stagger.define_pagerank(source), tmp_path / "output", key="accepted-loss")
+    client.run_job(stagger.define_pagerank(source), tmp_path / "output", key="file-count")
 
-    assert bodies_by_path["/v1/listings"]["acceptLostShards"] == "host-3"
+    assert bodies_by_path["/v1/listings"]["fileCount"] == "1"
 
 
 def test_retry_accepts_the_copies_of_a_host_that_has_returned(client, tmp_path, monkeypatch):

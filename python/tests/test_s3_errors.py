@@ -1,6 +1,5 @@
-import threading
 from http import HTTPStatus
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler
 
 import pytest
 
@@ -8,7 +7,7 @@ import stagger
 
 
 @pytest.fixture
-def pending_statuses(monkeypatch):
+def pending_statuses(start_s3_mock):
     """The next responses of a mock S3 server, which then has no objects."""
     statuses = []
 
@@ -19,14 +18,8 @@ def pending_statuses(monkeypatch):
         def do_GET(self):
             self.do_HEAD()
 
-    with HTTPServer(("127.0.0.1", 0), Handler) as server:
-        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://127.0.0.1:{server.server_port}")
-        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "test-key")
-        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
-        monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-        threading.Thread(target=server.serve_forever).start()
-        yield statuses
-        server.shutdown()
+    start_s3_mock(Handler)
+    return statuses
 
 
 def test_request_is_retried_during_an_outage(pending_statuses):
@@ -40,5 +33,10 @@ def test_request_is_retried_during_an_outage(pending_statuses):
 def test_failed_request_raises_stagger_error(pending_statuses, read_location):
     pending_statuses.append(HTTPStatus.FORBIDDEN)
 
-    with pytest.raises(stagger.StaggerError, match=r"UNAVAILABLE.*ACCESS_DENIED"):
+    with pytest.raises(stagger.StaggerError, match=r"UNAVAILABLE.*Forbidden"):
         read_location("s3://bucket/out")
+
+
+def test_missing_bucket_is_no_empty_parent(pending_statuses):
+    with pytest.raises(stagger.StaggerError, match=r"UNAVAILABLE.*s3://bucket/out"):
+        stagger.find_latest_output("s3://bucket/out")

@@ -1,7 +1,6 @@
 """The client and the workers see different files at one path, as separate machines do."""
 
 import shutil
-import subprocess
 from functools import partial
 
 import numpy as np
@@ -19,9 +18,9 @@ def disk(tmp_path, monkeypatch):
 
 
 def export_clusters(cluster, points, output):
+    """Return the id of the job."""
     options = ["--output", output, "--output-on-workers", "--overwrite"]
-    cluster.run_command("kmeans", "--k", "3", "--input", points, *options)
-    return stagger.Output(output)
+    return cluster.run_command("kmeans", "--k", "3", "--input", points, *options)["id"]
 
 
 def test_warm_start_reads_the_generation_of_the_workers(cluster, client, tmp_path, disk):
@@ -96,56 +95,61 @@ def test_warm_start_keeps_a_copy_with_a_higher_generation(
 
 
 @pytest.mark.parametrize("is_download_later", [False, True])
-def test_warm_start_reads_the_later_of_a_download_and_an_export(
+def test_warm_start_names_both_a_download_and_an_export(
     cluster, client, tmp_path, disk, is_download_later
 ):
-    points, name = tmp_path / "points.npy", f"ordered-{is_download_later}"
+    points, location = tmp_path / "points.npy", disk / f"ordered-{is_download_later}/01"
     run_kmeans = partial(
         cluster.run_command, "kmeans", "--k", "3", "--input", points, working_directory=tmp_path
     )
-    exports = [([], tmp_path), (["--output-on-workers"], cluster.directory.parent)]
-    for seed, (options, root) in enumerate(exports[::-1] if is_download_later else exports):
+    exports = [["--output", "download"], ["--output", location, "--output-on-workers"]]
+    job_ids = []
+    for seed, options in enumerate(exports[::-1] if is_download_later else exports):
         np.save(points, np.random.default_rng(seed).normal(size=(100, 4)).astype("f4"))
-        run_kmeans("--output", disk / name, "--overwrite", *options)
-        expected = np.load(root / name / "centroids.npy")
+        job_ids.append(run_kmeans(*options)["id"])
+    shutil.copytree("download", location)
 
-    run_kmeans("--init", disk / name, "--output", "java")
-    client.run_job(stagger.define_kmeans(points, k=3, warm_start=disk / name), "python")
+    with pytest.raises(stagger.StaggerError, match="CONFLICT") as submission_failure:
+        client.submit_job(stagger.define_kmeans(points, k=3, warm_start=location))
+    with pytest.raises(stagger.StaggerError, match="CONFLICT") as search_failure:
+        stagger.find_latest_output(location.parent)
 
-    actual = [np.load(f"{output}/initial-centroids.npy") for output in ["java", "python"]]
-    assert [np.array_equal(centroids, expected) for centroids in actual] == [True, True]
+    for message in [submission_failure.value, search_failure.value]:
+        assert all(job_id in str(message) for job_id in job_ids)
 
 
 def test_night_starts_from_an_output_that_only_the_workers_have(cluster, client, tmp_path, disk):
-    points, outputs = tmp_path / "points.npy", cluster.directory.parent / "topics"
-    np.save(points, np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
-    first = export_clusters(cluster, points, tmp_path / "first")
-    for name in ["01", "02", "03", "04"]:
-        shutil.copytree(first, outputs / name)
-    job_file = outputs / "03/job.json"
-    job_file.write_text(job_file.read_text().replace('"COMPLETE"', '"RUNNING"'))
+    points, parent = tmp_path / "points.npy", disk / "topics"
+    job_ids = {}
+    for seed, name in enumerate(["01", "02", "03", "04"]):
+        np.save(points, np.random.default_rng(seed).normal(size=(100, 4)).astype("f4"))
+        job_ids[name] = export_clusters(cluster, points, parent / name)
+    expected = np.load(cluster.directory.parent / "topics/02/centroids.npy")
+    client.delete_output(parent / "03")
+    client.delete_job(job_ids["02"])
+    shutil.rmtree(cluster.directory.parent / "topics/02")
 
-    latest = stagger.find_latest_output(disk / "topics", before="04")
+    latest = stagger.find_latest_output(parent, before="04")
     output = client.run_job(stagger.define_kmeans(points, k=3, warm_start=latest), "next")
 
-    assert np.array_equal(output.read_array("initial-centroids"), first.read_array("centroids"))
-    assert (latest.location, latest.job.id) == (str(disk / "topics/02"), first.job.id)
-    assert client.find_latest_output(disk / "topics", before="01") is None
+    assert np.array_equal(output.read_array("initial-centroids"), expected)
+    assert (latest.location, latest.job.id) == (str(parent / "02"), job_ids["02"])
+    assert client.find_latest_output(parent, before="01") is None
+    with pytest.raises(stagger.StaggerError, match="NOT_FOUND: only the workers"):
+        latest.read_array("centroids")
 
 
-def test_night_starts_from_a_download_on_a_worker(cluster, client, tmp_path, disk):
+def test_download_on_a_worker_is_no_output_on_the_workers(cluster, client, tmp_path, disk):
     points, outputs = tmp_path / "points.npy", cluster.directory.parent / "downloads"
     np.save(points, np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
     cluster.run_command("kmeans", "--k", "3", "--input", points, "--output", outputs / "01")
     (outputs / "02").mkdir()
     (outputs / "02/job.json").write_text("{}")
 
-    latest = client.find_latest_output(disk / "downloads")
-
-    assert latest is not None
-    output = client.run_job(stagger.define_kmeans(points, k=3, warm_start=latest), "next")
-    expected = np.load(outputs / "01/centroids.npy")
-    assert np.array_equal(output.read_array("initial-centroids"), expected)
+    assert client.find_latest_output(outputs).location == str(outputs / "01")
+    assert client.find_latest_output(disk / "downloads") is None
+    with pytest.raises(stagger.StaggerError, match=r"NOT_FOUND: warm_start .*downloads/01"):
+        client.submit_job(stagger.define_kmeans(points, k=3, warm_start=disk / "downloads/01"))
 
 
 def test_warm_start_checks_the_shape_of_the_latest_export(cluster, client, tmp_path, disk):
@@ -155,7 +159,10 @@ def test_warm_start_checks_the_shape_of_the_latest_export(cluster, client, tmp_p
     cluster.run_command(*command, "--k", "3", working_directory=tmp_path)
     with pytest.raises(stagger.StaggerError, match=r"shape \(3, 4\), but k is 5"):
         client.submit_job(stagger.define_kmeans(points, k=5, warm_start=location))
-    cluster.run_command(*command, "--k", "5", "--output-on-workers")
+    shutil.rmtree(tmp_path / "resized")
+    cluster.run_command(*command, "--k", "3", "--output-on-workers")
+    shutil.copytree(cluster.directory.parent / "resized", tmp_path / "resized")
+    cluster.run_command(*command, "--k", "5", "--output-on-workers", "--overwrite")
 
     output = client.run_job(stagger.define_kmeans(points, k=5, warm_start=location), "next")
 
@@ -168,40 +175,54 @@ def test_warm_start_rejects_a_higher_generation_that_this_machine_published(
 ):
     points, location = tmp_path / "points.npy", disk / "rolled-back"
     np.save(points, np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
-    published = tmp_path / location.name
-    export_clusters(cluster, points, published)
-    shutil.copytree(published, cluster.directory.parent / location.name)
-    export_clusters(cluster, points, published)
+    recorded_id = export_clusters(cluster, points, location)
+    # The rename keeps the inode, as if this machine had published an export without a record.
+    unrecorded_id = export_clusters(cluster, points, tmp_path / "unrecorded")
+    (tmp_path / "unrecorded").rename(tmp_path / location.name)
 
-    with pytest.raises(stagger.StaggerError, match="higher _GENERATION"):
+    with pytest.raises(stagger.StaggerError, match=f"CONFLICT.*{unrecorded_id}.*{recorded_id}"):
         client.submit_job(stagger.define_kmeans(points, k=3, warm_start=location))
-    # The command also looks up its real path, so that must be one which no worker may read.
-    private_directory = cluster.directory / "credentials/client"
-    private_directory.mkdir()
-    published.rename(private_directory / location.name)
-    options = ["--k", "3", "--input", points, "--init", location, "--detach"]
-    with pytest.raises(subprocess.CalledProcessError) as failure:
-        cluster.run_command("kmeans", *options, working_directory=private_directory)
-    assert b"higher _GENERATION" in failure.value.output
 
 
-def test_warm_start_takes_missing_centroids_from_the_workers(
-    cluster, client, tmp_path, disk, monkeypatch
-):
-    points = tmp_path / "points.npy"
+def test_warm_start_takes_missing_centroids_from_the_catalog(cluster, client, tmp_path, disk):
+    points, whole = tmp_path / "points.npy", cluster.directory.parent / "released"
     np.save(points, np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
-    whole = export_clusters(cluster, points, cluster.directory.parent / "released")
+    export_clusters(cluster, points, disk / "released")
     shutil.copytree(whole, "released", ignore=shutil.ignore_patterns("centroids*"))
-    request = stagger.define_kmeans(points, k=3, warm_start=disk / "released")
 
-    output = client.run_job(request, "next")
+    output = client.run_job(
+        stagger.define_kmeans(points, k=3, warm_start=disk / "released"), "next"
+    )
 
-    assert np.array_equal(output.read_array("initial-centroids"), whole.read_array("centroids"))
-    # The status of a lookup while the only host with the centroids is down.
-    fields = {"lacksCentroids": 1, "schemas": {"generation": whole.read_generation()}}
-    monkeypatch.setattr(client, "_run_lookup", lambda _: output.job.model_copy(update=fields))
-    with pytest.raises(stagger.StaggerError, match="no worker that is up has its centroids"):
-        client.submit_job(request)
+    assert np.array_equal(output.read_array("initial-centroids"), np.load(whole / "centroids.npy"))
+
+
+def test_export_refuses_a_recorded_path_that_this_machine_lacks(cluster, client, tmp_path, disk):
+    points, location = tmp_path / "points.npy", disk / "recorded"
+    np.save(points, np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
+    job_id = export_clusters(cluster, points, location)
+    job_count = len(client.list_jobs())
+
+    with pytest.raises(stagger.StaggerError, match=r"CONFLICT.*delete_output"):
+        client.run_job(stagger.define_kmeans(points, k=3), location, overwrite=True)
+    with pytest.raises(stagger.StaggerError, match="CONFLICT"):
+        client.export_result(job_id, location, overwrite=True)
+
+    assert len(client.list_jobs()) == job_count
+
+
+def test_key_follows_the_input_of_the_workers(cluster, client, tmp_path, disk):
+    worker_input = cluster.directory.parent / "keyed.csv"
+    worker_input.write_text("src,dst\n1,2\n2,1\n")
+    request = stagger.define_pagerank(disk / "keyed.csv")
+    run_job = partial(client.run_job, request, "output", key="input-of-the-workers")
+    job_id = run_job().job.id
+
+    (tmp_path / "keyed.csv").write_text("src,dst\n7,8\n")
+    assert run_job().job.id == job_id
+    worker_input.write_text("src,dst\n1,2\n2,3\n3,1\n")
+    with pytest.raises(stagger.StaggerError, match="CONFLICT"):
+        run_job()
 
 
 def test_run_has_the_same_key_on_each_machine(cluster, tmp_path, disk):

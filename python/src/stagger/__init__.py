@@ -4,7 +4,7 @@ from stagger.client import Client, find_latest_output
 from stagger.errors import JobFailedError, StaggerError
 from stagger.jobs import Input, JobRequest, define_kmeans, define_pagerank
 from stagger.outputs import Output, find_output
-from stagger.status import JobStatus, Straggler
+from stagger.status import JobStatus, OutputRecord, Straggler
 
 __all__ = [
     "Client",
@@ -13,6 +13,7 @@ __all__ = [
     "JobRequest",
     "JobStatus",
     "Output",
+    "OutputRecord",
     "StaggerError",
     "Straggler",
     "define_kmeans",

@@ -1,6 +1,5 @@
 """The client of one cluster."""
 
-import io
 import os
 import re
 import time
@@ -14,8 +13,7 @@ from pathlib import Path
 from typing import Any, ClassVar, Literal
 from urllib.parse import quote
 
-import numpy as np
-
+from stagger.catalog import OutputCatalog
 from stagger.connection import LOG, NOT_ACCEPTED_CODES, LeaderConnection
 from stagger.errors import JobFailedError, StaggerError
 from stagger.fingerprints import (
@@ -32,7 +30,6 @@ from stagger.fingerprints import (
 )
 from stagger.input_protection import check_input_survives, check_side_inputs_survive
 from stagger.jobs import (
-    CentroidSource,
     Input,
     JobRequest,
     check_centroid_shape,
@@ -42,9 +39,10 @@ from stagger.jobs import (
     strip_final_slashes,
 )
 from stagger.locations import S3_SCHEME, Location, resolve_location
-from stagger.outputs import Output, WorkerOutput, find_latest_visible_output, find_output
-from stagger.recovery import JOB_FILE, find_staged_output
-from stagger.status import JobStatus
+from stagger.outputs import Output, check_no_generation, find_latest_visible_output, find_output
+from stagger.recovery import find_staged_output
+from stagger.status import JobStatus, OutputRecord
+from stagger.storage import translate_io_errors
 
 POLL_INTERVAL_MILLIS = 1000
 REFUSAL_RETRY_SECONDS = 0.5
@@ -81,6 +79,7 @@ class Client:
         self._connection = LeaderConnection(Path(directory))
         self._leader_timeout_seconds = leader_timeout_seconds
         self._outage_timeout_seconds = outage_timeout_seconds
+        self._catalog = OutputCatalog(self._send_request)
         Client._latest_instance = self
 
     def run_job(
@@ -101,6 +100,7 @@ class Client:
         new job as `key/2`, and so on. Other arguments or changed input files raise CONFLICT.
         """
         output = resolve_location(output)
+        check_no_generation(output)
         request = _recover_own_warm_start(request, output)
         check_side_inputs_survive(request, output, overwrite=overwrite)
         if (
@@ -111,6 +111,7 @@ class Client:
             self._check_unchanged(existing.job, request)
             existing.check_format(output_format)
             return existing
+        self._catalog.check_export_target(output)
         expired_job_ids: set[str] = set()
         while True:
             job = self._attach_or_submit(
@@ -156,32 +157,29 @@ class Client:
         overwrite: bool = False,
     ) -> Output:
         """Let the workers publish the result of a complete job at `output`, which they share."""
+        output = resolve_location(output)
+        check_no_generation(output)
         job = self._get_known_job(job_id)
-        return self._export_result(job, resolve_location(output), output_format, overwrite)
+        return self._export_result(job, output, output_format, overwrite)
 
     def find_latest_output(self, parent: Location, *, before: str | None = None) -> Output | None:
         """Return the complete output in `parent` whose name sorts last, and before `before`.
 
-        It may be on this machine or on the workers that are up.
+        It may be on this machine or, by the catalog, on the workers.
         """
         parent = resolve_location(parent)
-        own = find_latest_visible_output(parent, before=before)
-        while before != "" and not parent.startswith(S3_SCHEME):
-            lookup = self._run_lookup(
-                {"locations": [parent], "childrenBefore": before or "", "includesDownloads": True}
-            )
-            self._release_resource(_get_job_path(lookup.id))
-            schemas = (lookup.model_extra or {}).get("schemas", {})
-            location = schemas.get("location", "").removesuffix(f"/{JOB_FILE}")
-            if not location or (own and own.location >= location):
-                break
-            if "jobJson" not in schemas:
-                raise StaggerError("UNAVAILABLE", f"the workers cannot read {schemas['location']}")
-            job = JobStatus.model_validate_json(schemas["jobJson"])
-            if job.state == "COMPLETE":
-                return WorkerOutput(location, job)
-            before = Path(location).name
-        return own
+        if parent.startswith(S3_SCHEME):
+            return find_latest_visible_output(parent, before)
+        return self._catalog.find_latest_output(parent, before)
+
+    def list_outputs(self, parent: Location | None = None) -> list[OutputRecord]:
+        """List the outputs on the workers, all or those in `parent`, sorted by path."""
+        records = self._catalog.list_records(None if parent is None else resolve_location(parent))
+        return [record for record in records if record.state != "DELETED"][::-1]
+
+    def delete_output(self, location: Location) -> None:
+        """Withdraw an output on the workers. They then remove its directories."""
+        self._catalog.delete_output(resolve_location(location))
 
     def get_job(self, job_id: str) -> JobStatus:
         return JobStatus.model_validate(self._send_request("GET", _get_job_path(job_id)))
@@ -200,11 +198,6 @@ class Client:
 
     def _get_known_job(self, job_id: str) -> JobStatus:
         return self._request_through_outage("GET", _get_job_path(job_id))
-
-    def _release_resource(self, path: str) -> None:
-        """Delete a lookup or a lease, which otherwise expires."""
-        with suppress(StaggerError):
-            self._send_request("DELETE", path)
 
     def _submit_job(
         self,
@@ -232,7 +225,7 @@ class Client:
     def _upload_and_submit(
         self, request: JobRequest, key: str, deadline_seconds: float, fingerprints: dict[str, str]
     ) -> JobStatus:
-        request = self._refresh_centroids(request)
+        request = self._resolve_centroids(request)
         body = encode_request(request)
         body |= {"idempotencyKey": key, "deadlineSeconds": deadline_seconds}
         body["fingerprints"] = fingerprints
@@ -250,51 +243,17 @@ class Client:
                 raise _describe_unknown_outcome(error, key) from None
             raise
 
-    def _run_lookup(self, body: dict[str, Any]) -> JobStatus:
-        lookup = JobStatus.model_validate(self._send_request("POST", "/v1/output-lookups", body))
-        return self._poll_job(lookup)
-
-    def _refresh_centroids(self, request: JobRequest) -> JobRequest:
-        """Replace `init` if the workers have a later export of the output that it is from."""
-        if (own := request.init_source) is None:
+    def _resolve_centroids(self, request: JobRequest) -> JobRequest:
+        """Replace `init` unless this machine has the current output that it is from."""
+        if (source := request.init_source) is None:
             return request
-        body = {"locations": [own.location], "readsCentroids": True}
-        lacks_own_copy = own == CentroidSource(own.location)
-        lookup = self._run_lookup(body | {"includesDownloads": lacks_own_copy})
-        schemas = (lookup.model_extra or {}).get("schemas", {})
-        generation = int(schemas.get("generation", 0))
-        # A download has no generation, so the leader's clock orders it.
-        needs_download = own.shape is None or (
-            generation > own.generation
-            if generation and own.generation
-            else int(schemas.get("exportMillis", 0)) > own.export_millis
+        centroids = self._catalog.read_centroids(
+            source.location, source.local_version, source.local_shape is not None
         )
-        problem = None
-        parts = []
-        if 0 < generation < own.generation and _is_published_directory(own.location):
-            # A machine whose workers are down keeps an export that the others have rolled back.
-            problem = "this machine has a higher _GENERATION, which may be from a failed export"
-        elif needs_download and ("generation" not in schemas or "lacksCentroids" in lookup.metrics):
-            problem = "no worker that is up has its centroids"
-        elif needs_download:
-            result = self._send_request("POST", f"{_get_job_path(lookup.id)}/results")
-            lease_path = f"/v1/leases/{result['leaseId']}"
-            parts = [
-                np.load(io.BytesIO(self._send_request("GET", f"{lease_path}/blocks/{index}")))
-                for index in result["blockIndexes"]
-            ]
-            self._release_resource(lease_path)
-        self._release_resource(_get_job_path(lookup.id))
-        if problem:
-            raise StaggerError(
-                "INVALID_INPUT",
-                f"warm_start {own.location} is an output on the workers, but {problem}; "
-                "start the workers that are down, or pass an array of centroids",
-            )
-        if not needs_download:
-            check_centroid_shape(own.shape or (), request.parameters["k"])
+        if centroids is None:
+            check_centroid_shape(source.local_shape or (), request.parameters["k"])
             return request
-        content = encode_centroids(np.concatenate(parts), request.parameters["k"])
+        content = encode_centroids(centroids, request.parameters["k"])
         return replace(request, attachments={**request.attachments, "init": content})
 
     def _attach_or_submit(
@@ -503,7 +462,7 @@ class Client:
 def find_latest_output(parent: Location, *, before: str | None = None) -> Output | None:
     """Call `find_latest_output` of the latest Client, or else of the cluster in STAGGER_CLUSTER.
 
-    Without either, searches only this machine. So it does after a failed lookup, with a warning.
+    Without either, searches only this machine. So it does, with a warning, if no leader answers.
     """
     client = Client._latest_instance
     parent = resolve_location(parent)
@@ -511,16 +470,11 @@ def find_latest_output(parent: Location, *, before: str | None = None) -> Output
         try:
             return (client or Client()).find_latest_output(parent, before=before)
         except StaggerError as error:
+            if error.code in ("CONFLICT", "REFUSED"):
+                raise
             message = f"{parent} is searched only on this machine, since its lookup failed: {error}"
             warnings.warn(message, RuntimeWarning, stacklevel=2)
-    return find_latest_visible_output(parent, before=before)
-
-
-def _is_published_directory(location: str) -> bool:
-    """Return whether an export on the workers wrote `location` itself, so that it is no copy."""
-    inode_file = Path(location, "_INODE")
-    inode = str(Path(location).stat().st_ino) if inode_file.is_file() else None
-    return inode is not None and inode_file.read_text().strip() == inode
+    return find_latest_visible_output(parent, before)
 
 
 def _recover_own_warm_start(request: JobRequest, output: str) -> JobRequest:
@@ -528,7 +482,8 @@ def _recover_own_warm_start(request: JobRequest, output: str) -> JobRequest:
     source = request.vertex_values.get("warm-start")
     if (source.location if isinstance(source, Input) else source) != f"{output}/ranks":
         return request
-    location = f"{find_staged_output(output) or output}/ranks"
+    with translate_io_errors():
+        location = f"{find_staged_output(output) or output}/ranks"
     table = replace(source, location=location) if isinstance(source, Input) else location
     return replace(request, vertex_values={**request.vertex_values, "warm-start": table})
 

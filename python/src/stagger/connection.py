@@ -19,7 +19,7 @@ RETRY_DELAY_SECONDS = 0.25
 CONTACT_FAILURE_CODES = ("UNAVAILABLE", "OUTCOME_UNKNOWN")
 NOT_ACCEPTED_CODES = ("REFUSED", "UNAVAILABLE", "UNAUTHENTICATED")
 # These requests create only auxiliary jobs and leases, which expire, so no outcome is unknown.
-AUXILIARY_PATH = re.compile(r"/v1/(listings|output-lookups|uploads|leases/.*|jobs/[^/]*/results)")
+AUXILIARY_PATH = re.compile(r"/v1/(listings|uploads|leases/.*)")
 
 
 class LeaderConnection:

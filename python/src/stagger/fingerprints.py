@@ -27,7 +27,11 @@ def compute_argument_digest(request: JobRequest) -> str:
         for name, content in request.attachments.items()
         if not (name == "init" and request.is_init_warm_start)
     }
-    document = json.dumps([_encode_identity(request), attachments], sort_keys=True)
+    identity = _encode_identity(request)
+    for source in _select_inputs(identity).values():
+        # A count selects no files, so adding it must not change the identity of an earlier job.
+        source["options"].pop("file-count", None)
+    document = json.dumps([identity, attachments], sort_keys=True)
     return hashlib.sha256(document.encode()).hexdigest()
 
 
@@ -43,9 +47,10 @@ def list_listing_requests(
             listing["role"] = "pagerank-warm-start"
         elif source in vertex_values.values():
             listing["role"] = "vertex-values"
-        hosts = [source["options"].get("accept-lost-shards"), *sorted(absent_hosts)]
-        if any(hosts):
-            listing["acceptLostShards"] = ",".join(filter(None, hosts))
+        if "file-count" in source["options"]:
+            listing["fileCount"] = source["options"]["file-count"]
+        if absent_hosts:
+            listing["acceptLostShards"] = ",".join(sorted(absent_hosts))
         listings.append(listing)
     return listings
 
@@ -189,7 +194,10 @@ def has_same_fields(job: JobStatus, request: JobRequest) -> bool:
 
 def _encode_inputs(request: JobRequest) -> dict[str, dict[str, Any]]:
     """Return each input that determines the result, by its name in `inputVersions`."""
-    body = _encode_identity(request)
+    return _select_inputs(_encode_identity(request))
+
+
+def _select_inputs(body: dict[str, Any]) -> dict[str, dict[str, Any]]:
     inputs = {"input": body["input"], "vertices": body["vertexList"], **body["vertexValues"]}
     return {name: source for name, source in inputs.items() if source}
 

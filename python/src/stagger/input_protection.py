@@ -6,11 +6,10 @@ import re
 from collections.abc import Iterator
 from pathlib import Path
 
-from pyarrow import fs
-
 from stagger.errors import StaggerError
 from stagger.jobs import JobRequest, encode_request
-from stagger.locations import S3_SCHEME, open_filesystem
+from stagger.locations import S3_SCHEME
+from stagger.storage import Entry, is_file, list_entries
 
 GLOB_CHARACTER = re.compile(r"[*?\[{]")
 RESULT_FILE = re.compile(
@@ -55,34 +54,31 @@ def _list_reachable_files(source: str, output: str) -> list[str]:
             return []
     elif not Path(output).is_dir():
         return []
-    filesystem, path = open_filesystem(source)
     try:
-        paths = list(_list_files(filesystem, path))
+        return list(_list_files(source))
     except OSError:
         # Only the workers see the input.
         return []
-    return [source.removesuffix(path) + file for file in paths]
 
 
-def _list_files(filesystem: fs.FileSystem, path: str) -> Iterator[str]:
-    """Expand the file, directory or glob `path` as the workers do."""
-    kind = filesystem.get_file_info(path).type
-    if kind == fs.FileType.File and not path.endswith("/"):
-        yield path
-    elif kind in (fs.FileType.File, fs.FileType.Directory):
-        for entry in _list_visible_entries(filesystem, path):
-            is_file = entry.type == fs.FileType.File
-            yield from [entry.path] if is_file else _list_files(filesystem, entry.path)
-    elif match := re.fullmatch(r"([^*?\[{]*/)([^/]*[*?\[{][^/]*)(.*)", path):
+def _list_files(location: str) -> Iterator[str]:
+    """Expand the file, directory or glob `location` as the workers do."""
+    if not location.endswith("/") and is_file(location):
+        yield location
+    elif entries := _list_visible_entries(location):
+        for entry in entries:
+            child = f"{location.removesuffix('/')}/{entry.name}"
+            yield from _list_files(f"{child}/") if entry.size is None else [child]
+    elif match := re.fullmatch(r"([^*?\[{]*/)([^/]*[*?\[{][^/]*)(.*)", location):
         directory, pattern, remainder = match.groups()
-        for entry in _list_visible_entries(filesystem, directory):
-            if _matches_glob(entry.base_name, pattern) and entry.path + remainder != path:
-                yield from _list_files(filesystem, entry.path + remainder)
+        for entry in _list_visible_entries(directory):
+            if _matches_glob(entry.name, pattern) and entry.name != pattern:
+                yield from _list_files(directory + entry.name + remainder)
 
 
-def _list_visible_entries(filesystem: fs.FileSystem, directory: str) -> list[fs.FileInfo]:
-    entries = filesystem.get_file_info(fs.FileSelector(directory, allow_not_found=True))
-    return [entry for entry in entries if not re.fullmatch(r"\..*|_[^=]*", entry.base_name)]
+def _list_visible_entries(directory: str) -> list[Entry]:
+    entries = list_entries(directory)
+    return [entry for entry in entries if not re.fullmatch(r"\..*|_[^=]*", entry.name)]
 
 
 def _matches_glob(name: str, pattern: str) -> bool:

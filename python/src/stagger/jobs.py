@@ -9,7 +9,7 @@ import numpy.typing as npt
 
 from stagger.errors import StaggerError
 from stagger.locations import S3_SCHEME, Location, resolve_input_location, resolve_location
-from stagger.outputs import Output, WorkerOutput
+from stagger.outputs import Output, OutputVersion, find_whole_output
 
 OptionValue = str | int | float | bool | None
 
@@ -26,6 +26,8 @@ RESULT_TABLE_OPTIONS: Mapping[str, OptionValue] = {
 class Input:
     """A file, directory, glob or s3:// URI that the workers can read.
 
+    `file_count` is the number of files to read, or "any". Shards on the machines' own disks need
+    it, unless they have a manifest or names that end in `-of-N`.
     `options` takes the other format options by command-line name, such as {"header": True}.
     """
 
@@ -33,20 +35,25 @@ class Input:
     _: KW_ONLY
     columns: str | Sequence[str] = ()
     id_column: str | None = None
+    file_count: int | Literal["any"] | None = None
     options: Mapping[str, OptionValue] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        if self.options.keys() & {"accept-lost-shards", "accept_lost_shards"}:
+            raise StaggerError(
+                "INVALID_INPUT",
+                "the option accept-lost-shards was removed; "
+                "pass file_count with the number of files that remain",
+            )
 
 
 @dataclass(frozen=True)
 class CentroidSource:
-    """This machine's copy of an output. A download has the `generation` 0.
-
-    `shape` is that of its centroids, or None if it has none.
-    """
+    """The location of a warm start, and this machine's files there, if it has any."""
 
     location: str
-    generation: int = 0
-    export_millis: int = 0
-    shape: tuple[int, ...] | None = None
+    local_version: OutputVersion | None = None
+    local_shape: tuple[int, ...] | None = None
 
 
 @dataclass(frozen=True)
@@ -54,7 +61,7 @@ class JobRequest:
     """A job with the fields of the HTTP API. `attachments` holds contents instead of handles.
 
     `is_init_warm_start` states that the attachment `init` comes from an earlier output.
-    If the workers may have a later export at its path, `init_source` describes it.
+    If its path may have a record in the catalog, `init_source` describes it.
     """
 
     algorithm: str | None
@@ -117,25 +124,15 @@ def define_kmeans(
     is_init_warm_start = not isinstance(warm_start, np.ndarray)
     if isinstance(warm_start, np.ndarray):
         attachments["init"] = encode_centroids(warm_start, k)
-    elif isinstance(warm_start, WorkerOutput):
-        init_source = CentroidSource(warm_start.location)
+    elif warm_start is not None and (location := resolve_location(warm_start)).startswith(
+        S3_SCHEME
+    ):
+        attachments["init"] = encode_centroids(Output(location).read_array("centroids"), k)
     elif warm_start is not None:
-        output = Output(warm_start)
-        generation = int(output.read_generation() or 0)
-        if not output.location.startswith(S3_SCHEME):
-            init_source = CentroidSource(output.location, generation, output.read_export_millis())
-        try:
-            centroids = output.read_array("centroids")
-        except StaggerError as error:
-            # An earlier release wrote the centroids on only one of the workers' machines.
-            if error.code != "NOT_FOUND" or not init_source or output.job.algorithm != "kmeans":
-                raise
-        else:
-            if init_source:
-                # The submission checks the shape, unless a later export replaces this copy.
-                init_source = replace(init_source, shape=centroids.shape)
-            if not init_source or centroids.shape[:-1] == (k,):
-                attachments["init"] = encode_centroids(centroids, k)
+        init_source, centroids = _read_local_centroids(location)
+        # The submission checks the shape, unless the catalog replaces these centroids.
+        if centroids is not None and centroids.shape[:-1] == (k,):
+            attachments["init"] = encode_centroids(centroids, k)
     return JobRequest(
         "kmeans",
         "points",
@@ -146,6 +143,21 @@ def define_kmeans(
         is_init_warm_start=is_init_warm_start,
         init_source=init_source,
     )
+
+
+def _read_local_centroids(location: str) -> tuple[CentroidSource, npt.NDArray[Any] | None]:
+    output = find_whole_output(location)
+    if output is None:
+        return CentroidSource(location), None
+    version = output.read_version()
+    try:
+        centroids = output.read_array("centroids")
+    except StaggerError as error:
+        # An earlier release wrote the centroids on only one of the workers' machines.
+        if error.code != "NOT_FOUND":
+            raise
+        return CentroidSource(location, version), None
+    return CentroidSource(location, version, centroids.shape), centroids
 
 
 def check_centroid_shape(shape: tuple[int, ...], k: OptionValue) -> None:
@@ -203,5 +215,10 @@ def _encode_input(source: Input | Location | None) -> dict[str, Any] | None:
     if not isinstance(source, Input):
         source = Input(source)
     columns = source.columns if isinstance(source.columns, str) else ",".join(source.columns)
-    options = {"columns": columns or None, "id-column": source.id_column, **source.options}
+    options = {
+        "columns": columns or None,
+        "id-column": source.id_column,
+        "file-count": source.file_count,
+        **source.options,
+    }
     return {"location": resolve_input_location(source.location), "options": encode_options(options)}

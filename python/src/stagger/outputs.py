@@ -1,31 +1,25 @@
 """Reads the output directory of a job."""
 
 import io
-import json
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Any, Literal
+from pathlib import Path
+from typing import Any, Literal, NamedTuple, NoReturn
 
 import numpy as np
 import numpy.typing as npt
 import pandas as pd
 import pyarrow as pa
-from pyarrow import csv, fs, parquet
+from pyarrow import csv, parquet
 
 from stagger.errors import StaggerError
-from stagger.locations import (
-    Location,
-    list_entries,
-    open_filesystem,
-    read_file,
-    read_modified_nanos,
-    resolve_location,
-    translate_io_errors,
-)
-from stagger.recovery import JOB_FILE, find_staged_output
+from stagger.locations import S3_SCHEME, Location, resolve_location
+from stagger.recovery import JOB_FILE, find_staged_output, list_output_names
 from stagger.status import JobStatus
+from stagger.storage import is_file, list_entries, read_file, read_file_version, translate_io_errors
 
+GENERATION_FILE = "_GENERATION"
 PART_NAME = re.compile(r"(?P<id>part-\d+\.(?P<format>tsv|parquet))(?i:\.(gz|gzip|zst|zstd|bz2))?")
 CODECS_BY_MAGIC = {
     b"\x1f\x8b": "gzip",
@@ -35,8 +29,16 @@ CODECS_BY_MAGIC = {
 }
 
 
+class OutputVersion(NamedTuple):
+    """Identifies a directory. `generation` is 0 unless it is from an output on the workers."""
+
+    job_id: str
+    generation: int
+    is_copy: bool
+
+
 class Output:
-    """A published output directory. `job` is its job.json. Needs no cluster.
+    """A published output directory. Needs no cluster.
 
     During an unfinished overwrite, `location` is the hidden directory that has a whole output.
     """
@@ -45,8 +47,14 @@ class Output:
     def __init__(self, location: Location) -> None:
         location = resolve_location(location)
         self.location = find_staged_output(location) or location
-        self._filesystem, self._path = open_filesystem(self.location)
-        self.job = self._read_job()
+        self._job: JobStatus | None = self._read_job()
+
+    @property
+    def job(self) -> JobStatus:
+        """The content of job.json."""
+        if self._job is None:
+            raise StaggerError("NOT_FOUND", f"the record of {self.location} has no job status")
+        return self._job
 
     def __fspath__(self) -> str:
         return self.location
@@ -65,7 +73,7 @@ class Output:
         with self._guard_read():
             part_names = self._list_parts(name)
             parts = [part for part in map(self._read_part, part_names) if part is not None]
-            is_on_workers = self._filesystem.get_file_info(f"{self._path}/_GENERATION").is_file
+            is_on_workers = is_file(f"{self.location}/{GENERATION_FILE}")
         if not parts:
             raise StaggerError("NOT_FOUND", f"{self.location} has no table {name!r}")
         table = pa.concat_tables(parts)
@@ -85,31 +93,24 @@ class Output:
         array: npt.NDArray[Any] = np.load(io.BytesIO(content))
         return array
 
-    def read_generation(self) -> str | None:
-        """Return this machine's _GENERATION of an output on the workers, and otherwise None."""
-        if not isinstance(self._filesystem, fs.LocalFileSystem):
-            return None
-        try:
-            return self._read_file("_GENERATION").decode().strip()
-        except StaggerError:
-            return None
-
     @translate_io_errors()
-    def read_export_millis(self) -> int:
-        """Return the submit time of the export, the job's end for an earlier release, or 0."""
-        document = json.loads(self._read_file(JOB_FILE))
-        time = document.get("exportSubmitTime") or document.get("endTime")
-        return pd.Timestamp(time).value // 1_000_000 if time else 0
+    def read_version(self) -> OutputVersion:
+        """Return what the catalog compares with its record. `location` must be a local path."""
+        with self._guard_read():
+            generation = (read_file(f"{self.location}/{GENERATION_FILE}") or b"").strip()
+            inode = (read_file(f"{self.location}/_INODE") or b"").strip()
+            is_copy = bool(inode) and inode != b"%d" % Path(self.location).stat().st_ino
+        return OutputVersion(self.job.id, int(generation) if generation.isdigit() else 0, is_copy)
 
     @translate_io_errors()
     def check_format(self, output_format: str) -> None:
         """Raise CONFLICT if the output was exported with another `output_format`."""
-        entries = list_entries(
-            self._filesystem, fs.FileSelector(self._path, allow_not_found=True, recursive=True)
-        )
+        entries = list_entries(self.location)
         if not entries:
             raise FileNotFoundError(self.location)
-        matches = (PART_NAME.fullmatch(entry.base_name) for entry in entries)
+        tables = [entry.name for entry in entries if entry.size is None]
+        parts = (part for table in tables for part in list_entries(f"{self.location}/{table}"))
+        matches = (PART_NAME.fullmatch(part.name) for part in parts)
         formats = {match["format"] for match in matches if match}
         if not formats and self.job.algorithm == "kmeans":
             # Only the format "parquet" adds a table to the array of labels.
@@ -124,24 +125,20 @@ class Output:
     @contextmanager
     def _guard_read(self) -> Iterator[None]:
         """Raises CONFLICT unless the files are those of `job` from its start to its end."""
-        version = self._get_version()
+        version = self._read_job_file()
         job = self._read_job()
         if (job.id, job.state, job.rounds) != (self.job.id, self.job.state, self.job.rounds):
             raise StaggerError("CONFLICT", f"{self.location} now has another result; open it again")
         try:
             yield
         finally:
-            if self._get_version() != version:
+            if self._read_job_file() != version:
                 message = f"{self.location} was replaced while it was read; open it again"
                 raise StaggerError("CONFLICT", message)
 
-    def _get_version(self) -> tuple[int | None, bytes] | None:
+    def _read_job_file(self) -> tuple[bytes, object] | None:
         """Each export to S3 has other bytes in job.json, and each local one has another time."""
-        try:
-            modified_nanos = read_modified_nanos(self._filesystem, f"{self._path}/{JOB_FILE}")
-            return modified_nanos, self._read_file(JOB_FILE)
-        except StaggerError:
-            return None
+        return read_file_version(f"{self.location}/{JOB_FILE}")
 
     def _read_job(self) -> JobStatus:
         try:
@@ -171,11 +168,10 @@ class Output:
             )
 
     def _list_parts(self, name: str) -> list[str]:
-        selector = fs.FileSelector(f"{self._path}/{name}", allow_not_found=True)
-        entries = list_entries(self._filesystem, selector)
+        entries = list_entries(f"{self.location}/{name}")
         names_by_id: dict[str, str] = {}
         # An interrupted compression leaves both files. The uncompressed one sorts first.
-        for base_name in sorted(entry.base_name for entry in entries if entry.size):
+        for base_name in sorted(entry.name for entry in entries if entry.size):
             if match := PART_NAME.fullmatch(base_name):
                 names_by_id.setdefault(match["id"], f"{name}/{base_name}")
         return list(names_by_id.values())
@@ -199,43 +195,62 @@ class Output:
         )
 
     def _read_file(self, name: str) -> bytes:
-        try:
-            return read_file(self._filesystem, f"{self._path}/{name}")
-        except (FileNotFoundError, NotADirectoryError):
-            raise StaggerError("NOT_FOUND", f"{self.location} has no {name}") from None
+        content = read_file(f"{self.location}/{name}")
+        if content is None:
+            raise StaggerError("NOT_FOUND", f"{self.location} has no {name}")
+        return content
 
 
 class WorkerOutput(Output):
     """An output that only the workers have. It can be a warm start, but reads raise NOT_FOUND."""
 
-    def __init__(self, location: str, job: JobStatus) -> None:
+    def __init__(self, location: str, job: JobStatus | None) -> None:
         self.location = location
-        self._filesystem, self._path = open_filesystem(location)
-        self.job = job
+        self._job = job
 
-
-def find_output(location: Location) -> Output | None:
-    """Return the output at `location`, unless it is missing or incomplete."""
-    try:
-        output = Output(location)
-    except StaggerError as error:
-        if error.code != "NOT_FOUND":
-            raise
-        return None
-    # A caller may go on to read `location` itself, or skip the export that would repair it.
-    is_published = output.location == resolve_location(location)
-    return output if is_published and output.job.state == "COMPLETE" else None
+    def _guard_read(self) -> NoReturn:
+        raise StaggerError("NOT_FOUND", f"only the workers have the current {self.location}")
 
 
 @translate_io_errors()
-def find_latest_visible_output(parent: Location, *, before: str | None = None) -> Output | None:
+def find_output(location: Location) -> Output | None:
+    """Return the output at `location`, unless it is missing or incomplete."""
+    location = resolve_location(location)
+    output = find_whole_output(location) if is_file(f"{location}/{JOB_FILE}") else None
+    # A caller may go on to read `location` itself, or skip the export that would repair it.
+    is_published = output and output.location == location
+    return output if output and is_published and output.job.state == "COMPLETE" else None
+
+
+@translate_io_errors()
+def find_latest_visible_output(parent: str, before: str | None) -> Output | None:
     """Return the complete output in `parent` on this machine that sorts last before `before`."""
-    location = resolve_location(parent)
-    filesystem, path = open_filesystem(location)
-    entries = list_entries(filesystem, fs.FileSelector(path, allow_not_found=True))
-    names = [entry.base_name for entry in entries if before is None or entry.base_name < before]
-    outputs = (find_output(f"{location}/{name}") for name in sorted(names, reverse=True))
-    return next(filter(None, outputs), None)
+    names = sorted(list_output_names(parent, before), reverse=True)
+    outputs = (find_whole_output(f"{parent}/{name}") for name in names)
+    return next((output for output in outputs if output and output.job.state == "COMPLETE"), None)
+
+
+def find_whole_output(location: str) -> Output | None:
+    """Return `Output(location)`, which may be hidden or of an unfinished job, if it exists."""
+    # An overwrite that starts or ends during the first attempt moves job.json.
+    for _ in range(2):
+        try:
+            return Output(location)
+        except StaggerError as error:
+            if error.code != "NOT_FOUND":
+                raise
+    return None
+
+
+@translate_io_errors()
+def check_no_generation(location: str) -> None:
+    """Raise CONFLICT if `location` is one machine's part of an output on the workers, or a copy."""
+    if not location.startswith(S3_SCHEME) and is_file(f"{location}/{GENERATION_FILE}"):
+        raise StaggerError(
+            "CONFLICT",
+            f"{location} has a {GENERATION_FILE}, so it is an output on the workers or a copy of "
+            "one; choose another output, call delete_output first, or remove the copy",
+        )
 
 
 def _decompress_part(content: bytes) -> bytes:

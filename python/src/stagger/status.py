@@ -1,4 +1,4 @@
-"""The status document of a job, which is also the content of job.json."""
+"""The documents of the HTTP API. A job's status is also the content of job.json."""
 
 from datetime import datetime
 from typing import Any, Literal
@@ -69,7 +69,7 @@ class JobStatus(_Document):
     global_rounds: int
     seconds: Seconds
     wait_fraction: float
-    stages: tuple[Stage, ...]
+    stages: tuple[Stage, ...] = ()
     stragglers: tuple[Straggler, ...] = ()
     wait_reason: str | None = None
     error: ErrorDetail | None = None
@@ -101,3 +101,16 @@ class JobStatus(_Document):
         if self.wait_reason:
             parts.append(self.wait_reason)
         return ", ".join(parts)
+
+
+class OutputRecord(_Document):
+    """The catalog's record of an output on the workers. An earlier release recorded no job."""
+
+    path: str
+    generation: int
+    state: Literal["CURRENT", "DELETED", "REPLACED"]
+    job_id: str | None = None
+    export_time: datetime | None = None
+    has_centroids: bool
+    publishing: bool
+    job: JobStatus | None = None

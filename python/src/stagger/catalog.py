@@ -1,0 +1,173 @@
+"""The cluster's catalog of the outputs on the workers.
+
+A record decides the current output at its path. A directory on this machine is at most a copy.
+"""
+
+import heapq
+import io
+import os
+from collections.abc import Callable, Iterator
+from itertools import groupby
+from pathlib import PurePath
+from typing import Any
+from urllib.parse import urlencode
+
+import numpy as np
+import numpy.typing as npt
+
+from stagger.errors import StaggerError
+from stagger.locations import S3_SCHEME
+from stagger.outputs import Output, OutputVersion, WorkerOutput, find_whole_output
+from stagger.recovery import list_output_names
+from stagger.status import OutputRecord
+from stagger.storage import translate_io_errors
+
+PAGE_SIZE = 100
+
+
+class OutputCatalog:
+    """`send_request` takes a method and a path. Every location must be resolved."""
+
+    def __init__(self, send_request: Callable[[str, str], Any]) -> None:
+        self._send_request = send_request
+
+    def list_records(self, parent: str | None, before: str | None = None) -> Iterator[OutputRecord]:
+        """Yield the records in `parent`, or all, in descending order. `before` needs `parent`."""
+        query: dict[str, object] = {"limit": PAGE_SIZE}
+        if parent is not None:
+            query["parent"] = _list_aliases(parent)
+        while page := self._query_records(query | ({} if before is None else {"before": before})):
+            yield from page
+            before = page[-1].path if parent is None else PurePath(page[-1].path).name
+
+    def delete_output(self, location: str) -> None:
+        record = self._find_record(location)
+        if record is None:
+            raise StaggerError("NOT_FOUND", f"{location} is no output on the workers")
+        self._send_request("DELETE", f"/v1/outputs?{_encode_generation(record)}")
+
+    def check_export_target(self, location: str) -> None:
+        """Raise CONFLICT if an export to shared storage would replace an output on the workers."""
+        record = self._find_record(location, allows_unverified=True)
+        if record and record.state != "DELETED":
+            raise StaggerError(
+                "CONFLICT",
+                f"{location} is an output on the workers; choose another output, "
+                "or call delete_output first",
+            )
+
+    @translate_io_errors()
+    def find_latest_output(self, parent: str, before: str | None) -> Output | None:
+        """Search the records in `parent` and this machine's directories."""
+        local_names = sorted(list_output_names(parent, before), reverse=True)
+        recorded_names = (PurePath(item.path).name for item in self.list_records(parent, before))
+        for name, _ in groupby(heapq.merge(local_names, recorded_names, reverse=True)):
+            if output := self._find_complete_output(f"{parent}/{name}"):
+                return output
+        return None
+
+    def read_centroids(
+        self, location: str, local_version: OutputVersion | None, has_local_centroids: bool
+    ) -> npt.NDArray[Any] | None:
+        """Return the current centroids of `location`, or None if this machine's files have them."""
+        while True:
+            record = self._find_record(location)
+            if record and _is_deleted(record, local_version):
+                raise StaggerError("NOT_FOUND", f"warm_start {location} has been deleted")
+            if record is None or record.state == "DELETED":
+                if has_local_centroids:
+                    return None
+                message = f"warm_start {location} has no output with centroids.npy"
+                raise StaggerError("NOT_FOUND", message)
+            if record.state == "REPLACED":
+                raise StaggerError(
+                    "CONFLICT",
+                    f"a download of an earlier release has replaced a part of warm_start "
+                    f"{location}; export it again, or call delete_output",
+                )
+            _check_same_job(location, record, local_version)
+            is_current = local_version and local_version.generation == record.generation
+            if has_local_centroids and is_current:
+                return None
+            if not record.has_centroids:
+                raise StaggerError(
+                    "INVALID_INPUT",
+                    f"the record of warm_start {location} has no centroids, and this machine has "
+                    f"no centroids.npy with the _GENERATION {record.generation}; copy that "
+                    "output here, or pass an array of centroids",
+                )
+            try:
+                content = self._send_request(
+                    "GET", f"/v1/outputs/centroids?{_encode_generation(record)}"
+                )
+            except StaggerError as error:
+                # CONFLICT states that an export has replaced the record since the lookup.
+                if error.code != "CONFLICT":
+                    raise
+            else:
+                centroids: npt.NDArray[Any] = np.load(io.BytesIO(content))
+                return centroids
+
+    def _find_complete_output(self, location: str) -> Output | None:
+        record = self._find_record(location)
+        local = find_whole_output(location)
+        version = local.read_version() if local else None
+        if record is None or record.state == "DELETED":
+            is_deleted = record and _is_deleted(record, version)
+            return local if local and local.job.state == "COMPLETE" and not is_deleted else None
+        if record.state == "REPLACED":
+            # PageRank may start from any files, so only `read_centroids` refuses this record.
+            return WorkerOutput(location, None)
+        _check_same_job(location, record, version)
+        if record.job and record.job.state != "COMPLETE":
+            return None
+        is_current = version and version.generation in (0, record.generation)
+        if local and is_current and local.job.state == "COMPLETE":
+            return local
+        return WorkerOutput(location, record.job)
+
+    def _find_record(
+        self, location: str, *, allows_unverified: bool = False
+    ) -> OutputRecord | None:
+        if location.startswith(S3_SCHEME):
+            return None
+        query = {"path": _list_aliases(location), "unverified": str(allows_unverified).lower()}
+        return next(iter(self._query_records(query)), None)
+
+    def _query_records(self, query: dict[str, Any]) -> list[OutputRecord]:
+        documents = self._send_request("GET", f"/v1/outputs?{urlencode(query, doseq=True)}")
+        return [OutputRecord.model_validate(document) for document in documents]
+
+
+def _is_deleted(record: OutputRecord, local_version: OutputVersion | None) -> bool:
+    """A copy of a deleted output, or a later directory at its path, is plain files."""
+    return record.state == "DELETED" and (
+        local_version is None
+        or (0 < local_version.generation <= record.generation and not local_version.is_copy)
+    )
+
+
+def _check_same_job(
+    location: str, record: OutputRecord, local_version: OutputVersion | None
+) -> None:
+    """Raise CONFLICT if this machine has another job's output that is no older generation."""
+    if local_version is None or 0 < local_version.generation < record.generation:
+        return
+    is_same_generation = local_version.generation == record.generation
+    if local_version.job_id == record.job_id or (record.job_id is None and is_same_generation):
+        return
+    recorded_job = f"job {record.job_id}" if record.job_id else "another job"
+    raise StaggerError(
+        "CONFLICT",
+        f"{location} has the output of job {local_version.job_id} on this machine, but that of "
+        f"{recorded_job} (generation {record.generation}) on the workers; "
+        "move this machine's directory away, or call delete_output",
+    )
+
+
+def _list_aliases(location: str) -> list[str]:
+    return list(dict.fromkeys([location, os.path.realpath(location)]))
+
+
+def _encode_generation(record: OutputRecord) -> str:
+    return urlencode({"path": record.path, "generation": record.generation})

@@ -1,0 +1,204 @@
+"""The catalog decides the current output at a path, whatever this machine's directory has."""
+
+import io
+import json
+import shutil
+from pathlib import Path
+from urllib.parse import parse_qs, urlsplit
+
+import numpy as np
+import pytest
+
+import stagger
+from stagger.catalog import OutputCatalog
+
+GENERATION = 20
+RECORDED_CENTROIDS = np.ones((2, 2), "f4")
+
+
+@pytest.fixture(scope="module")
+def points(tmp_path_factory):
+    file = tmp_path_factory.mktemp("catalog") / "points.npy"
+    np.save(file, np.random.default_rng(1).normal(size=(20, 2)).astype("f4"))
+    return file
+
+
+@pytest.fixture(scope="module")
+def download(cluster, points):
+    request = stagger.define_kmeans(points, k=2)
+    return stagger.Client(cluster.directory).run_job(request, points.with_name("download"))
+
+
+def export_on_workers(client, job_id, location):
+    body = {"location": str(location), "options": {"on-workers": "true"}}
+    client._run_export(f"/v1/jobs/{job_id}/exports", body)
+
+
+def test_outputs_are_listed_and_deleted(client, download, points, tmp_path, monkeypatch):
+    monkeypatch.setattr("stagger.catalog.PAGE_SIZE", 2)
+    locations = [str(tmp_path / name) for name in ["01", "02 a&b+c%", "03", "04 é", "05"]]
+    for location in locations:
+        export_on_workers(client, download.job.id, location)
+    (tmp_path / "link").symlink_to(tmp_path)
+
+    client.delete_output(tmp_path / "link/05")
+    client.delete_output(locations[4])
+    client.delete_output(locations[1])
+
+    expected = [locations[index] for index in (0, 2, 3)]
+    records = client.list_outputs(tmp_path)
+    assert [record.path for record in records] == expected
+    assert [record for record in client.list_outputs() if record.path in locations] == records
+    assert (records[0].job.id, records[0].has_centroids) == (download.job.id, True)
+    assert client.find_latest_output(tmp_path).location == locations[3]
+    assert client.find_latest_output(tmp_path, before="03").location == locations[0]
+    with pytest.raises(stagger.StaggerError, match=r"NOT_FOUND.*has been deleted"):
+        client.submit_job(stagger.define_kmeans(points, k=2, warm_start=locations[4]))
+    with pytest.raises(stagger.StaggerError, match=r"NOT_FOUND.*no output on the workers"):
+        client.delete_output(download)
+
+
+@pytest.mark.parametrize("name", ["published", "copy"])
+def test_export_refuses_a_directory_with_a_generation(client, download, points, tmp_path, name):
+    export_on_workers(client, download.job.id, tmp_path / "published")
+    shutil.copytree(tmp_path / "published", tmp_path / "copy")
+
+    with pytest.raises(stagger.StaggerError, match=r"CONFLICT.*_GENERATION"):
+        client.run_job(stagger.define_kmeans(points, k=2), tmp_path / name, overwrite=True)
+    with pytest.raises(stagger.StaggerError, match=r"CONFLICT.*_GENERATION"):
+        client.export_result(download.job.id, tmp_path / name, overwrite=True)
+
+    assert (tmp_path / name / "_GENERATION").exists()
+
+
+def create_catalog(location, fields):
+    """Return a catalog with one record of `fields`, such as only an earlier release leaves."""
+    record = {"path": str(location), "generation": GENERATION, "state": "CURRENT"}
+    record |= {"hasCentroids": True, "publishing": False} | fields
+
+    def send_request(_, url):
+        query = parse_qs(urlsplit(url).query)
+        if "generation" in query:
+            file = io.BytesIO()
+            np.save(file, RECORDED_CENTROIDS)
+            return file.getvalue()
+        is_first_page = "parent" in query and "before" not in query
+        return [record] if is_first_page or str(location) in query.get("path", ()) else []
+
+    return OutputCatalog(send_request)
+
+
+def create_directory(download, location, generation):
+    """`generation` is None for no directory, and 0 for a download."""
+    if generation is not None:
+        shutil.copytree(download, location)
+    if generation:
+        (location / "_GENERATION").write_text(f"{generation}\n")
+
+
+def read_centroids(catalog, location):
+    source = stagger.define_kmeans(dataset="points", k=2, warm_start=location).init_source
+    return catalog.read_centroids(str(location), source.local_version, bool(source.local_shape))
+
+
+@pytest.mark.parametrize(
+    ("generation", "expected_error"),
+    [(None, "no centroids"), (19, "no centroids"), (20, None), (21, "CONFLICT"), (0, "CONFLICT")],
+)
+def test_record_without_centroids_needs_its_generation(
+    download, tmp_path, generation, expected_error
+):
+    create_directory(download, tmp_path / "02", generation)
+    catalog = create_catalog(tmp_path / "02", {"hasCentroids": False})
+
+    if expected_error:
+        with pytest.raises(stagger.StaggerError, match=expected_error):
+            read_centroids(catalog, tmp_path / "02")
+    else:
+        assert read_centroids(catalog, tmp_path / "02") is None
+
+
+@pytest.mark.parametrize("generation", [None, 0, 19, 21])
+def test_other_directory_of_the_same_job_gets_the_recorded_centroids(
+    download, tmp_path, generation
+):
+    create_directory(download, tmp_path / "02", generation)
+    catalog = create_catalog(tmp_path / "02", {"jobId": download.job.id})
+
+    assert np.array_equal(read_centroids(catalog, tmp_path / "02"), RECORDED_CENTROIDS)
+
+
+@pytest.mark.parametrize("state", ["CURRENT", "REPLACED"])
+def test_record_without_a_job_is_not_skipped(download, tmp_path, state):
+    create_directory(download, tmp_path / "01", 0)
+    catalog = create_catalog(tmp_path / "02", {"state": state, "hasCentroids": False})
+
+    latest = catalog.find_latest_output(str(tmp_path), None)
+
+    assert latest.location == str(tmp_path / "02")
+    with pytest.raises(stagger.StaggerError, match=r"NOT_FOUND.*no job status"):
+        _ = latest.job
+
+
+def test_replaced_record_refuses_its_own_generation(download, tmp_path):
+    create_directory(download, tmp_path / "02", GENERATION)
+    catalog = create_catalog(tmp_path / "02", {"state": "REPLACED", "jobId": download.job.id})
+
+    with pytest.raises(stagger.StaggerError, match=r"CONFLICT.*export it again"):
+        read_centroids(catalog, tmp_path / "02")
+
+
+def test_record_of_an_unfinished_job_is_skipped(download, tmp_path):
+    create_directory(download, tmp_path / "01", 0)
+    job = json.loads(Path(download, "job.json").read_bytes()) | {"state": "RUNNING"}
+    catalog = create_catalog(tmp_path / "02", {"job": job})
+
+    assert catalog.find_latest_output(str(tmp_path), None).location == str(tmp_path / "01")
+
+
+@pytest.mark.parametrize(
+    ("generation", "is_copy", "expected_name"),
+    [(None, False, "01"), (20, False, "01"), (20, True, "02"), (21, False, "02"), (0, False, "02")],
+)
+def test_deleted_record_hides_only_its_published_directories(
+    download, tmp_path, generation, is_copy, expected_name
+):
+    create_directory(download, tmp_path / "01", 0)
+    create_directory(download, tmp_path / "02", generation)
+    if generation:
+        (tmp_path / "02/_INODE").write_text(f"{(tmp_path / '02').stat().st_ino + is_copy}\n")
+    catalog = create_catalog(tmp_path / "02", {"state": "DELETED"})
+
+    assert catalog.find_latest_output(str(tmp_path), None).location == str(tmp_path / expected_name)
+
+
+def test_lookup_is_repeated_if_an_export_replaces_the_record(tmp_path):
+    send_request = create_catalog(tmp_path / "02", {})._send_request
+    errors = [stagger.StaggerError("CONFLICT", "another generation is current")]
+
+    def fail_first_download(method, url):
+        if "/centroids" in url and errors:
+            raise errors.pop()
+        return send_request(method, url)
+
+    centroids = read_centroids(OutputCatalog(fail_first_download), tmp_path / "02")
+
+    assert np.array_equal(centroids, RECORDED_CENTROIDS)
+    assert not errors
+
+
+def test_search_uses_only_this_machine_unless_the_catalog_refuses(
+    client, download, tmp_path, monkeypatch
+):
+    create_directory(download, tmp_path / "01", 0)
+    codes = ["REFUSED", "UNAVAILABLE"]
+
+    def fail_request(*_, **__):
+        raise stagger.StaggerError(codes.pop(), "injected")
+
+    monkeypatch.setattr(client._connection, "send_request", fail_request)
+
+    with pytest.warns(RuntimeWarning, match="only on this machine"):
+        assert stagger.find_latest_output(tmp_path).location == str(tmp_path / "01")
+    with pytest.raises(stagger.StaggerError, match="REFUSED"):
+        stagger.find_latest_output(tmp_path)
