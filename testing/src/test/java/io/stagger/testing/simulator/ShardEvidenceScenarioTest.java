@@ -9,11 +9,14 @@ import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.JobSpec;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What proves that the shards on the machines' own disks are the whole input. */
 class ShardEvidenceScenarioTest extends ShardScenario {
@@ -148,6 +151,53 @@ class ShardEvidenceScenarioTest extends ShardScenario {
     writeShards("host%d-0-of-1");
 
     assertNeedsEvidence("");
+  }
+
+  @Test
+  void theSequenceOfOneHostDoesNotEndTheWaitOfAny() throws IOException {
+    writeSequencesAndStopAHolder();
+
+    assertThat(runJob("", "any")).contains("no worker answers in [host-2]");
+  }
+
+  @Test
+  @ExpectedToFail("A whole sequence on one host, and an absent host without files, look the same.")
+  void theSequenceOfTheOnlyAnsweringHolderIsNoEvidence() throws IOException {
+    writeSequencesAndStopAHolder();
+
+    assertThat(runJob("")).isNotEmpty();
+  }
+
+  private void writeSequencesAndStopAHolder() throws IOException {
+    writeShard(0, "host0-0-of-1");
+    writeShard(2, "host2-0-of-1");
+    stopHost(2);
+  }
+
+  @Test
+  @ExpectedToFail("A producer that has written the same shard again leaves the same files.")
+  void findsTheEarlierShardOfAProducerThatDidNotRun() throws IOException {
+    writeShards("part-%d");
+    writeShardManifests("");
+    for (int host = 0; host < 2; host++) {
+      writeFile(host, "part-" + host, "b.io\ta.io\n".repeat(30));
+      ShardManifests.writeManifest(getPath(host, ""), host, 3);
+    }
+
+    assertThat(runJob("")).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("An absent host that has mounted the shared directory leaves the same listing.")
+  void findsTheShardOfAnAbsentHostThatLacksTheSharedMount(@TempDir Path shared) throws IOException {
+    Files.writeString(shared.resolve("part-0"), "a.io\tb.io\n".repeat(20));
+    for (int host = 0; host < 2; host++) {
+      Files.createSymbolicLink(getPath(host, "in"), shared);
+    }
+    writeShard(2, "in/part-2");
+    stopHost(2);
+
+    assertThat(runJob("/in")).isNotEmpty();
   }
 
   @Test

@@ -92,6 +92,8 @@ record InputCompleteness(
     }
     return statements
         .findCoveringStatement()
+        // The user may have opted out because each machine writes a sequence of its own.
+        .filter(evidence -> evidence != Evidence.SHARD_NAMES || !getFileCount().isAny())
         .or(() -> Optional.of(Evidence.OUTPUT_PARTS).filter(_ -> input.getMatchesParts()))
         .or(() -> Optional.of(Evidence.OUTPUT_ROWS).filter(_ -> TableRowCounts.hasAllRows(input)));
   }
