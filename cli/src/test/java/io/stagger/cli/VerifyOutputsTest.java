@@ -57,7 +57,7 @@ class VerifyOutputsTest {
         writer.write(id);
       }
     }
-    String command = "kmeans --input @points.parquet --id-column id --output @result";
+    String command = "kmeans --input @points.parquet --id-column id --ids string --output @result";
     runCommand(command + " --local --k 2 --output-format " + outputFormat).requireSuccess();
 
     runCommand("verify " + command).requireSuccess();
