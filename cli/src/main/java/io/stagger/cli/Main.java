@@ -5,6 +5,7 @@ import io.stagger.cli.cluster.CoordinatorCommand;
 import io.stagger.cli.cluster.WorkerCommand;
 import io.stagger.cli.console.CommandRunner;
 import io.stagger.cli.data.GenerateCommands;
+import io.stagger.cli.data.ManifestCommand;
 import io.stagger.cli.data.VerifyCommands;
 import io.stagger.cli.demo.DemoCommand;
 import io.stagger.cli.job.DatasetCommands;
@@ -56,6 +57,7 @@ public final class Main {
           ClusterCommands.class,
           CoordinatorCommand.class,
           WorkerCommand.class,
+          ManifestCommand.class,
           GenerateCommands.class,
           VerifyCommands.class);
 

@@ -39,7 +39,6 @@ public final class JobRequest {
   private @Nullable JobInput input;
   private @Nullable JobInput vertexList;
   private @Nullable String dataset;
-  private List<String> acceptedLostHosts = List.of();
   private Sync sync = Sync.PARTIAL;
   private Duration deadline = Duration.ZERO;
   private UploadMode uploadMode = UploadMode.AUTO;
@@ -150,16 +149,6 @@ public final class JobRequest {
 
   public String getIdempotencyKey() {
     return idempotencyKey;
-  }
-
-  /** Lets the job run without any input shards that {@code hosts} may have held. */
-  public JobRequest setAcceptedLostHosts(List<String> hosts) {
-    acceptedLostHosts = List.copyOf(hosts);
-    return this;
-  }
-
-  List<String> getAcceptedLostHosts() {
-    return acceptedLostHosts;
   }
 
   boolean hasVertexValues(JobInput values) {

@@ -8,6 +8,7 @@ import io.stagger.client.model.JobSubmission;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.location.FileCount;
 import io.stagger.formats.location.ShardNames;
 import io.stagger.formats.output.PartialOutputs;
 import io.stagger.formats.output.ResultParts;
@@ -178,9 +179,6 @@ final class JobSubmitter {
   private JobSubmission.Input resolveInput(JobInput input, Upload upload) {
     String location = resolveLocation(input.location());
     Map<String, String> options = new TreeMap<>(input.options());
-    if (!request.getAcceptedLostHosts().isEmpty()) {
-      options.put("accept-lost-shards", String.join(",", request.getAcceptedLostHosts()));
-    }
     if (!uploadedLocations.contains(location)) {
       return new JobSubmission.Input(
           location,
@@ -189,7 +187,8 @@ final class JobSubmitter {
           request.getUploadMode() == UploadMode.AUTO && hasLocalCopy(location));
     }
     List<InputFile> files =
-        new ArrayList<>(FileAccess.createUnrestricted().listCompleteInput(location));
+        new ArrayList<>(
+            FileAccess.createUnrestricted().listCompleteInput(location, FileCount.parse(options)));
     if ((request.hasVertexValues(input) && StagedOutput.removeJobFile(files))
         || ResultParts.needsResultOptions(
             FileAccess.createUnrestricted(), files, options, request.getInputOptions())) {

@@ -9,6 +9,7 @@ import io.stagger.client.model.EmbeddedApi;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.ListingSubmission;
+import io.stagger.formats.location.FileCount;
 import io.stagger.formats.output.GenerationGuard;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.StagedOutput;
@@ -139,13 +140,8 @@ public final class StaggerClient {
    * the workers of all hosts see at {@code location}. Empty if no worker sees the location.
    */
   public OptionalLong computeInputDigest(String location) {
-    return computeInputDigest(location, List.of());
-  }
-
-  /** Like {@link #computeInputDigest(String)}, without the shards of {@code acceptedLostHosts}. */
-  public OptionalLong computeInputDigest(String location, List<String> acceptedLostHosts) {
     return getInputDigest(
-        runListing(location, acceptedLostHosts, List.of(), UploadMode.AUTO).orElse(null));
+        runListing(JobInput.of(location), List.of(), List.of(), UploadMode.AUTO).orElse(null));
   }
 
   /**
@@ -154,32 +150,27 @@ public final class StaggerClient {
    * is retried.
    */
   public OptionalLong computeInputDigest(String location, JobStatus unfinishedJob) {
-    return computeInputDigest(location, List.of(), unfinishedJob);
-  }
-
-  /** Combines {@link #computeInputDigest(String, List)} with the retries for an unfinished job. */
-  public OptionalLong computeInputDigest(
-      String location, List<String> acceptedLostHosts, JobStatus unfinishedJob) {
-    return watcher.retryThroughRefusal(
-        unfinishedJob, () -> computeInputDigest(location, acceptedLostHosts));
+    return watcher.retryThroughRefusal(unfinishedJob, () -> computeInputDigest(location));
   }
 
   /**
-   * Returns the listing job behind {@link #computeInputDigest(String, List, JobStatus)}. Empty if
-   * no worker sees {@code location}.
+   * Returns the listing job behind {@link #computeInputDigest(String, JobStatus)}. Empty if no
+   * worker sees {@code input}.
    *
+   * @param input of whose options only the file count applies
+   * @param optionalHosts the hosts that the listing does not wait for
    * @param checksumDirectories local directories whose files the listing's version identifies by a
    *     checksum of all bytes instead of their modification times
    * @param uploadMode that of the job, so that the listing waits for the same absent hosts
    */
   public Optional<JobStatus> listInput(
-      String location,
-      List<String> acceptedLostHosts,
+      JobInput input,
+      List<String> optionalHosts,
       List<String> checksumDirectories,
       UploadMode uploadMode,
       @Nullable JobStatus unfinishedJob) {
     Supplier<Optional<JobStatus>> listing =
-        () -> runListing(location, acceptedLostHosts, checksumDirectories, uploadMode);
+        () -> runListing(input, optionalHosts, checksumDirectories, uploadMode);
     return unfinishedJob == null
         ? listing.get()
         : watcher.retryThroughRefusal(unfinishedJob, listing);
@@ -192,16 +183,16 @@ public final class StaggerClient {
   }
 
   private Optional<JobStatus> runListing(
-      String location,
-      List<String> acceptedLostHosts,
+      JobInput input,
+      List<String> optionalHosts,
       List<String> checksumDirectories,
       UploadMode uploadMode) {
     List<String> directories =
         checksumDirectories.isEmpty()
             ? null
             : checksumDirectories.stream().map(JobSubmitter::resolveLocation).toList();
-    String hosts = acceptedLostHosts.isEmpty() ? null : String.join(",", acceptedLostHosts);
-    String resolved = JobSubmitter.resolveLocation(location);
+    String hosts = optionalHosts.isEmpty() ? null : String.join(",", optionalHosts);
+    String resolved = JobSubmitter.resolveLocation(input.location());
     ApiRequest request =
         ApiRequest.of("POST", "/v1/listings")
             .withJson(
@@ -210,7 +201,8 @@ public final class StaggerClient {
                     hosts,
                     directories,
                     uploadMode == UploadMode.AUTO && JobSubmitter.hasLocalCopy(resolved),
-                    /* role= */ null));
+                    /* role= */ null,
+                    input.options().get(FileCount.OPTION)));
     JobStatus submitted = leader.sendRequest(request, JobStatus.class);
     JobStatus listing = watcher.waitForLookup(submitted);
     ErrorDetail error = listing.error();

@@ -37,14 +37,16 @@ class LookupDeadlineTest {
   void returnsACompleteListing() {
     StaggerClient client = createClient(() -> encodeJob("COMPLETE"));
 
-    assertThat(client.listInput("/input", List.of(), List.of(), UploadMode.AUTO, null)).isPresent();
+    assertThat(client.listInput(JobInput.of("/input"), List.of(), List.of(), UploadMode.AUTO, null))
+        .isPresent();
   }
 
   private static void assertDeadlineExceeded(StaggerClient client) throws IOException {
     JobStatus job = Json.parse(encodeJob("RUNNING"), JobStatus.class);
     assertThatThrownBy(() -> client.findWorkerOutput(List.of("/output"), false, job))
         .hasFieldOrPropertyWithValue("code", ErrorCode.DEADLINE_EXCEEDED);
-    assertThatThrownBy(() -> client.listInput("/input", List.of(), List.of(), UploadMode.AUTO, job))
+    assertThatThrownBy(() ->
+            client.listInput(JobInput.of("/input"), List.of(), List.of(), UploadMode.AUTO, job))
         .hasFieldOrPropertyWithValue("code", ErrorCode.DEADLINE_EXCEEDED);
   }
 

@@ -5,7 +5,9 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
@@ -27,14 +29,17 @@ public record PartFiles(
     byte[] encodeRows(long firstRow, long endRow);
   }
 
-  /** Writes the files of shard {@code shardIndex}: a contiguous range of the part files. */
-  public void writeShard(Path directory, int partCount, int shardIndex, int shardCount)
+  /** Writes and returns the files of shard {@code shardIndex}: a contiguous range of the parts. */
+  public List<Path> writeShard(Path directory, int partCount, int shardIndex, int shardCount)
       throws IOException {
     Files.createDirectories(directory);
+    List<Path> files = new ArrayList<>();
     long endPart = partCount * (shardIndex + 1L) / shardCount;
     for (long part = (long) partCount * shardIndex / shardCount; part < endPart; part++) {
       writePart(directory, part, partCount);
+      files.add(directory.resolve(getFileName(part)));
     }
+    return files;
   }
 
   public String getFileName(long part) {

@@ -4,6 +4,8 @@ import io.stagger.api.StaggerException;
 import io.stagger.cli.console.BaseCommand;
 import io.stagger.cli.console.CountConverter;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.location.ShardManifests;
+import io.stagger.generator.PartFiles;
 import io.stagger.generator.graph.GraphGenerator;
 import io.stagger.generator.graph.GraphShape;
 import io.stagger.generator.points.PointGenerator;
@@ -11,10 +13,9 @@ import io.stagger.generator.points.PointShape;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,31 +47,38 @@ public final class GenerateCommands {
     @Option(
         names = "--shard",
         paramLabel = "I/N",
-        description = "Write only shard I of N, counted from 0. Default: 0/1.")
-    String shard = "0/1";
+        converter = Shard.Converter.class,
+        description = "Write only shard I of N, counted from 0, and its manifest.")
+    @Nullable Shard statedShard;
 
-    abstract void writeShard(int partCount, int shardIndex, int shardCount) throws IOException;
+    abstract PartFiles createPartFiles();
 
     @Override
     public Integer call() throws IOException {
-      Matcher matcher = Pattern.compile("(\\d{1,4})/(\\d{1,4})").matcher(shard);
-      int shardIndex = matcher.matches() ? Integer.parseInt(matcher.group(1)) : 0;
-      int shardCount = matcher.matches() ? Integer.parseInt(matcher.group(2)) : 0;
-      int totalPartCount = Objects.requireNonNullElse(partCount, 16 * shardCount);
-      if (shardIndex >= shardCount || totalPartCount < shardCount || totalPartCount > 99_999) {
+      Shard shard = Objects.requireNonNullElse(statedShard, new Shard(0, 1));
+      long totalPartCount = partCount == null ? 16L * shard.count() : partCount;
+      if (totalPartCount < shard.count() || totalPartCount > 99_999) {
         throw StaggerException.invalidInput(
             "--shard I/N and --parts P need I < N <= P < 100000, but are %s and %d"
                 .formatted(shard, totalPartCount));
       }
       // Shards may share a directory. Otherwise, files that are already there would join the set.
-      if (shardCount == 1
+      if (shard.count() == 1
           && Files.exists(output)
           && !FileAccess.createUnrestricted().listFiles(output.toString()).isEmpty()) {
         throw StaggerException.invalidInput(
             "--output %s is not an empty directory".formatted(output));
       }
-      writeShard(totalPartCount, shardIndex, shardCount);
-      return printResult(Map.of("output", output.toString(), "shard", shard), "Wrote " + output);
+      PartFiles parts = createPartFiles();
+      // An earlier manifest would also match a mixture of its parts and new ones of the same size.
+      ShardManifests.deleteManifest(output, shard.index(), shard.count());
+      List<Path> files =
+          parts.writeShard(output, (int) totalPartCount, shard.index(), shard.count());
+      if (statedShard != null) {
+        ShardManifests.writeManifest(output, shard.index(), shard.count(), files);
+      }
+      return printResult(
+          Map.of("output", output.toString(), "shard", shard.toString()), "Wrote " + output);
     }
   }
 
@@ -105,9 +113,8 @@ public final class GenerateCommands {
     int night;
 
     @Override
-    void writeShard(int partCount, int shardIndex, int shardCount) throws IOException {
-      new GraphGenerator(shape, edgeCount, seed, night)
-          .writeShard(output, partCount, shardIndex, shardCount);
+    PartFiles createPartFiles() {
+      return new GraphGenerator(shape, edgeCount, seed, night).createPartFiles();
     }
   }
 
@@ -137,9 +144,8 @@ public final class GenerateCommands {
     PointShape shape = PointShape.TOPICS;
 
     @Override
-    void writeShard(int partCount, int shardIndex, int shardCount) throws IOException {
-      new PointGenerator(shape, pointCount, dimensionCount, seed)
-          .writeShard(output, partCount, shardIndex, shardCount);
+    PartFiles createPartFiles() {
+      return new PointGenerator(shape, pointCount, dimensionCount, seed).createPartFiles();
     }
   }
 }

@@ -10,6 +10,7 @@ import io.stagger.cli.job.SideInputOptions;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.location.FileCount;
 import io.stagger.formats.output.ResultParts;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointMatrix;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.stream.Stream;
@@ -67,10 +69,29 @@ public final class VerifyCommands {
       return match ? ExitCodes.SUCCESS : ExitCodes.FAILED;
     }
 
-    static List<InputFile> listFiles(@Nullable Object location) {
+    /** Lists this machine's files, which must be as many as {@code options} state. */
+    static List<InputFile> listInput(String location, Map<String, String> options) {
+      FileCount fileCount = FileCount.parse(options);
+      List<InputFile> files =
+          FileAccess.createUnrestricted().listCompleteInput(location, fileCount);
+      List<InputFile> dataFiles = new ArrayList<>(files);
+      StagedOutput.removeJobFile(dataFiles);
+      if (fileCount.isExact() && fileCount.getValue() != dataFiles.size()) {
+        throw StaggerException.invalidInput(
+            "%s has %d files on this machine, but its file-count is %d"
+                .formatted(location, dataFiles.size(), fileCount.getValue()));
+      }
+      return files;
+    }
+
+    final List<InputFile> listSideInput(String name, @Nullable String location) {
       return location == null
           ? List.of()
-          : FileAccess.createUnrestricted().listCompleteInput(location.toString());
+          : listInput(location, sideOptions.createInput(name, location).options());
+    }
+
+    static List<InputFile> listFiles(Path directory) {
+      return listInput(directory.toString(), Map.of());
     }
   }
 
@@ -148,18 +169,18 @@ public final class VerifyCommands {
     private ExpectedRanks computeRanks() {
       Map<String, String> inputOptions = new HashMap<>(formatOptions.toMap());
       inputOptions.put("undirected", Boolean.toString(undirected));
-      List<InputFile> teleportFiles = new ArrayList<>(listFiles(teleport));
+      List<InputFile> teleportFiles = new ArrayList<>(listSideInput("teleport", teleport));
       boolean isTeleportJobOutput = StagedOutput.removeJobFile(teleportFiles);
       return new PageRankReference(
-              listFiles(input),
+              listInput(Objects.requireNonNull(input), inputOptions),
               ReadOptions.parse(inputOptions),
-              listFiles(vertexList),
+              listSideInput("vertices", vertexList),
               teleportFiles,
               getParameter(damping, "damping", 0.85),
               name ->
                   name.equals("teleport")
                       ? parseSideOptions(name, teleportFiles, isTeleportJobOutput)
-                      : parseSideOptions(name, listFiles(vertexList), false))
+                      : parseSideOptions(name, listSideInput("vertices", vertexList), false))
           .computeRanks();
     }
 
@@ -234,7 +255,9 @@ public final class VerifyCommands {
       KMeansVerifier.Report report =
           KMeansVerifier.verifyResult(
               KMeansVerifier.readPoints(
-                  listFiles(input), ReadOptions.parse(formatOptions.toMap()), ids),
+                  listInput(input, formatOptions.toMap()),
+                  ReadOptions.parse(formatOptions.toMap()),
+                  ids),
               ids,
               init == null ? null : readCentroids(init),
               (int) getParameter(maxRounds, "max-rounds", 30),

@@ -1,2 +1,2 @@
-/** The commands that need no cluster: they generate inputs and verify results. */
+/** The commands that need no cluster: they generate or list inputs, and verify results. */
 package io.stagger.cli.data;

@@ -75,6 +75,13 @@ public final class InputFormatOptions extends NamedOptions {
   @Nullable String idColumn;
 
   @Option(
+      names = "--file-count",
+      paramLabel = "N|any",
+      description =
+          "The number of files on all machines together, or any. Shards without a manifest need it.")
+  @Nullable String fileCount;
+
+  @Option(
       names = "--file-order",
       paramLabel = "name|numeric",
       description = "The order of several files of points. Needed if part-10 is beside part-2.")

@@ -1,7 +1,6 @@
 package io.stagger.cli.job;
 
 import io.stagger.api.StaggerException;
-import io.stagger.client.JobInput;
 import io.stagger.client.JobRequest;
 import io.stagger.client.model.Sync;
 import io.stagger.formats.ReadOptions;
@@ -73,8 +72,10 @@ public final class PageRankCommand extends GraphCommand {
       request.putVertexValues(
           "warm-start",
           isOutput
-              ? new JobInput(
-                  JobFile.resolveName(warmStart, "ranks"), ReadOptions.RESULT_TABLE_OPTIONS)
+              ? sideOptions.createInput(
+                  "warm-start",
+                  JobFile.resolveName(warmStart, "ranks"),
+                  ReadOptions.RESULT_TABLE_OPTIONS)
               : sideOptions.createInput("warm-start", warmStart));
     }
     if (roundCount != null) {

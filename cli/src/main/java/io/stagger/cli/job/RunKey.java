@@ -147,14 +147,16 @@ final class RunKey {
         parts.add(
             findResultId(step, location)
                 .map(List::<Object>of)
-                .orElseGet(() -> describeInput(location, includesListings)));
+                .orElseGet(() ->
+                    describeInput(new JobInput(location, input.options()), includesListings)));
       }
     }
     return parts;
   }
 
-  private List<Object> describeInput(String location, boolean includesListing) {
-    JobStatus listing = listsOnWorkers ? listInput(location, List.of()) : null;
+  private List<Object> describeInput(JobInput input, boolean includesListing) {
+    String location = input.location();
+    JobStatus listing = listsOnWorkers ? listInput(input, List.of()) : null;
     if (listing == null) {
       // A holder may return before the job starts, with other files than the client's.
       if (listsOnWorkers && step.command().submissionOptions.uploadMode == UploadMode.NEVER) {
@@ -188,10 +190,8 @@ final class RunKey {
               .distinct()
               .toList();
       request.listInputs().stream()
-          .map(JobInput::location)
-          .filter(location -> !isInOwnOutput(location))
-          .forEach(
-              location -> parts.add(StaggerClient.getInputDigest(listInput(location, allHosts))));
+          .filter(input -> !isInOwnOutput(input.location()))
+          .forEach(input -> parts.add(StaggerClient.getInputDigest(listInput(input, allHosts))));
     }
     return parts;
   }
@@ -220,16 +220,14 @@ final class RunKey {
   }
 
   /** Lists each location once. The listing does not wait for {@code optionalHosts}. */
-  private @Nullable JobStatus listInput(String location, List<String> optionalHosts) {
-    List<String> hosts = new ArrayList<>(step.command().submissionOptions.acceptedLostHosts);
-    hosts.addAll(optionalHosts);
+  private @Nullable JobStatus listInput(JobInput input, List<String> optionalHosts) {
     return listingsByLocation
         .computeIfAbsent(
-            location,
+            input.location(),
             _ ->
                 client.listInput(
-                    location,
-                    hosts,
+                    input,
+                    optionalHosts,
                     listRewrittenOutputs(),
                     step.command().submissionOptions.uploadMode,
                     unfinishedJob))

@@ -3,6 +3,7 @@ package io.stagger.cli.job;
 import io.stagger.api.StaggerException;
 import io.stagger.client.JobInput;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.location.FileCount;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,8 +45,19 @@ public final class SideInputOptions {
     return options;
   }
 
-  JobInput createInput(String name, String location) {
-    return new JobInput(location, getOptions(name));
+  /** Returns the side input {@code name} with its options, which include its file count. */
+  public JobInput createInput(String name, String location) {
+    return createInput(name, location, getOptions(name));
+  }
+
+  /** Adds only the file count to {@code formatOptions}, for files whose format is known. */
+  JobInput createInput(String name, String location, Map<String, String> formatOptions) {
+    String key = name + "." + FileCount.OPTION;
+    validKeys.add(key);
+    Map<String, String> options = new TreeMap<>(formatOptions);
+    options.compute(FileCount.OPTION, (_, _) -> values.get(key));
+    FileCount.parse(options);
+    return new JobInput(location, options);
   }
 
   /** Rejects an option that no call of {@link #getOptions} has returned. */

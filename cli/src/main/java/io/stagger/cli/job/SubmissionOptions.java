@@ -3,12 +3,12 @@ package io.stagger.cli.job;
 import io.stagger.client.JobRequest;
 import io.stagger.client.UploadMode;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The options of every submission, of an algorithm or of an import. */
 final class SubmissionOptions {
@@ -38,12 +38,17 @@ final class SubmissionOptions {
           "An engine switch, such as group-rounds=1, reassignment=false or partitioner=range. Repeatable.")
   Map<String, String> tuning = new TreeMap<>();
 
-  @Option(
-      names = "--accept-lost-shards",
-      paramLabel = "HOST",
-      split = ",",
-      description = "Run without any input shards that these lost or absent machines held.")
-  List<String> acceptedLostHosts = new ArrayList<>();
+  @Option(names = "--accept-lost-shards", hidden = true, converter = AcceptedLossRefusal.class)
+  @Nullable String acceptedLostHosts;
+
+  /** Fails while the arguments are parsed, so a run file fails before its first job. */
+  static final class AcceptedLossRefusal implements ITypeConverter<String> {
+    @Override
+    public String convert(String hosts) {
+      throw new TypeConversionException(
+          "this option no longer exists; to run without lost shards, pass --file-count with the number of remaining files");
+    }
+  }
 
   JobRequest applyOptions(JobRequest request) {
     if (idempotencyKey != null) {
@@ -53,6 +58,6 @@ final class SubmissionOptions {
       request.setDeadline(deadline);
     }
     tuning.forEach(request::putTuning);
-    return request.setUploadMode(uploadMode).setAcceptedLostHosts(acceptedLostHosts);
+    return request.setUploadMode(uploadMode);
   }
 }

@@ -19,13 +19,4 @@ public record ListingSubmission(
     @Nullable List<String> checksumDirectories,
     boolean uploadable,
     @Nullable String role,
-    @Nullable String fileCount) {
-  public ListingSubmission(
-      @Nullable String location,
-      @Nullable String acceptLostShards,
-      @Nullable List<String> checksumDirectories,
-      boolean uploadable,
-      @Nullable String role) {
-    this(location, acceptLostShards, checksumDirectories, uploadable, role, null);
-  }
-}
+    @Nullable String fileCount) {}

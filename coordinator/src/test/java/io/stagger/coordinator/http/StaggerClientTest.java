@@ -91,19 +91,21 @@ class StaggerClientTest {
   }
 
   @Test
-  void listingHasTheAcceptedLostHosts() {
+  void listingHasTheOptionalHostsAndTheFileCount() {
     api.service.inputVisibility = _ -> false;
-    client.computeInputDigest("/in", List.of("host-1", "host-2"));
+    var input = new JobInput("/in", Map.of("file-count", "8", "header", "true"));
+    client.listInput(input, List.of("host-1", "host-2"), List.of(), UploadMode.AUTO, null);
 
     assertThat(api.service.submissions.getLast().getInput().getOptionsMap())
-        .containsEntry("accept-lost-shards", "host-1,host-2");
+        .containsEntry("accept-lost-shards", "host-1,host-2")
+        .containsEntry("file-count", "8");
   }
 
   @ParameterizedTest
   @CsvSource({"AUTO, 1", "NEVER, 0"})
   void listingIsUploadableOnlyIfTheJobWouldUpload(UploadMode uploadMode, int expectedCount) {
     api.service.inputVisibility = _ -> false;
-    client.listInput(directory.toString(), List.of(), List.of(), uploadMode, null);
+    client.listInput(JobInput.of(directory.toString()), List.of(), List.of(), uploadMode, null);
 
     assertThat(api.service.submissions.getLast().getUploadableLocationsList())
         .hasSize(expectedCount);

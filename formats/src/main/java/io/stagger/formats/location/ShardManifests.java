@@ -106,6 +106,14 @@ public final class ShardManifests {
     return manifest;
   }
 
+  /** Withdraws a producer's manifest, if it exists, before that producer rewrites its files. */
+  public static void deleteManifest(Path directory, int shardIndex, int shardCount)
+      throws IOException {
+    if (Files.deleteIfExists(directory.resolve(formatName(shardIndex, shardCount)))) {
+      FileOperations.syncPath(directory);
+    }
+  }
+
   static boolean isShardManifest(String location) {
     return NameFilter.SHARD_MANIFEST_NAME.matcher(getFileName(location)).matches();
   }

@@ -133,7 +133,8 @@ public final class PromiseChecker {
     return call.plan().source() == JobPlan.Source.SHARDS
         && !job.accepted()
         && error != null
-        && error.code() == ErrorCode.DATA_LOST
+        && error.code() == ErrorCode.INVALID_INPUT
+        && error.message().contains("restore them, or pass --file-count")
         && removals.stream()
             .anyMatch(removal ->
                 removal.workloads().contains(call.plan().workload())

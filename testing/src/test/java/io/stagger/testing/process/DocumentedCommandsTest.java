@@ -30,6 +30,7 @@ class DocumentedCommandsTest {
       --version
       generate graph --edges 2k --shape web --night 1 --parts 2 --shard 0/1 --seed 3 --output links
       generate points --points 200 --dimensions 3 --shape topics --output points
+      manifest points --shard 0/1
       cluster init --cluster template --coordinator-hosts 127.0.0.1 --port 7500 --allowed-root /data
       cluster start --cluster c --coordinators 1 --workers 3 --worker-memory 256m --worker-threads 1 --warm-up false --coordinator-java-option=-Xmx256m --worker-java-option=-Xss1m --no-wait
       cluster wait --cluster c --workers 3 --timeout 2m
@@ -39,7 +40,7 @@ class DocumentedCommandsTest {
       verify pagerank --input links --result ranks
       pagerank --cluster c --input links --warm-start ranks --damping 0.8 --output warm --output-format parquet
       verify pagerank --expected ranks --result warm --tolerance 1e-5
-      pagerank --cluster c --input edges.csv --header --columns a,b,w --weighted --delimiter comma --quotes double --comments false --trim true --ids integer --max-bad-rows 1 --undirected --vertices ids.csv --teleport ids.csv --file-option teleport.columns=id --accept-lost-shards other --output seeded --output-on-workers
+      pagerank --cluster c --input edges.csv --header --columns a,b,w --weighted --delimiter comma --quotes double --comments false --trim true --ids integer --max-bad-rows 1 --undirected --vertices ids.csv --teleport ids.csv --file-option teleport.columns=id --file-count 1 --output seeded --output-on-workers
       pagerank --cluster c --input links --rounds 2 --detach --idempotency-key fixed --json
       job wait JOB --cluster c
       job status JOB --cluster c
@@ -49,9 +50,10 @@ class DocumentedCommandsTest {
       job delete JOB --cluster c
       pagerank --cluster c --input links --rounds 1000000 --detach --json
       job cancel JOB --cluster c
-      kmeans --cluster c --input points --k 2 --seed 1 --max-rounds 2 --metric cosine --no-pruning --output clusters
+      kmeans --cluster c --input points --file-order name --k 2 --seed 1 --max-rounds 2 --metric cosine --no-pruning --output clusters
       verify kmeans --input points --result clusters
       kmeans --cluster c --input rows.csv --column-names id,x,y --id-column id --allow-rounding --init init.csv --k 2 --output labels
+      wcc --cluster c --input lists.tsv --target-separator comma --output listed
       dataset import graph stored --cluster c --input edges.csv --columns a,b,w --weighted --undirected
       dataset list --cluster c
       wcc --cluster c --dataset stored --output components
@@ -87,6 +89,7 @@ class DocumentedCommandsTest {
   private static final Map<String, String> FILES =
       Map.of(
           "edges.csv", "a,b,w\n1,2,0.5\n2,3,1.5\n",
+          "lists.tsv", "src\tdst\n1\t2,3\n2\t3,4\n",
           "ids.csv", "id\n1\n9\n",
           "values.csv", "id,value\n1,0.5\n",
           "zeros.bin", "\0".repeat(2 * 3 * Float.BYTES),

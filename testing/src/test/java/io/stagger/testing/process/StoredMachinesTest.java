@@ -56,9 +56,11 @@ class StoredMachinesTest {
       assertClustersOnWorkers("interrupted", "log/clusters");
       assertWarmStart("client", "interrupted", "log/clusters");
 
-      assertOutputAsInput("log/components");
+      runOn("client", "wcc --input /srv/shards --file-count 2 --output new --overwrite");
+      assertSameResult("new", "log/components");
       for (String phase : PHASES) {
         assertStoredDatasets(phase);
+        assertOutputAsInput(phase + "/components");
         assertStoredOutputs(phase);
       }
     } finally {

@@ -161,8 +161,11 @@ class PromiseCheckerTest {
   @Test
   void allowsLostShardOnlyWhileItsMachineIsRemoved() {
     var plan = new JobPlan("b", Workload.KMEANS_INIT, Sync.PARTIAL, JobPlan.Source.SHARDS);
-    events.add(
-        new Call(SUBMIT, 60, 70, plan, createUnacceptedJob(ErrorCode.DATA_LOST), null, null));
+    Job refused =
+        createUnacceptedJob(
+            ErrorCode.INVALID_INPUT,
+            "the input lacks 2 files; restore them, or pass --file-count 6");
+    events.add(new Call(SUBMIT, 60, 70, plan, refused, null, null));
     events.add(new Event.Fault(FaultKind.DRAIN, "worker-0", 50, 90));
     events.add(new Event.ShardRemoval(List.of(Workload.KMEANS_INIT), 75, 80));
     events.add(new Event.ShardRemoval(List.of(Workload.PAGERANK_WEB), 60, 70));
@@ -306,8 +309,20 @@ class PromiseCheckerTest {
   }
 
   private static Job createUnacceptedJob(ErrorCode code) {
+    return createUnacceptedJob(code, "");
+  }
+
+  private static Job createUnacceptedJob(ErrorCode code, String message) {
     return new Job(
-        "job-b", "b", JobState.FAILED, false, 0, null, 0, null, new ErrorDetail(code, "", null));
+        "job-b",
+        "b",
+        JobState.FAILED,
+        false,
+        0,
+        null,
+        0,
+        null,
+        new ErrorDetail(code, message, null));
   }
 
   private static Job createJob(String key, JobState state) {
