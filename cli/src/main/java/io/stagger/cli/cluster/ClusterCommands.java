@@ -126,7 +126,10 @@ public final class ClusterCommands {
       description = "Remove workers that are drained, or lost with their disks.",
       footer = {"%nExample:", "  stagger cluster remove worker-3 --cluster my-cluster"})
   static final class Remove extends ClusterCommand {
-    @Parameters(arity = "1..*", paramLabel = "WORKER", description = "Worker ids.")
+    @Parameters(
+        arity = "1..*",
+        paramLabel = "WORKER",
+        description = "Worker ids, or hosts that a restored backup lacks.")
     List<String> workerIds = new ArrayList<>();
 
     @Override

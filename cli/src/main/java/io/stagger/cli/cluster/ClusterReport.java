@@ -38,7 +38,8 @@ record ClusterReport(List<NodeReport> nodes, boolean acceptingJobs, @Nullable St
       int answeringFailureDomains,
       long blockCount,
       long underReplicatedBlockCount,
-      long unavailableBlockCount) {}
+      long unavailableBlockCount,
+      List<String> unreportedSinceRestore) {}
 
   static ClusterReport collectReport(Path clusterPath, StaggerClient client) throws IOException {
     Map<String, Node> localNodes = new LinkedHashMap<>();
@@ -109,7 +110,8 @@ record ClusterReport(List<NodeReport> nodes, boolean acceptingJobs, @Nullable St
               status.answeringFailureDomains(),
               status.blockCount(),
               status.underReplicatedBlockCount(),
-              status.unavailableBlockCount());
+              status.unavailableBlockCount(),
+              status.unreportedSinceRestore());
     }
     localNodes.forEach(
         (id, node) -> reports.computeIfPresent(id, (_, report) -> addProcess(report, node)));
@@ -155,6 +157,10 @@ record ClusterReport(List<NodeReport> nodes, boolean acceptingJobs, @Nullable St
                 storage.requiredFailureDomains(),
                 storage.blockCount(),
                 storage.underReplicatedBlockCount(),
-                storage.unavailableBlockCount());
+                storage.unavailableBlockCount())
+        + (storage.unreportedSinceRestore().isEmpty()
+            ? ""
+            : "\nNot reported since the metadata was restored: %s. Start or remove them."
+                .formatted(String.join(", ", storage.unreportedSinceRestore())));
   }
 }

@@ -1,5 +1,6 @@
 package io.stagger.cli.cluster;
 
+import io.stagger.api.StaggerException;
 import io.stagger.cli.console.ClusterCommand;
 import io.stagger.cli.console.ExitCodes;
 import io.stagger.cli.console.NamedOptions;
@@ -21,7 +22,8 @@ import picocli.CommandLine.Option;
       "Run one coordinator in the foreground.",
       "On an empty data directory it replaces the coordinator that had its id."
     },
-    footer = {"%nExample:", "  stagger coordinator --cluster /var/lib/stagger --id coordinator-0"})
+    footer = {"%nExample:", "  stagger coordinator --cluster /var/lib/stagger --id coordinator-0"},
+    subcommands = RestoreCommand.class)
 public final class CoordinatorCommand extends ClusterCommand {
   static final class Options extends NamedOptions {
     @Option(
@@ -37,17 +39,22 @@ public final class CoordinatorCommand extends ClusterCommand {
     @Nullable Boolean forceVote;
   }
 
-  @Option(
-      names = "--id",
-      required = true,
-      paramLabel = "ID",
-      description = "Such as coordinator-0.")
-  String nodeId = "";
+  // A required option would also be required before a subcommand.
+  @Option(names = "--id", paramLabel = "ID", description = "Required. Such as coordinator-0.")
+  @Nullable String nodeId;
 
   @Mixin Options options = new Options();
 
+  boolean hasOptions() {
+    return nodeId != null || clusterOption != null || !options.toMap().isEmpty();
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (nodeId == null) {
+      throw StaggerException.invalidInput(
+          "the option --id is required, such as --id coordinator-0");
+    }
     System.setProperty(LogConfiguration.LEVEL_PROPERTY, "info");
     ClusterDirectory cluster = ClusterDirectory.open(getClusterPath());
     Node node = cluster.getNode(nodeId, Node.Role.COORDINATOR, 0);

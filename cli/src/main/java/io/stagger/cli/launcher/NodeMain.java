@@ -161,7 +161,8 @@ public final class NodeMain {
         settings.getList("allowed-root"));
   }
 
-  private static Path getDataDirectory(Node node, Settings settings) {
+  /** Returns the node's data directory, which its settings may move. */
+  public static Path getDataDirectory(Node node, Settings settings) {
     String directory = settings.values().get("data-directory");
     return directory == null ? node.getDataDirectory() : Path.of(directory).toAbsolutePath();
   }

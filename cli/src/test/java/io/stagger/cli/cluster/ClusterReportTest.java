@@ -26,7 +26,7 @@ class ClusterReportTest {
             CoordinatorStatus.State.DOWN,
             false,
             null);
-    var status = new ClusterStatus(LEADER_ID, List.of(), 2, 0, 0, 0, 0);
+    var status = new ClusterStatus(LEADER_ID, List.of(), 2, 0, 0, 0, 0, List.of());
 
     ClusterReport report =
         ClusterReport.createReport(Map.of(LEADER_ID, node), List.of(probe), status);
@@ -43,7 +43,7 @@ class ClusterReportTest {
             "stopped",
             new Node("stopped", Node.Role.WORKER, 1, directory));
     var worker = new ClusterStatus.Worker("supervised", "UP", "a", 1, "a", 1, 1, 0, 0, 0);
-    var status = new ClusterStatus(LEADER_ID, List.of(worker), 2, 1, 0, 0, 0);
+    var status = new ClusterStatus(LEADER_ID, List.of(worker), 2, 1, 0, 0, 0, List.of());
 
     assertThat(ClusterReport.createReport(nodes, List.of(), status).nodes())
         .map(node -> node.id() + " " + node.state())

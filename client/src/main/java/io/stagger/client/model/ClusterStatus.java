@@ -6,6 +6,7 @@ import java.util.List;
  * The workers and the replica health, as the leader sees them.
  *
  * @param leader the node id of the leader
+ * @param unreportedSinceRestore the workers and hosts for which a metadata restore still waits
  */
 public record ClusterStatus(
     String leader,
@@ -14,7 +15,8 @@ public record ClusterStatus(
     int answeringFailureDomains,
     long blockCount,
     long underReplicatedBlockCount,
-    long unavailableBlockCount) {
+    long unavailableBlockCount,
+    List<String> unreportedSinceRestore) {
 
   public List<String> listWorkerIds() {
     return workers.stream().map(Worker::id).toList();

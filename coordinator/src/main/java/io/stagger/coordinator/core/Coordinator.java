@@ -32,6 +32,7 @@ public final class Coordinator implements ReplicatedLog.StateMachine {
   private final RandomGenerator random;
   private final CoordinatorSettings settings;
   private ClusterState state = new ClusterState();
+  private @Nullable Term currentTerm;
   private @Nullable Leader leader;
   private @Nullable IsolationDetector isolation;
 
@@ -116,6 +117,11 @@ public final class Coordinator implements ReplicatedLog.StateMachine {
   }
 
   @Override
+  public boolean hasRecordedRestore(long restoreId) {
+    return state.getRestore().containsDeclaredId(restoreId);
+  }
+
+  @Override
   public List<ReplicatedLog.HistorySegment> listHistory(List<byte[]> unappliedEntries) {
     return replayEntries(unappliedEntries).listScopeRanges().stream()
         .map(range ->
@@ -160,12 +166,26 @@ public final class Coordinator implements ReplicatedLog.StateMachine {
   @Override
   public void onLeadershipGained(long term) {
     onLeadershipLost();
-    leader = new Leader(new Term(term, state, loop, network, log), blockClient, random, settings);
-    leader.start();
+    currentTerm = new Term(term, state, loop, network, log);
+    startLeader(currentTerm);
+  }
+
+  /** Serves no worker or client before the state has recorded every declared restore. */
+  private void startLeader(Term term) {
+    if (!term.equals(currentTerm)) {
+      return;
+    }
+    if (RollbackDetector.proposeDeclaredRestores(term)) {
+      loop.schedule(Leader.TICK_INTERVAL, () -> startLeader(term));
+    } else {
+      leader = new Leader(term, blockClient, random, settings);
+      leader.start();
+    }
   }
 
   @Override
   public void onLeadershipLost() {
+    currentTerm = null;
     if (leader != null) {
       leader.stop();
       leader = null;

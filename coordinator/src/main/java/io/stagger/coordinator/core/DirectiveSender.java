@@ -129,7 +129,9 @@ final class DirectiveSender {
 
   void requestRegistration(Peer worker, String nodeId) {
     Directive.Builder directive =
-        createDirective().setMembership(Membership.MEMBERSHIP_UNREGISTERED);
+        createDirective()
+            .setMembership(Membership.MEMBERSHIP_UNREGISTERED)
+            .setRestoreReportRequested(state.getRestore().needsReport(nodeId));
     WorkerRecord registered = state.getWorkers().findWorker(nodeId);
     if (registered != null) {
       directive.setRegisteredIncarnation(registered.getInfo().getIncarnation());

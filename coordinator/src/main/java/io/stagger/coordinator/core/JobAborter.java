@@ -71,14 +71,13 @@ final class JobAborter {
     for (BlockId block : BlockTable.listBlockIds(manifest)) {
       if (blocks.listLiveHolders(block).stream().noneMatch(sessions::isResponsive)) {
         unavailable = block;
-        if (blocks.isLost(block, manifest)) {
-          failJob(
-              job, FailureKind.FAILURE_KIND_DATA_LOST, blocks.describeUnavailable(block, manifest));
+        if (blocks.isLost(block)) {
+          failJob(job, FailureKind.FAILURE_KIND_DATA_LOST, blocks.describeUnavailable(block));
           return false;
         }
       }
     }
     return monitor.proceedUnlessBlocked(
-        job, unavailable == null ? null : blocks.describeUnavailable(unavailable, manifest));
+        job, unavailable == null ? null : blocks.describeUnavailable(unavailable));
   }
 }

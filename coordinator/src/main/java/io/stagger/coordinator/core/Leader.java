@@ -61,7 +61,7 @@ final class Leader {
     surplusCopies = new SurplusCopyPolicy(term, sessions, repair);
     var deferredFailures = new DeferredFailures(term.getState().getWorkers(), sessions);
     var aborter = new JobAborter(term, sessions, monitor, deferredFailures);
-    rollbacks = new RollbackDetector(term, sessions, aborter, () -> stopped);
+    rollbacks = new RollbackDetector(term, sessions, () -> stopped);
     var confirmer = new ResultConfirmer(term, sessions, monitor, aborter, repair);
     lossTimes = new LossTimeRecorder(term, sessions);
     scheduler =
@@ -152,7 +152,6 @@ final class Leader {
 
   private void onHeartbeat(Peer sender, Heartbeat heartbeat) {
     if (!rollbacks.verifyHeartbeat(sender, heartbeat)) {
-      term.skipScope(heartbeat.getSeenPosition().getNextScope());
       return;
     }
     if (!term.getState().getWorkers().isUp(sender.incarnation())) {
@@ -244,6 +243,7 @@ final class Leader {
 
   private void onTick() {
     if (!stopped) {
+      RollbackDetector.proposeDeclaredRestores(term);
       sessions.onTick();
       lostDiskProbe.onTick();
       lossTimes.recordPendingTimes();

@@ -275,7 +275,15 @@ final class LeaderService implements ClusterService {
 
   @Override
   public CompletableFuture<Void> drainWorker(String nodeId) {
-    return runCommand(_ -> LogEntry.newBuilder().setDrainWorker(nodeId));
+    return runCommand(leader -> {
+      if (leader.getViews().retainsBlocks(nodeId)) {
+        throw new StaggerException(
+            ErrorCode.CONFLICT,
+            "worker '%s' retains blocks that another metadata backup may name, and a drain does not copy them; finish the restore first: stop it, delete blocks/retained-before-* in its data directory, and start it"
+                .formatted(nodeId));
+      }
+      return LogEntry.newBuilder().setDrainWorker(nodeId);
+    });
   }
 
   @Override
@@ -283,7 +291,9 @@ final class LeaderService implements ClusterService {
     // A command that has failed after some of its removals repeats all of them.
     return this.<EntryReply>startCall(
             (leader, call) -> {
-              if (leader.getTerm().getState().getWorkers().isNodeRemoved(nodeId)) {
+              ClusterState state = leader.getTerm().getState();
+              if (state.getWorkers().isNodeRemoved(nodeId)
+                  || state.getRestore().isHostRemoved(nodeId)) {
                 call.future.complete(EntryReply.getDefaultInstance());
               } else {
                 call.proposeEntry(leader, createRemovalEntry(leader, nodeId), reply -> reply);

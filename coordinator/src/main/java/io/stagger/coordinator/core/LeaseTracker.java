@@ -117,8 +117,8 @@ final class LeaseTracker {
     BlockId block = manifest.getEntries(entryIndex).getBlock().getId();
     if (blocks.listLiveHolders(block).isEmpty()) {
       throw new StaggerException(
-          blocks.isLost(block, manifest) ? ErrorCode.DATA_LOST : ErrorCode.UNAVAILABLE,
-          blocks.describeUnavailable(block, manifest));
+          blocks.isLost(block) ? ErrorCode.DATA_LOST : ErrorCode.UNAVAILABLE,
+          blocks.describeUnavailable(block));
     }
     blockClient.read(
         manifest.getEntries(entryIndex).getBlock(),

@@ -1,6 +1,7 @@
 package io.stagger.coordinator.core;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -31,8 +32,19 @@ public interface ReplicatedLog {
 
     void onLeadershipLost();
 
+    /** Returns whether an applied entry has recorded the declared restore {@code restoreId}. */
+    boolean hasRecordedRestore(long restoreId);
+
     /** Lists the applied entries and then {@code unappliedEntries}. The state does not change. */
     List<HistorySegment> listHistory(List<byte[]> unappliedEntries);
+  }
+
+  /**
+   * Lists the ids of the restores that an operator has declared on any coordinator. The log may
+   * omit those that the state machine has recorded.
+   */
+  default Set<Long> listDeclaredRestores() {
+    return Set.of();
   }
 
   /** Commits {@code entry}, and passes on the reply once this node has applied it. */

@@ -12,6 +12,7 @@ import io.stagger.transport.Service;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.runtime.EventLoop;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -69,6 +70,14 @@ final class Term {
   /** Runs {@code onCurrent} only if a majority confirms this leader. */
   void awaitCurrentState(Runnable onCurrent) {
     log.awaitCurrentState(onCurrent, _ -> {});
+  }
+
+  /** Lists the ids of the declared restores that the state has not recorded. */
+  List<Long> listUnrecordedRestores() {
+    return log.listDeclaredRestores().stream()
+        .filter(restoreId -> !state.getRestore().containsDeclaredId(restoreId))
+        .sorted()
+        .toList();
   }
 
   long getNumber() {

@@ -117,11 +117,6 @@ final class ViewBuilder {
       workers.put(worker.getInfo().getNodeId(), WorkerView.newBuilder().setInfo(worker.getInfo()));
     }
     BlockTable blocks = state.getBlocks();
-    Set<BlockId> releasedBlocks = new HashSet<>();
-    state.getJobs().listJobs().stream()
-        .map(JobRecord::getLastRound)
-        .filter(blocks::isReleasedResult)
-        .forEach(result -> releasedBlocks.addAll(BlockTable.listBlockIds(result)));
     long underReplicatedCount = 0;
     long unavailableCount = 0;
     for (BlockId block : blocks.listBlocks()) {
@@ -137,8 +132,7 @@ final class ViewBuilder {
               .filter(holder -> isUp(holder) && !holder.getDraining())
               .map(WorkerRecord::getInfo)
               .toList();
-      if (WorkerTable.countFailureDomains(copies) < BlockClient.DURABLE_COPY_COUNT
-          && !releasedBlocks.contains(block)) {
+      if (WorkerTable.countFailureDomains(copies) < BlockClient.DURABLE_COPY_COUNT) {
         underReplicatedCount++;
         unavailableCount += readable.stream().anyMatch(this::isUp) ? 0 : 1;
         holders.forEach(holder -> busyNodeIds.add(holder.getInfo().getNodeId()));
@@ -148,14 +142,16 @@ final class ViewBuilder {
         ClusterView.newBuilder()
             .setRequiredFailureDomains(BlockClient.DURABLE_COPY_COUNT)
             .setAnsweringFailureDomains(WorkerTable.countFailureDomains(sessions.listResponsive()))
-            .setBlockCount(blocks.listBlocks().size() - releasedBlocks.size())
+            .setBlockCount(blocks.listBlocks().size())
             .setUnderReplicatedBlockCount(underReplicatedCount)
-            .setUnavailableBlockCount(unavailableCount);
+            .setUnavailableBlockCount(unavailableCount)
+            .addAllUnreportedNames(state.getRestore().listUnreportedNames());
     workers.forEach((nodeId, view) ->
         cluster.addWorkers(
             view.setState(
                     getWorkerState(
-                        state.getWorkers().getWorker(nodeId), busyNodeIds.contains(nodeId)))
+                        state.getWorkers().getWorker(nodeId),
+                        busyNodeIds.contains(nodeId) || retainsBlocks(nodeId)))
                 .setFreeDiskBytes(
                     Math.max(
                         0,
@@ -163,6 +159,12 @@ final class ViewBuilder {
                             .getLastHeartbeat(view.getInfo().getIncarnation())
                             .getFreeDiskBytes()))));
     return cluster.build();
+  }
+
+  /** Returns whether the worker has reported that it keeps the blocks of a lost history. */
+  boolean retainsBlocks(String nodeId) {
+    long incarnation = state.getWorkers().getWorker(nodeId).getInfo().getIncarnation();
+    return sessions.getLastHeartbeat(incarnation).getFirstCollectableScope() > 0;
   }
 
   /** After an election, the stored state is up for processes that are gone. */

@@ -43,7 +43,8 @@ final class ClusterRoutes {
             cluster.getAnsweringFailureDomains(),
             cluster.getBlockCount(),
             cluster.getUnderReplicatedBlockCount(),
-            cluster.getUnavailableBlockCount()));
+            cluster.getUnavailableBlockCount(),
+            cluster.getUnreportedNamesList()));
   }
 
   private Response listDatasets() {

@@ -32,9 +32,6 @@ public final class BlockTable {
 
     private int referenceCount;
 
-    /** The holders that returned after a rollback with their disks, but without this block. */
-    private int deletedCopyCount;
-
     Block(long length, int checksum) {
       this.length = length;
       this.checksum = checksum;
@@ -42,9 +39,11 @@ public final class BlockTable {
   }
 
   private final WorkerTable workers;
+  private final RestoreState restore;
   private final Map<BlockId, Block> blocks = new LinkedHashMap<>();
 
-  BlockTable(WorkerTable workers) {
+  BlockTable(WorkerTable workers, RestoreState restore) {
+    this.restore = restore;
     this.workers = workers;
   }
 
@@ -138,38 +137,21 @@ public final class BlockTable {
     return countSchedulableCopies(id) < BlockClient.DURABLE_COPY_COUNT;
   }
 
-  /** Returns whether no worker holds a block of {@code manifest}, or can have got it unnoticed. */
-  public boolean isLost(BlockId id, Manifest manifest) {
-    return listHolders(id).isEmpty()
-        && (workers.listUnreportedNames().isEmpty() || isReleasedResult(manifest));
+  /** Returns whether no worker holds the block, or can have got it in a lost history. */
+  public boolean isLost(BlockId id) {
+    return listHolders(id).isEmpty() && restore.listUnreportedNames().isEmpty();
   }
 
-  /**
-   * Returns whether {@code manifest} is a result that expired or was deleted in a lost history:
-   * each of its blocks is on no disk, and has left as many intact disks as make it durable.
-   */
-  public boolean isReleasedResult(Manifest manifest) {
-    // A move to a machine that joined after the backup leaves the same evidence.
-    return !workers.hasForgottenHosts()
-        && manifest.getEntriesList().stream().anyMatch(BlockTable::isResultEntry)
-        && manifest.getEntriesList().stream()
-            .map(entry -> blocks.get(entry.getBlock().getId()))
-            .allMatch(block ->
-                block != null
-                    && block.holders.isEmpty()
-                    && block.deletedCopyCount >= BlockClient.DURABLE_COPY_COUNT);
-  }
-
-  /** Explains to a user why a block of {@code manifest} cannot be read. */
-  public String describeUnavailable(BlockId id, Manifest manifest) {
+  /** Explains to a user why a block cannot be read. */
+  public String describeUnavailable(BlockId id) {
     String name = BlockFormat.formatId(id);
-    if (isLost(id, manifest)) {
+    if (isLost(id)) {
       return "every copy of block %s is lost".formatted(name);
     }
     List<WorkerRecord> holders = listHolders(id);
     return holders.isEmpty()
-        ? "block %s can only be on workers that have not reported since the metadata was rolled back; start or remove them: %s"
-            .formatted(name, workers.listUnreportedNames())
+        ? "block %s can only be on %s"
+            .formatted(name, RestoreState.describeUnreported(restore.listUnreportedNames()))
         : "block %s is only on workers that do not answer or cannot read it: %s"
             .formatted(name, holders.stream().map(holder -> holder.getInfo().getNodeId()).toList());
   }
@@ -225,8 +207,6 @@ public final class BlockTable {
     WorkerRecord worker = workers.findIncarnation(incarnation);
     if (block != null && worker != null) {
       setHolder(block, worker.getInfo().getNodeId(), present);
-      // The block has outlived the rollback, so a later loss is a real one.
-      block.deletedCopyCount = 0;
     }
   }
 
@@ -235,15 +215,6 @@ public final class BlockTable {
     if (worker != null && listReadableHolders(id).contains(worker)) {
       Objects.requireNonNull(blocks.get(id)).unreadableHolders.add(worker.getInfo().getNodeId());
     }
-  }
-
-  /** Counts the copies that {@code nodeId} has deleted from its disk in a lost history. */
-  void recordDeletedCopies(String nodeId, Set<BlockId> inventory) {
-    blocks.forEach((id, block) -> {
-      if (block.holders.contains(nodeId) && !inventory.contains(id)) {
-        block.deletedCopyCount++;
-      }
-    });
   }
 
   void replaceInventory(String nodeId, Set<BlockId> inventory) {
@@ -266,7 +237,6 @@ public final class BlockTable {
                 .setId(entry.getKey())
                 .addAllNodeIds(entry.getValue().holders)
                 .addAllUnreadableNodeIds(entry.getValue().unreadableHolders)
-                .setDeletedCopyCount(entry.getValue().deletedCopyCount)
                 .build())
         .toList();
   }
@@ -277,7 +247,6 @@ public final class BlockTable {
     block.holders.clear();
     block.holders.addAll(stored.getNodeIdsList());
     block.unreadableHolders.addAll(stored.getUnreadableNodeIdsList());
-    block.deletedCopyCount = stored.getDeletedCopyCount();
     blocks.put(stored.getId(), block);
   }
 }

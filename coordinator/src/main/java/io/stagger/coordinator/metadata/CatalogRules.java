@@ -30,11 +30,11 @@ public final class CatalogRules {
   public record Conflict(Remedy remedy, String message) {}
 
   private final OutputCatalog catalog;
-  private final ReportedOutputs reports;
+  private final RestoreState restore;
 
   public CatalogRules(ClusterState state) {
     catalog = state.getOutputs().getCatalog();
-    reports = state.getOutputs().getReports();
+    restore = state.getRestore();
   }
 
   /**
@@ -48,13 +48,13 @@ public final class CatalogRules {
   }
 
   private boolean isVerified(long generation) {
-    return reports.listUnreportedHosts().isEmpty()
-        || (generation > 0 && generation >= reports.getRollbackScope());
+    return restore.listUnscannedNames().isEmpty()
+        || (generation > 0 && generation >= restore.getScope());
   }
 
   private String describeUnverified(String path) {
-    return "the hosts %s have not started since the metadata was restored, and may have a later output at %s; start their workers, or remove them with 'stagger cluster remove'"
-        .formatted(String.join(", ", reports.listUnreportedHosts()), path);
+    return "a later output at %s may be on %s"
+        .formatted(path, RestoreState.describeUnreported(restore.listUnscannedNames()));
   }
 
   /** Returns the record at {@code path}, which must have {@code generation}. */
@@ -151,7 +151,9 @@ public final class CatalogRules {
     }
     String cause =
         match.output().getIsReplaced()
-            ? "a download has replaced a part of it"
+            ? (match.output().getIsReported()
+                ? "a host has a higher generation from before the metadata was restored"
+                : "a download has replaced a part of it")
             : "a later export has replaced the %s of the hosts that are up with generation %d"
                 .formatted(
                     imported.getGeneration() == 0

@@ -24,7 +24,8 @@ public final class ClusterState {
   public static final int METADATA_VERSION = 1;
 
   private final WorkerTable workers = new WorkerTable();
-  private final BlockTable blocks = new BlockTable(workers);
+  private final RestoreState restore = new RestoreState(workers);
+  private final BlockTable blocks = new BlockTable(workers, restore);
   private final JobTable jobs = new JobTable(blocks);
   private final Map<String, DatasetRecord> datasets = new TreeMap<>();
   private final Map<Long, LeaseRecord> leases = new TreeMap<>();
@@ -39,6 +40,7 @@ public final class ClusterState {
     ClusterState state = new ClusterState();
     state.setMetadataVersion(snapshot.getMetadataVersion());
     state.scopes.restoreSnapshot(snapshot);
+    state.restore.restoreSnapshot(snapshot);
     snapshot.getWorkersList().forEach(state.workers::putWorker);
     snapshot.getRemovedWorkersList().forEach(state.workers::addTombstone);
     snapshot.getJobsList().forEach(job -> state.jobs.putJob(job.toBuilder()));
@@ -60,7 +62,7 @@ public final class ClusterState {
 
   public Snapshot toSnapshot() {
     return outputs
-        .addToSnapshot(scopes.addToSnapshot(shards.createSnapshot()))
+        .addToSnapshot(restore.addToSnapshot(scopes.addToSnapshot(shards.createSnapshot())))
         .setFormatVersion(FORMAT_VERSION)
         .setMetadataVersion(metadataVersion)
         .addAllWorkers(workers.listWorkers())
@@ -88,6 +90,10 @@ public final class ClusterState {
 
   public WorkerTable getWorkers() {
     return workers;
+  }
+
+  public RestoreState getRestore() {
+    return restore;
   }
 
   public BlockTable getBlocks() {

@@ -13,6 +13,7 @@ public final class EntryApplier {
   private final JobTermination termination;
   private final LeaseTransitions leases;
   private final CommitRule commits;
+  private final RestoreTransition restores;
 
   public EntryApplier(ClusterState state) {
     this.state = state;
@@ -22,6 +23,7 @@ public final class EntryApplier {
     termination = new JobTermination(state);
     leases = new LeaseTransitions(state, termination);
     commits = new CommitRule(state);
+    restores = new RestoreTransition(state, workers, termination);
   }
 
   public EntryReply applyEntry(LogEntry entry) {
@@ -52,7 +54,6 @@ public final class EntryApplier {
                 .getOutputs()
                 .recordReportedOutputs(entry.getRegisterWorker().getLocalOutputsList());
           }
-          reports.removeReportedHosts(state.getWorkers());
         }
         case RECORD_CLONED_DISK -> state.getShards().recordClonedDisk(entry.getRecordClonedDisk());
         case FORGET_LOST_DISKS ->
@@ -65,14 +66,8 @@ public final class EntryApplier {
         case MARK_DOWN -> workers.markDown(entry.getMarkDown().getIncarnationsList());
         case DRAIN_WORKER -> workers.drainWorker(entry.getDrainWorker());
         case REMOVE_WORKER -> workers.removeWorker(entry);
-        case UPDATE_REPLICAS -> {
-          workers.updateReplicas(entry.getUpdateReplicas());
-          long rollbackScope = entry.getUpdateReplicas().getRollbackScope();
-          if (rollbackScope > 0) {
-            reports.recordRollback(rollbackScope, state.getWorkers());
-          }
-          reports.removeReportedHosts(state.getWorkers());
-        }
+        case UPDATE_REPLICAS -> workers.updateReplicas(entry.getUpdateReplicas());
+        case RECORD_RESTORE -> restores.recordRestore(entry.getRecordRestore());
         case SUBMIT_JOB -> reply.setJobId(submission.submitJob(entry));
         case START_ATTEMPT ->
             attempts.startAttempt(entry.getStartAttempt(), entry.getReservesGenerations());

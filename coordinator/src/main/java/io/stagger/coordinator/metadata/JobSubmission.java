@@ -156,13 +156,9 @@ public final class JobSubmission {
     for (BlockId block : BlockTable.listBlockIds(dataset.getManifest())) {
       if (state.getBlocks().listLiveHolders(block).isEmpty()) {
         throw new StaggerException(
-            state.getBlocks().isLost(block, dataset.getManifest())
-                ? ErrorCode.DATA_LOST
-                : ErrorCode.REFUSED,
+            state.getBlocks().isLost(block) ? ErrorCode.DATA_LOST : ErrorCode.REFUSED,
             "dataset '%s': %s"
-                .formatted(
-                    dataset.getName(),
-                    state.getBlocks().describeUnavailable(block, dataset.getManifest())));
+                .formatted(dataset.getName(), state.getBlocks().describeUnavailable(block)));
       }
     }
     job.setSpec(spec.toBuilder().setDatasetKind(dataset.getKind()));

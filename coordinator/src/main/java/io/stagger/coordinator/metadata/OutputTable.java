@@ -261,9 +261,15 @@ public final class OutputTable {
               .anyMatch(attempt ->
                   attempt.getGeneration() == report.getGeneration() && !attempt.getHasEnded());
       if (report.getGeneration() > current.getGeneration() && !isRunning) {
+        // The lost history's clock was ahead, so the highest generation is not the latest output.
+        boolean isOutdated =
+            current.getIsReported()
+                ? current.getIsReplaced()
+                : state.getRestore().isAfterFirstEntry(current.getGeneration());
         announceOutput(
             clearGeneration(recorded.toBuilder())
                 .setIsReported(true)
+                .setIsReplaced(isOutdated)
                 .setLocation(report.getLocation())
                 .setGeneration(report.getGeneration())
                 .setSubmitMillis(report.getSubmitMillis())

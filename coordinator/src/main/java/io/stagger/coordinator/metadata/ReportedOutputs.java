@@ -11,12 +11,11 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * The outputs that hosts have found on their disks after a rollback of the metadata, and the hosts
- * that have not reported. Only readers use a report; it never makes a worker delete an output.
+ * The outputs that hosts have found on their disks after a rollback of the metadata. Only readers
+ * use a report; it never makes a worker delete an output.
  */
 final class ReportedOutputs {
   private static final int MAX_OUTPUTS = 1_000;
@@ -28,40 +27,11 @@ final class ReportedOutputs {
               .thenComparingLong(PublishedOutput::getGeneration)
               .thenComparing(PublishedOutput::getLocation));
 
-  /** A removed host stays, since it may have published together with one of the others. */
-  private final Set<String> unreportedHosts = new TreeSet<>();
-
-  private long rollbackScope;
-
-  void recordRollback(long scope, WorkerTable workers) {
-    rollbackScope = scope;
-    unreportedHosts.clear();
-    unreportedHosts.addAll(workers.listHosts());
-  }
-
-  /** Lists the hosts that may have outputs which the restored metadata lacks. */
-  List<String> listUnreportedHosts() {
-    return List.copyOf(unreportedHosts);
-  }
-
-  /** Returns the lowest generation that is newer than the last rollback. */
-  long getRollbackScope() {
-    return rollbackScope;
-  }
-
   /** Removes the reports that entries of metadata version 0 have stored, and returns them. */
   List<PublishedOutput> takeStoredReports() {
     List<PublishedOutput> outputs = List.copyOf(reportsByOutput.keySet());
     reportsByOutput.clear();
     return outputs;
-  }
-
-  void removeReportedHosts(WorkerTable workers) {
-    if (!unreportedHosts.isEmpty()) {
-      workers.listWorkers().stream()
-          .filter(worker -> !worker.getHasOutdatedInventory())
-          .forEach(worker -> unreportedHosts.remove(worker.getInfo().getHost()));
-    }
   }
 
   void recordOutputs(Registration registration, long version) {
@@ -105,12 +75,6 @@ final class ReportedOutputs {
       } else if (output.getGeneration() == 0 && assignment.getSpec().getListingOnly()) {
         addReplacingDownload(output, holders, recorded, assignment);
       }
-    }
-    // An export starts on at least two hosts, so another one has reported those of a single host.
-    if (unreportedHosts.size() > 1) {
-      assignment
-          .addAllUnreportedHosts(unreportedHosts.stream().filter(absentHosts::contains).toList())
-          .setRollbackScope(rollbackScope);
     }
   }
 
@@ -165,17 +129,12 @@ final class ReportedOutputs {
   }
 
   Snapshot.Builder addToSnapshot(Snapshot.Builder snapshot) {
-    return snapshot
-        .addAllReportedOutputs(reportsByOutput.values())
-        .addAllUnreportedHosts(unreportedHosts)
-        .setRollbackScope(rollbackScope);
+    return snapshot.addAllReportedOutputs(reportsByOutput.values());
   }
 
   void restoreSnapshot(Snapshot snapshot) {
     snapshot
         .getReportedOutputsList()
         .forEach(report -> reportsByOutput.put(report.getOutput(), report));
-    unreportedHosts.addAll(snapshot.getUnreportedHostsList());
-    rollbackScope = snapshot.getRollbackScope();
   }
 }

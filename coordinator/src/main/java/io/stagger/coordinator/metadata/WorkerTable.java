@@ -3,7 +3,6 @@ package io.stagger.coordinator.metadata;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.coordinator.proto.WorkerRecord;
-import io.stagger.transport.proto.LostDisk;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.Collection;
 import java.util.Collections;
@@ -49,35 +48,11 @@ public final class WorkerTable {
         .toList();
   }
 
-  /** Names the workers and hosts whose blocks are unknown since a rollback of the metadata. */
-  List<String> listUnreportedNames() {
-    return Stream.concat(
-            byNodeId.values().stream()
-                .filter(WorkerRecord::getHasOutdatedInventory)
-                .map(worker -> worker.getInfo().getNodeId()),
-            byNodeId.values().stream().flatMap(worker -> worker.getForgottenHostsList().stream()))
-        .distinct()
-        .toList();
-  }
-
-  boolean hasForgottenHosts() {
-    return byNodeId.values().stream().anyMatch(worker -> worker.getForgottenHostsCount() > 0);
-  }
-
-  /** Lists the hosts of {@code knownHosts} that have a disk of no present or removed worker. */
-  List<String> listForgottenHosts(List<LostDisk> knownHosts) {
-    if (knownHosts.isEmpty()) {
-      return List.of();
-    }
-    Set<Long> diskIds =
-        Stream.concat(byNodeId.values().stream().map(WorkerRecord::getInfo), tombstones.stream())
-            .map(WorkerInfo::getDiskId)
-            .collect(Collectors.toSet());
-    return knownHosts.stream()
-        .filter(known -> !diskIds.containsAll(known.getHostDiskIdsList()))
-        .map(LostDisk::getHost)
-        .distinct()
-        .toList();
+  /** Lists the disks of the present and the removed workers. */
+  Set<Long> listDiskIds() {
+    return Stream.concat(byNodeId.values().stream().map(WorkerRecord::getInfo), tombstones.stream())
+        .map(WorkerInfo::getDiskId)
+        .collect(Collectors.toSet());
   }
 
   public @Nullable WorkerRecord findWorker(String nodeId) {

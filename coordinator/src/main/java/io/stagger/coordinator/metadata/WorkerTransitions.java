@@ -63,14 +63,12 @@ final class WorkerTransitions {
         || !previous.getInfo().getHost().equals(info.getHost())) {
       worker.setIdentityVersion(state.getVersion()).setJoinVersion(findJoinVersion(info));
     }
-    worker.addAllForgottenHosts(workers.listForgottenHosts(registration.getKnownHostsList()));
     state.getShards().recordPresentDisks(List.of(info));
     workers.putWorker(worker.build());
-    Set<BlockId> inventory = Set.copyOf(registration.getInventoryList());
-    if (previous.getHasOutdatedInventory() && previous.getInfo().getDiskId() == info.getDiskId()) {
-      blocks.recordDeletedCopies(info.getNodeId(), inventory);
+    if (state.getMetadataVersion() > 0) {
+      state.getRestore().recordRegistration(registration, previous.getInfo());
     }
-    blocks.replaceInventory(info.getNodeId(), inventory);
+    blocks.replaceInventory(info.getNodeId(), Set.copyOf(registration.getInventoryList()));
   }
 
   /** A machine keeps its outputs under a new name, with a new data directory, and if removed. */
@@ -99,12 +97,24 @@ final class WorkerTransitions {
     attempts.removeDownMembers();
   }
 
+  /** Makes every worker register again, with what it holds. */
+  void markAllUnreported() {
+    List<Long> incarnations =
+        workers.listWorkers().stream().map(worker -> worker.getInfo().getIncarnation()).toList();
+    setInventoriesOutdated(incarnations, true);
+    markDown(incarnations);
+  }
+
   void drainWorker(String nodeId) {
     workers.putWorker(workers.getWorker(nodeId).toBuilder().setDraining(true).build());
   }
 
   void removeWorker(LogEntry entry) {
     String nodeId = entry.getRemoveWorker();
+    if (workers.findWorker(nodeId) == null && state.getRestore().hasUnknownDisks(nodeId)) {
+      state.getRestore().removeHost(nodeId);
+      return;
+    }
     WorkerRecord worker = workers.getWorker(nodeId);
     if (worker.getUp() && !(worker.getDraining() && hasNoNeededCopy(worker))) {
       throw new StaggerException(
@@ -137,9 +147,8 @@ final class WorkerTransitions {
     }
     setInventoriesOutdated(updates.getOutdatedIncarnationsList(), true);
     setInventoriesOutdated(updates.getConfirmedIncarnationsList(), false);
-    if (updates.getClearsForgottenHosts()) {
-      List.copyOf(workers.listWorkers())
-          .forEach(worker -> workers.putWorker(worker.toBuilder().clearForgottenHosts().build()));
+    if (updates.getRollbackScope() > 0) {
+      state.getRestore().setScope(updates.getRollbackScope());
     }
   }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import org.slf4j.Logger;
@@ -59,7 +60,7 @@ final class MemberRecovery {
         Thread.sleep(settings.electionTimeout().multipliedBy(2));
         var statuses = new PeerStatuses();
         if (member.isAlive()) {
-          statuses.addStatuses(peers.readStatuses(member.getPeerStatus().getJoinAddressesMap()));
+          statuses.addStatuses(readStatuses(peers, member.getPeerStatus().getJoinAddressesMap()));
         }
         if (!member.isAlive()) {
           return false;
@@ -81,7 +82,7 @@ final class MemberRecovery {
     long warningCount = 0;
     while (member.isAlive()) {
       List<PeerStatus> statuses =
-          peers.readStatuses(startupStatuses.getJoinAddresses(member.getPeerStatus())).stream()
+          readStatuses(peers, startupStatuses.getJoinAddresses(member.getPeerStatus())).stream()
               .filter(peer -> !peer.getIsLoading())
               .toList();
       long elapsedNanos = System.nanoTime() - startNanos;
@@ -106,6 +107,12 @@ final class MemberRecovery {
       Thread.sleep(warningCount == 0 ? POLL_INTERVAL : POLL_INTERVAL.multipliedBy(10));
     }
     return false;
+  }
+
+  private List<PeerStatus> readStatuses(PeerClient peers, Map<String, String> joinAddresses) {
+    List<PeerStatus> statuses = peers.readStatuses(joinAddresses);
+    directory.getRestoreMarkers().recordPeerMarkers(statuses);
+    return statuses;
   }
 
   private boolean isDiscarded(PeerStatuses statuses) {

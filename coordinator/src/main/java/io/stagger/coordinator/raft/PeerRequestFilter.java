@@ -170,7 +170,13 @@ final class PeerRequestFilter {
   private RequestVoteReplyProto decideVote(
       RaftServer server, RequestVoteRequestProto request, PeerStatus candidate) throws IOException {
     // A candidate that kept running through a restore has not compared logs since.
-    if (HistoryConflicts.hasConflict(candidate.getHistory(), status.get().getHistory())) {
+    PeerStatus ownStatus = status.get();
+    if (!candidate.getKnownRestoreIdsList().containsAll(ownStatus.getRestoreMarkerIdsList())) {
+      throw new IOException(
+          "%s cannot vote for a candidate that does not know of its restore"
+              .formatted(identity.value()));
+    }
+    if (HistoryConflicts.hasConflict(candidate.getHistory(), ownStatus.getHistory())) {
       throw new IOException(
           "%s cannot vote for a candidate whose log continues another history"
               .formatted(identity.value()));

@@ -19,16 +19,19 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 
 /**
- * A coordinator's locked data directory: the file {@code identity}, and one Ratis storage directory
- * and one {@link CommitMarker} for each identity. A damaged log stays in place until its
- * replacement has joined. Thread-safe.
+ * A coordinator's locked data directory: the file {@code identity}, the {@link RestoreMarkers}, and
+ * one Ratis storage directory and one {@link CommitMarker} for each identity. A damaged log stays
+ * in place until its replacement has joined. Thread-safe.
  */
 final class RaftDirectory implements Closeable {
+  static final String IDENTITY_FILE = "identity";
+
   private static final String STORAGE_PREFIX = "raft-";
   private static final String MARKER_PREFIX = "committed-";
 
   private final Path root;
   private final FileChannel lockFile;
+  private final RestoreMarkers restoreMarkers;
 
   RaftDirectory(Path root) throws IOException {
     this.root = Files.createDirectories(root.toAbsolutePath());
@@ -39,10 +42,25 @@ final class RaftDirectory implements Closeable {
       lockFile.close();
       throw StaggerException.invalidInput("another coordinator uses the data directory " + root);
     }
+    restoreMarkers = new RestoreMarkers(this.root);
+  }
+
+  RestoreMarkers getRestoreMarkers() {
+    return restoreMarkers;
+  }
+
+  /** Lists the storage directories and commit markers of all identities in {@code directory}. */
+  static List<Path> listStorageEntries(Path directory) throws IOException {
+    List<Path> entries = new ArrayList<>();
+    String pattern = "{%s,%s}*".formatted(STORAGE_PREFIX, MARKER_PREFIX);
+    try (DirectoryStream<Path> matches = Files.newDirectoryStream(directory, pattern)) {
+      matches.forEach(entries::add);
+    }
+    return entries;
   }
 
   Optional<PeerIdentity> readIdentity() throws IOException {
-    Path file = root.resolve("identity");
+    Path file = root.resolve(IDENTITY_FILE);
     return Files.exists(file)
         ? Optional.of(new PeerIdentity(new String(Files.readAllBytes(file), UTF_8).strip()))
         : Optional.empty();
@@ -51,8 +69,12 @@ final class RaftDirectory implements Closeable {
   synchronized void writeIdentity(PeerIdentity identity) throws IOException {
     checkOpen();
     Files.createDirectories(getStorageDirectory(identity));
+    writeIdentityFile(identity);
+  }
+
+  private void writeIdentityFile(PeerIdentity identity) throws IOException {
     FileOperations.writeAtomically(
-        root.resolve("identity"), (identity.value() + "\n").getBytes(UTF_8));
+        root.resolve(IDENTITY_FILE), (identity.value() + "\n").getBytes(UTF_8));
     FileOperations.syncPath(root.resolve(".."));
   }
 
@@ -95,19 +117,31 @@ final class RaftDirectory implements Closeable {
 
   synchronized void deleteStorageExcept(PeerIdentity identity) throws IOException {
     checkOpen();
-    String pattern = "{%s,%s}*".formatted(STORAGE_PREFIX, MARKER_PREFIX);
-    try (DirectoryStream<Path> entries = Files.newDirectoryStream(root, pattern)) {
-      for (Path entry : entries) {
-        // The member may be writing its marker through a temporary file.
-        if (!entry.equals(getStorageDirectory(identity))
-            && !entry
-                .toString()
-                .replaceFirst("\\.tmp$", "")
-                .equals(getMarkerFile(identity).toString())) {
-          FileUtils.deleteFully(entry);
-        }
+    for (Path entry : listStorageEntries(root)) {
+      // The member may be writing its marker through a temporary file.
+      if (!entry.equals(getStorageDirectory(identity))
+          && !entry
+              .toString()
+              .replaceFirst("\\.tmp$", "")
+              .equals(getMarkerFile(identity).toString())) {
+        FileUtils.deleteFully(entry);
       }
     }
+  }
+
+  /**
+   * Moves in the logs of {@code source}, last that of {@code identity}. There must be none here.
+   */
+  synchronized void moveStorageFrom(RaftDirectory source, PeerIdentity identity)
+      throws IOException {
+    for (Path entry : listStorageEntries(source.root)) {
+      if (!entry.equals(source.getStorageDirectory(identity))) {
+        Files.move(entry, root.resolve(entry.getFileName()));
+      }
+    }
+    writeIdentityFile(identity);
+    Files.move(source.getStorageDirectory(identity), getStorageDirectory(identity));
+    FileOperations.syncPath(root);
   }
 
   /**
@@ -117,7 +151,9 @@ final class RaftDirectory implements Closeable {
   synchronized Path archiveStorage() throws IOException {
     checkOpen();
     Path archive = Files.createTempDirectory(root, "discarded-");
-    Files.copy(root.resolve("identity"), archive.resolve("identity"));
+    if (Files.exists(root.resolve(IDENTITY_FILE))) {
+      Files.copy(root.resolve(IDENTITY_FILE), archive.resolve(IDENTITY_FILE));
+    }
     // After a crash in between, a log without its marker could pass as uncommitted.
     for (String prefix : List.of(STORAGE_PREFIX, MARKER_PREFIX)) {
       try (DirectoryStream<Path> entries = Files.newDirectoryStream(root, prefix + "*")) {

@@ -43,6 +43,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
   private final LogDirectorySync directorySync;
   private final CommitMarker commitMarker;
   private final HistoryTracker history;
+  private final RestoreMarkers restoreMarkers;
 
   /** Peers must not elect a log without this entry, even if this member's copy is damaged. */
   private final TermIndex committedBeforeStart;
@@ -75,6 +76,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
     guard.compareLogs(List.of(), false);
     history = new HistoryTracker(invoker);
     commitMarker = directory.openMarker(identity);
+    restoreMarkers = directory.getRestoreMarkers();
     committedBeforeStart = directory.readCommittedEntry();
     Path storageDirectory = directory.getStorageDirectory(identity);
     Path logDirectory = directory.getLogDirectory(identity);
@@ -253,6 +255,8 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
         .setPeerId(identity.value())
         .setProcessId(processId)
         .setAddress(address)
+        .addAllRestoreMarkerIds(restoreMarkers.getMarkerIds())
+        .addAllKnownRestoreIds(restoreMarkers.getKnownIds())
         .putAllJoinAddresses(getJoinAddresses())
         .setTerm(getDivision().getInfo().getCurrentTerm())
         .setLastEntryTerm(lastEntry.getTerm())

@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -130,6 +131,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     return current == null
         ? new RaftStatus(false, false, null, 0, 0)
         : current.getStatus(announcedTerm != 0);
+  }
+
+  @Override
+  public Set<Long> listDeclaredRestores() {
+    return directory.getRestoreMarkers().getKnownIds();
   }
 
   @Override
@@ -311,7 +317,22 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
     announceRole();
     if (!termination.isDone()) {
+      deleteRecordedMarkers();
       eventLoop.schedule(HEALTH_CHECK_INTERVAL, this::checkHealth);
+    }
+  }
+
+  private void deleteRecordedMarkers() {
+    RestoreMarkers markers = directory.getRestoreMarkers();
+    for (long id : markers.getMarkerIds()) {
+      if (stateMachine.state() == Future.State.SUCCESS
+          && stateMachine.join().hasRecordedRestore(id)) {
+        try {
+          markers.deleteMarker(id);
+        } catch (IOException e) {
+          LOG.warn("Cannot delete the marker of a recorded restore: {}", e.toString());
+        }
+      }
     }
   }
 

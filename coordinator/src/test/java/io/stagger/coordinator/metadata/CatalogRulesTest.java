@@ -8,6 +8,8 @@ import io.stagger.coordinator.metadata.CatalogRules.Conflict;
 import io.stagger.coordinator.metadata.CatalogRules.Remedy;
 import io.stagger.coordinator.metadata.CommitRule.Verdict;
 import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.RecordRestore;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.ImportedOutput;
 import io.stagger.transport.proto.Manifest;
@@ -70,11 +72,11 @@ class CatalogRulesTest {
 
   @Test
   void anUnreportedHostBlocksAllButTheRecordsThatFollowTheRestore() {
-    log.markDown(3);
-    log.state
-        .getOutputs()
-        .getReports()
-        .recordRollback(log.state.getNextScope(), log.state.getWorkers());
+    log.applyEntry(
+        LogEntry.newBuilder().setRecordRestore(RecordRestore.newBuilder().addDeclaredIds(1)));
+    log.registerWorker(1);
+    log.registerWorker(2);
+    log.restoreSnapshot();
     log.exportResult(jobId, "/new");
 
     for (OutputQuery query :

@@ -35,6 +35,9 @@ final class RaftCluster implements AutoCloseable {
   static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
   static final int SNAPSHOT_INTERVAL = 16;
 
+  /** With an id after it, the entry that records a declared restore. */
+  static final String RESTORE_PREFIX = "restore-";
+
   /** A running member. Trailing spaces pad an entry and are not part of the state. */
   static final class Member implements ReplicatedLog.StateMachine {
     final List<String> entries = new CopyOnWriteArrayList<>();
@@ -96,6 +99,11 @@ final class RaftCluster implements AutoCloseable {
     @Override
     public void onLeadershipLost() {
       leader = false;
+    }
+
+    @Override
+    public boolean hasRecordedRestore(long restoreId) {
+      return entries.contains(RESTORE_PREFIX + restoreId);
     }
 
     @Override

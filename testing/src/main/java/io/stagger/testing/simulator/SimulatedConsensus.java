@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -36,6 +37,8 @@ final class SimulatedConsensus {
   private final Map<String, Replica> replicas = new TreeMap<>();
   private @Nullable Replica leader;
   private long term;
+  private Set<Long> declaredRestores = Set.of();
+  private long restoreCount;
   private int leaderlessTicks = ELECTION_TICKS;
 
   SimulatedConsensus(Simulator simulator, SimulatedNetwork network, Consumer<byte[]> onCommit) {
@@ -61,8 +64,15 @@ final class SimulatedConsensus {
     return new Backup(List.copyOf(committedEntries), term);
   }
 
-  /** Call it while every coordinator is stopped. */
+  /** Models {@code stagger coordinator restore}. Call it while every coordinator is stopped. */
+  void declareRestore(Backup backup) {
+    restoreBackup(backup);
+    declaredRestores = Set.of(++restoreCount);
+  }
+
+  /** Models old disks, or a plain copy of a backup. Call it while every coordinator is stopped. */
   void restoreBackup(Backup backup) {
+    declaredRestores = Set.of();
     committedEntries.clear();
     committedEntries.addAll(backup.entries());
     snapshotsByIndex.clear();
@@ -106,6 +116,11 @@ final class SimulatedConsensus {
 
     boolean claimsLeadership() {
       return leadingTerm > 0;
+    }
+
+    @Override
+    public Set<Long> listDeclaredRestores() {
+      return declaredRestores;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.stagger.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.api.ErrorCode;
 import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.JobState;
@@ -15,7 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterStatusScenarioTest extends CoordinatorScenario {
   @Test
@@ -37,7 +37,7 @@ class ClusterStatusScenarioTest extends CoordinatorScenario {
 
   /** A deletion releases the blocks as an expiry does, which would take 21 more jobs. */
   @Test
-  void aResultThatWasReleasedAfterTheBackupIsNotUnavailable() {
+  void aResultThatWasReleasedAfterTheBackupIsLostUntilItsJobIsDeleted() {
     startCluster(2, 1L << 32);
     String jobId = awaitEnd(submitJob(workload.createSpec())).getId();
     Backup backup = cluster.getConsensus().takeBackup();
@@ -46,6 +46,11 @@ class ClusterStatusScenarioTest extends CoordinatorScenario {
 
     restoreBackup(backup, cluster.listNodes());
 
+    assertThatThrownBy(() -> client.readRound(jobId, false)).hasMessageContaining("is lost");
+    assertThat(client.call(ClusterService::getCluster).getUnavailableBlockCount()).isPositive();
+    client.call(service -> service.deleteJob(jobId).thenApply(_ -> jobId));
+    // The lease of the failed read expires.
+    simulator.runFor(Duration.ofMinutes(11));
     assertThat(client.call(ClusterService::getCluster).getUnavailableBlockCount()).isZero();
   }
 
@@ -69,7 +74,7 @@ class ClusterStatusScenarioTest extends CoordinatorScenario {
 
   /** A repeated command computes the result again after DATA_LOST, but waits after UNAVAILABLE. */
   @Test
-  void aReadOfAReleasedResultDoesNotWaitForAnUnrelatedWorker() {
+  void aReleasedResultIsLostOnceTheLastUnreportedWorkerIsRemoved() {
     startCluster(3, 1L << 32);
     WorkerSlot deadWorker = cluster.listWorkers().getLast();
     deadWorker.losePower();
@@ -81,6 +86,14 @@ class ClusterStatusScenarioTest extends CoordinatorScenario {
 
     restoreBackup(
         backup, cluster.listNodes().stream().filter(node -> !node.equals(deadWorker)).toList());
+    long leaseId = client.call(service -> service.openResult(jobId, false)).getLeaseId();
+    var read = cluster.findLeader().getService().readResultBlock(leaseId, 0);
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(read.exceptionNow())
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+        .hasMessageContaining("worker-2");
+
+    client.call(service -> service.removeWorker("worker-2").thenApply(_ -> "worker-2"));
 
     assertThatThrownBy(() -> client.readRound(jobId, false)).hasMessageContaining("is lost");
   }
@@ -91,7 +104,6 @@ class ClusterStatusScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("A result that was released beside dead members leaves the same evidence.")
   void aReadOfAMovedResultWaitsForMembersOfTheBackup() {
     assertMovedResultIsRead(/* hasNewHoldersInBackup= */ true);
   }

@@ -129,7 +129,7 @@ class OutputCatalogScenarioTest extends CoordinatorScenario {
     restartHosts(0, 1);
     ClusterState state = cluster.findLeader().getState();
     assertThatThrownBy(() -> createQuery().selectOutputs(state))
-        .hasMessageContaining("host-2, host-3 have not started");
+        .hasMessageContaining("worker-2, worker-3");
 
     restartHosts(0, 1, 2, 3);
     assertThat(getOutput().getGeneration()).isEqualTo(lostGeneration);

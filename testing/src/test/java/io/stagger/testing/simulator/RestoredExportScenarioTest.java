@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup has an unfinished overwrite, whose result is on workers that miss the lost history. */
 class RestoredExportScenarioTest extends CoordinatorScenario {
@@ -191,7 +190,6 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("An earlier release numbers its outputs with the ids that follow the backup.")
   void aLaterOutputOfAnEarlierReleaseKeepsAHigherGeneration() throws IOException {
     restoreExportOfEarlierRelease();
     long backupNextScope = cluster.findLeader().getState().listScopeRanges().get(1).getNextScope();
@@ -199,11 +197,15 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
       Files.writeString(
           mountOutput(worker.getHost()).resolve("_GENERATION"), (backupNextScope + 1) + "\n");
     }
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    cluster.getConsensus().declareRestore(cluster.getConsensus().takeBackup());
+    startNodes(cluster.listCoordinators());
 
     startNodes(resultWorkers);
     startNodes(otherWorkers);
 
     assertThat(readGeneration("host-0")).isLessThan(readGeneration("host-3"));
+    assertLaterOutput();
   }
 
   private void restoreExportOfEarlierRelease() throws IOException {
@@ -237,19 +239,19 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRestoredExportExceedsTheGenerationThatItReplaces(boolean isRepeatedInLostHistory)
-      throws IOException {
+  void aRestoredExportLeavesTheOutputThatItHasPublishedInTheLostHistory(
+      boolean isRepeatedInLostHistory) throws IOException {
     Backup backup = completeExportAfterBackup();
     if (isRepeatedInLostHistory) {
       assertThat(awaitEnd(submitRepeatableExport()).hasFailure()).isFalse();
     }
-    long replacedGeneration = readGeneration("host-0");
+    long publishedGeneration = readGeneration("host-0");
 
     restoreCoordinators(backup);
     startNodes(List.of(resultWorkers.getFirst(), otherWorkers.getFirst()));
     awaitActiveJobs();
 
-    assertThat(readGeneration("host-0")).isGreaterThan(replacedGeneration);
+    assertThat(readGeneration("host-0")).isEqualTo(publishedGeneration);
     startNodes(cluster.listWorkers());
     assertThat(countRowsOfHighestGeneration())
         .isEqualTo((int) oldJob.getSummary().getMetricsOrThrow("vertexCount"));
@@ -257,13 +259,13 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRestoredExportThatReplacesItsOwnGenerationStaysBelowALaterOutput(
-      boolean isRepeatedInLostHistory) throws IOException {
+  void theGenerationOfARestoredExportStaysBelowALaterOutput(boolean isRepeatedInLostHistory)
+      throws IOException {
     Backup backup = completeExportAfterBackup();
     if (isRepeatedInLostHistory) {
       assertThat(awaitEnd(submitRepeatableExport()).hasFailure()).isFalse();
     }
-    long replacedGeneration = readGeneration("host-0");
+    long publishedGeneration = readGeneration("host-0");
     resultWorkers.forEach(WorkerSlot::losePower);
     startNodes(otherWorkers);
     awaitEnd(submitExport(awaitEnd(submitJob(workload.createSpec())).getId(), "later"));
@@ -273,7 +275,8 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
     awaitActiveJobs();
 
     assertThat(readGeneration("host-0"))
-        .isStrictlyBetween(replacedGeneration, readGeneration("host-3"));
+        .isEqualTo(publishedGeneration)
+        .isLessThan(readGeneration("host-3"));
   }
 
   /** Returns a backup with an unfinished export, which {@link #resultWorkers} then complete. */

@@ -1,7 +1,9 @@
 package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.coordinator.core.OutputQuery;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.proto.Snapshot;
 import io.stagger.formats.output.ExportOptions;
@@ -94,11 +96,13 @@ class RestoredLookupScenarioTest extends CoordinatorScenario {
     restartHosts(0, 1, 2, 3);
     exportResult("later", 2, 3);
     restoreBackup(0, 1);
-    assertThat(awaitEnd(submitLookup("later", "out")).getFailure().getMessage())
-        .contains("host-2, host-3 have not started");
+    var query = new OutputQuery.ByPath(List.of(disks.getPath() + "/out"), false, false);
+    assertThatThrownBy(() -> query.selectOutputs(cluster.findLeader().getState()))
+        .hasMessageContaining("(worker-2, worker-3)");
 
     client.call(service -> service.removeWorker("worker-2"));
-    assertThat(awaitEnd(submitLookup("out")).getFailure().getMessage()).contains("hosts host-3");
+    assertThatThrownBy(() -> query.selectOutputs(cluster.findLeader().getState()))
+        .hasMessageContaining("(worker-3)");
 
     client.call(service -> service.removeWorker("worker-3"));
     assertFindsOutput("later", "out");

@@ -22,6 +22,7 @@ import io.stagger.transport.proto.SurplusCopy;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -249,11 +250,10 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   @Test
-  @ExpectedToFail("An empty disk has seen no newer metadata, so no worker reports the rollback.")
   void aRestoredJobWaitsForAHolderIfAllReturnedWorkersHaveEmptyDisks() {
     // With an attachment on the absent worker, the job would wait for that block first.
     String jobId = startSlowJob(createStoredSpec(kMeans));
-    restoreWithoutNewHolder(datasetBlocks.getFirst(), 2);
+    restoreWithoutNewHolder(datasetBlocks.getFirst(), 2, cluster.getConsensus()::declareRestore);
 
     cluster.listNodes().forEach(NodeSlot::startIfStopped);
 
@@ -263,7 +263,7 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   @Test
   void aDatasetSurvivesARestoreWhoseFirstWorkersHaveEmptyDisks() {
     startSlowJob(createStoredSpec(kMeans));
-    restoreWithoutNewHolder(datasetBlocks.getFirst(), 2);
+    restoreWithoutNewHolder(datasetBlocks.getFirst(), 2, cluster.getConsensus()::restoreBackup);
 
     cluster.listNodes().forEach(NodeSlot::startIfStopped);
     simulator.runFor(Duration.ofSeconds(20));
@@ -320,15 +320,17 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   @Test
-  void aRestoredJobFailsIfAHolderThatJoinedAfterTheBackupNeverStarts() {
+  void aRestoredJobFailsIfAHolderThatJoinedAfterTheBackupIsRemoved() {
     String jobId = restoreWithoutAddedHolder();
+    assertThat(getJob(jobId).getWaitReason()).contains("host-2");
+
+    client.call(service -> service.removeWorker("host-2").thenApply(_ -> "host-2"));
 
     assertThat(awaitEnd(jobId).getFailure().getKind())
         .isEqualTo(FailureKind.FAILURE_KIND_DATA_LOST);
   }
 
   @Test
-  @ExpectedToFail("The wait for a machine that the metadata lacks ends after 2 minutes.")
   void aRestoredJobWaitsForAnAddedHolderThatStartsLate() {
     String jobId = restoreWithoutAddedHolder();
     simulator.runFor(Duration.ofMinutes(2));
@@ -371,10 +373,11 @@ class SurplusCopyScenarioTest extends ShortageScenario {
    * restores the backup without the new holder, and returns that worker's node id.
    */
   private String restoreWithoutNewHolder(BlockId block) {
-    return restoreWithoutNewHolder(block, 1);
+    return restoreWithoutNewHolder(block, 1, cluster.getConsensus()::restoreBackup);
   }
 
-  private String restoreWithoutNewHolder(BlockId block, int emptyDiskCount) {
+  private String restoreWithoutNewHolder(
+      BlockId block, int emptyDiskCount, Consumer<Backup> restore) {
     List<WorkerSlot> originalHolders =
         cluster.listWorkers().stream().filter(slot -> !listFiles(slot, block).isEmpty()).toList();
     assertThat(originalHolders).hasSize(2);
@@ -402,7 +405,7 @@ class SurplusCopyScenarioTest extends ShortageScenario {
     originalHolders
         .subList(0, emptyDiskCount)
         .forEach(holder -> holder.replaceDisk(new SimulatedDisk()));
-    cluster.getConsensus().restoreBackup(backup);
+    restore.accept(backup);
     cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
     originalHolders.forEach(NodeSlot::startIfStopped);
     simulator.runFor(Duration.ofSeconds(20));

@@ -21,15 +21,17 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Other hosts that this worker has seen as members, each with groups of disk ids. A new group
- * starts when a host appears with none of its known disks. They tell restored coordinators which
- * machines and disk losses their backup lacks. Confined to the event loop.
+ * The hosts that this worker has seen as members, each with groups of disk ids. A new group starts
+ * when a host appears with none of its known disks. They tell restored coordinators which machines
+ * and disk losses their backup lacks. Confined to the event loop.
  */
 final class KnownHosts {
   private static final Pattern FILE_NAME =
       Pattern.compile("host-(\\d{1,9})-(\\p{XDigit}{1,16})-(.+)");
 
-  /** A worker records the hosts that follow its own by name, so this many know each host. */
+  /**
+   * A worker records its own host and those that follow it by name, so this many know each host.
+   */
   private static final int SUCCESSOR_COUNT = 8;
 
   private static final int MAX_GROUPS_PER_HOST = 4;
@@ -73,6 +75,7 @@ final class KnownHosts {
         .flatMap(hosts -> hosts.keySet().stream())
         .limit(SUCCESSOR_COUNT)
         .forEach(host -> groupsByHost.computeIfAbsent(host, _ -> new TreeMap<>()));
+    groupsByHost.computeIfAbsent(ownHost, _ -> new TreeMap<>());
     // Former successors are updated too, or their replaced disks would count as lost.
     groupsByHost.forEach((host, groups) -> {
       Set<Long> diskIds = current.get(host);

@@ -9,82 +9,76 @@ import io.stagger.formats.output.OutputGenerations.Generation;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.transport.proto.PublishedOutput;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads this host's outputs once, for a registration after a rollback of the metadata. */
+/**
+ * Reads this host's outputs for a registration after a restore of the metadata. It has no timeout,
+ * since the leader takes the result as complete.
+ */
 final class OutputScan {
   private static final Logger LOG = LoggerFactory.getLogger(OutputScan.class);
   private static final Pattern JOB_ID = Pattern.compile("\"id\"\\s*:\\s*\"([^\"]*)\"");
 
-  /** An unresponsive mount must not keep the worker from registering. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
-
   private final WorkerEnvironment environment;
-  private final Queue<PublishedOutput> outputs = new ConcurrentLinkedQueue<>();
-  private boolean hasStarted;
-  private boolean hasEnded;
+  private @Nullable List<PublishedOutput> outputs;
+  private boolean isRunning;
 
   OutputScan(WorkerEnvironment environment) {
     this.environment = environment;
   }
 
-  /** Does nothing if {@code locations} is empty or the scan has started. */
+  /** Does nothing if {@code locations} is empty, or a scan is running or has a result. */
   void startScan(List<String> locations, Runnable onEnd) {
-    if (hasStarted || locations.isEmpty()) {
+    if (isRunning || outputs != null || locations.isEmpty()) {
       return;
     }
-    hasStarted = true;
-    Runnable endScan =
-        () -> {
-          if (!hasEnded) {
-            hasEnded = true;
-            onEnd.run();
-          }
-        };
-    environment.loop().schedule(TIMEOUT, endScan);
+    isRunning = true;
+    LOG.info("Reading {} output locations before registering", locations.size());
     environment
         .blockingPool()
         .submit(
-            () -> {
-              locations.forEach(this::readOutput);
-              return outputs;
+            () -> locations.stream().flatMap(location -> readOutput(location).stream()).toList(),
+            result -> {
+              isRunning = false;
+              outputs = result;
+              onEnd.run();
             },
-            _ -> endScan.run(),
-            cause -> LOG.warn("cannot scan the outputs", cause));
+            cause -> {
+              isRunning = false;
+              LOG.warn("cannot scan the outputs", cause);
+            });
   }
 
   boolean isRunning() {
-    return hasStarted && !hasEnded;
+    return isRunning;
   }
 
   List<PublishedOutput> listOutputs() {
-    return List.copyOf(outputs);
+    return outputs == null ? List.of() : outputs;
   }
 
   void clearOutputs() {
-    outputs.clear();
+    outputs = null;
   }
 
-  private void readOutput(String location) {
+  private Optional<PublishedOutput> readOutput(String location) {
     try {
       if (!environment.files().isVisible(location + "/" + StagedOutput.JOB_FILE)) {
-        return;
+        return Optional.empty();
       }
       Optional<Generation> generation =
           OutputGenerations.findGeneration(FileAccess.resolveRealPath(location));
       String jobJson = new String(StagedOutput.readJobFile(environment.files(), location), UTF_8);
       Matcher jobId = JOB_ID.matcher(jobJson);
       if (generation.filter(Generation::isCopy).isEmpty()) {
-        outputs.add(
+        return Optional.of(
             PublishedOutput.newBuilder()
                 .setLocation(location)
                 .setPathHash(OutputGenerations.computePathHash(location))
@@ -97,5 +91,6 @@ final class OutputScan {
     } catch (IOException | RuntimeException e) {
       LOG.warn("cannot read the output {}: {}", location, e.toString());
     }
+    return Optional.empty();
   }
 }

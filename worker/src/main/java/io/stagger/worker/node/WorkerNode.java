@@ -235,7 +235,7 @@ public final class WorkerNode {
         }
         maintenance.reportInventoryIfDue(received.getStateVersion());
       }
-      case MEMBERSHIP_UNREGISTERED -> sendRegistration(received.getRegisteredIncarnation());
+      case MEMBERSHIP_UNREGISTERED -> sendRegistration(received);
       case MEMBERSHIP_REMOVED -> onFatalError.accept(new WorkerRemovedException(settings.nodeId()));
       case MEMBERSHIP_SUPERSEDED, UNRECOGNIZED ->
           onFatalError.accept(
@@ -279,9 +279,9 @@ public final class WorkerNode {
     }
   }
 
-  private void sendRegistration(long previousIncarnation) {
-    // Retained blocks show a rollback that an earlier process may not have reported.
-    if (hasUnreportedRollback || history.getFirstCollectableScope() > 0) {
+  private void sendRegistration(Directive request) {
+    boolean reportsRestore = hasUnreportedRollback || request.getRestoreReportRequested();
+    if (reportsRestore) {
       outputScan.startScan(history.getOutputLocations().listLocations(), this::sendHeartbeat);
     }
     if (outputScan.isRunning()) {
@@ -303,10 +303,10 @@ public final class WorkerNode {
     Registration.Builder registration =
         Registration.newBuilder()
             .setWorker(worker)
-            .setPreviousIncarnation(previousIncarnation)
+            .setPreviousIncarnation(request.getRegisteredIncarnation())
             .addAllLocalOutputs(outputScan.listOutputs())
             .addAllInventory(environment.store().listBlocks());
-    if (hasUnreportedRollback) {
+    if (reportsRestore) {
       registration.addAllKnownHosts(history.getKnownHosts().listDiskGroups());
     }
     leader.send(WorkerMessage.newBuilder().setRegistration(registration).build());

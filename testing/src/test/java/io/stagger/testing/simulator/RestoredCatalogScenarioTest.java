@@ -1,0 +1,166 @@
+package io.stagger.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.coordinator.core.OutputQuery;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.formats.output.ExportOptions;
+import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
+import io.stagger.testing.simulator.SimulatedConsensus.Backup;
+import io.stagger.transport.proto.ExportSpec;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.PublishedOutput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Outputs on the workers that a restored backup lacks. */
+class RestoredCatalogScenarioTest extends RestoreScenario {
+  private MachineLocalDirectory disks;
+
+  @BeforeEach
+  void createFourHosts(@TempDir Path root) throws IOException {
+    createCluster(4, 4, 1L << 32);
+    disks = new MachineLocalDirectory(root, cluster);
+  }
+
+  @Test
+  void aLookupFailsUntilHostsWithALaterOutputReportIfNoRunningWorkerSawIt() throws IOException {
+    startWorkers(0, 1, 2, 3);
+    exportOnWorkers(true, 0, 1);
+    cluster.listWorkers().forEach(NodeSlot::losePower);
+    Backup backup = cluster.getConsensus().takeBackup();
+    exportOnWorkers(true, 2, 3);
+
+    declareRestore(backup, 0, 1);
+    assertLookupNames("worker-2, worker-3");
+
+    startWorkers(2, 3);
+    assertThat(findOutput().getGeneration()).isEqualTo(readGeneration(3));
+    assertThat(findOutput().getIsReplaced()).isFalse();
+  }
+
+  @Test
+  void aLookupWaitsForHostsThatTheBackupLacks() throws IOException {
+    exportOnWorkers(true, 0, 1);
+    Backup backup = cluster.getConsensus().takeBackup();
+    startWorkers(2, 3);
+    exportOnWorkers(true, 2, 3);
+
+    declareRestore(backup, 0, 1);
+    assertLookupNames("host-");
+    removeWorker("host-2");
+    assertLookupNames("(host-3)");
+
+    startWorkers(3);
+    assertThat(findOutput().getGeneration()).isEqualTo(readGeneration(3));
+  }
+
+  @Test
+  void aRecordThatFollowsTheRestoreNeedsNoReport() throws IOException {
+    startWorkers(0, 1, 2, 3);
+    Backup backup = cluster.getConsensus().takeBackup();
+    exportOnWorkers(true, 2, 3);
+    declareRestore(backup, 0, 1);
+
+    exportOnWorkers(true, 0, 1);
+    long generation = readGeneration(0);
+
+    assertThat(findOutput().getGeneration()).isEqualTo(generation);
+    startWorkers(2, 3);
+    assertThat(findOutput().getGeneration()).isEqualTo(generation);
+    assertThat(findOutput().getIsReplaced()).isFalse();
+  }
+
+  /** The workers that report first have an older position, which is below that generation. */
+  @Test
+  void aHigherGenerationFromAFasterClockNeverPassesAsTheLatestOutput() throws IOException {
+    startWorkers(0, 1, 2, 3);
+    Backup backup = cluster.getConsensus().takeBackup();
+    awaitEnd(submitJob(workload.createSpec()));
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    for (var coordinator : cluster.listCoordinators()) {
+      coordinator.startIfStopped();
+      coordinator.getProcess().setClockOffset(Duration.ofHours(1));
+    }
+    exportOnWorkers(true, 2, 3);
+    declareRestore(backup, 0, 1);
+    exportOnWorkers(true, 0, 1);
+    assertThat(readGeneration(0)).isLessThan(readGeneration(3));
+
+    startWorkers(2, 3);
+    assertThat(findOutput().getIsReplaced()).isTrue();
+
+    long lostGeneration = readGeneration(3);
+    exportOnWorkers(true, 0, 1);
+    assertThat(findOutput().getIsReplaced()).isFalse();
+    assertThat(readGeneration(0))
+        .isEqualTo(findOutput().getGeneration())
+        .isGreaterThan(lostGeneration);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOutputSurvivesABackupFromAnyStepOfItsExport(boolean overwrites) throws IOException {
+    String exportId = exportOnWorkers(overwrites, 0, 1, 2, 3);
+    long generation = readGeneration(0);
+    Backup latest = cluster.getConsensus().takeBackup();
+    List<LogEntry> entries = latest.entries().stream().map(LogInvariants::parseEntry).toList();
+    int endIndex = entries.size() - 1;
+    while (!entries.get(endIndex).getEndJob().getJobId().equals(exportId)) {
+      endIndex--;
+    }
+
+    do {
+      declareRestore(new Backup(latest.entries().subList(0, endIndex), latest.term()), 0, 1, 2, 3);
+
+      assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("rolled back");
+      assertThat(findOutput().getGeneration()).isEqualTo(generation);
+      for (int host = 0; host < 4; host++) {
+        assertThat(readGeneration(host)).isEqualTo(generation);
+      }
+    } while (!entries.get(--endIndex).hasSubmitJob());
+  }
+
+  private String exportOnWorkers(boolean overwrites, int... workerIndexes) {
+    restartWithWorkers(workerIndexes);
+    String sourceJobId = awaitEnd(submitJob(workload.createSpec())).getId();
+    ExportSpec.Builder export =
+        ExportSpec.newBuilder()
+            .setLocation(disks.getPath() + "/out")
+            .setSourceJobId(sourceJobId)
+            .putOptions(ExportOptions.ON_WORKERS, "true")
+            .putOptions(ExportOptions.OVERWRITE, Boolean.toString(overwrites))
+            .putOptions(
+                ExportOptions.JOB_JSON,
+                "{\"id\": \"%s\", \"globalRounds\": 1}".formatted(sourceJobId));
+    String exportId = submitJob(JobSpec.newBuilder().setExport(export));
+    assertThat(awaitEnd(exportId).getFailure().getMessage()).isEmpty();
+    simulator.runFor(Duration.ofSeconds(2));
+    return exportId;
+  }
+
+  private OutputQuery createQuery() {
+    return new OutputQuery.ByPath(List.of(disks.getPath() + "/out"), false, false);
+  }
+
+  private PublishedOutput findOutput() {
+    return client.call(service -> service.listOutputs(createQuery())).getFirst().output();
+  }
+
+  private void assertLookupNames(String names) {
+    assertRequestFails(service -> service.listOutputs(createQuery()), names);
+  }
+
+  private long readGeneration(int host) throws IOException {
+    return Long.parseLong(
+        Files.readString(disks.mountHost("host-" + host).resolve("out/_GENERATION")).strip());
+  }
+}
