@@ -56,9 +56,7 @@ class CopiedStateShardScenarioTest extends LostMachineScenario {
       worker.startIfStopped();
     }
     simulator.runFor(Duration.ofSeconds(5));
-    for (int shard = 0; shard < 4; shard++) {
-      writeShard(shard, "host-" + shard);
-    }
+    writeShards(4);
     assertCompletesCorrectly(submitJob(createSpec()));
     simulator.runFor(Duration.ofSeconds(5));
     restoreWithoutMachine(backup);
@@ -75,9 +73,7 @@ class CopiedStateShardScenarioTest extends LostMachineScenario {
     killMachine();
     removeMachine();
     simulator.runFor(Duration.ofSeconds(5));
-    for (int shard = 0; shard < 4; shard++) {
-      writeShard(shard, "host-" + shard % 3);
-    }
+    writeShards(3);
     Backup backup = cluster.getConsensus().takeBackup();
     assertCompletesCorrectly(submitJob(createSpec()));
     restoreWithoutMachine(backup);

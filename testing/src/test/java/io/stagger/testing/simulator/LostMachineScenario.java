@@ -24,9 +24,7 @@ abstract class LostMachineScenario extends CoordinatorScenario {
     startCluster(8, 4, 1L << 32);
     victim = cluster.listWorkers().get(3);
     shards = new MachineLocalDirectory(directory, cluster);
-    for (int shard = 0; shard < 4; shard++) {
-      writeShard(shard, "host-" + shard);
-    }
+    writeShards(4);
     simulator.runFor(Duration.ofSeconds(1));
   }
 
@@ -62,6 +60,13 @@ abstract class LostMachineScenario extends CoordinatorScenario {
   void writeManifest() throws IOException {
     Files.writeString(
         shards.mountHost("host-0").resolve("_MANIFEST"), "part-0\npart-1\npart-2\npart-3\n");
+  }
+
+  /** Gives the four shards to the first {@code hostCount} hosts in turn. */
+  void writeShards(int hostCount) throws IOException {
+    for (int shard = 0; shard < 4; shard++) {
+      writeShard(shard, "host-" + shard % hostCount);
+    }
   }
 
   void writeShard(int shard, String host) throws IOException {

@@ -87,9 +87,7 @@ class LostShardScenarioTest extends LostMachineScenario {
     killMachine();
     removeMachine();
     simulator.runFor(Duration.ofSeconds(5));
-    for (int shard = 0; shard < 4; shard++) {
-      writeShard(shard, "host-" + shard % 3);
-    }
+    writeShards(3);
 
     String jobId = submitJob(createSpec());
 

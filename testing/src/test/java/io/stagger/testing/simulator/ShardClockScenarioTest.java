@@ -36,9 +36,7 @@ class ShardClockScenarioTest extends LostMachineScenario {
       throws IOException {
     removeMachineWithSlowClockAndNoWorkers();
     simulator.runFor(Duration.ofSeconds(1));
-    for (int shard = 0; shard < 4; shard++) {
-      writeShard(shard, "host-" + shard % 3);
-    }
+    writeShards(3);
     simulator.runFor(Duration.ofSeconds(5));
     if (changesLeader) {
       cluster.listWorkers().getFirst().startIfStopped();
@@ -128,9 +126,7 @@ class ShardClockScenarioTest extends LostMachineScenario {
     cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::losePower);
     restartCoordinators();
     startRemainingWorkers();
-    for (int shard = 0; shard < 4; shard++) {
-      writeShard(shard, "host-" + shard % 3);
-    }
+    writeShards(3);
 
     assertCompletesCorrectly(submitJob(createSpec()));
   }
@@ -172,9 +168,7 @@ class ShardClockScenarioTest extends LostMachineScenario {
     killMachine();
     removeMachine();
     simulator.runFor(Duration.ofSeconds(5));
-    for (int shard = 0; shard < 4; shard++) {
-      writeShard(shard, "host-" + shard % 3);
-    }
+    writeShards(3);
     simulator.runFor(Duration.ofSeconds(70));
     cluster.listNodes().forEach(node -> node.getProcess().setClockOffset(Duration.ofMinutes(-1)));
     simulator.runFor(Duration.ofSeconds(5));
@@ -187,9 +181,7 @@ class ShardClockScenarioTest extends LostMachineScenario {
     killMachine();
     removeMachine();
     simulator.runFor(Duration.ofSeconds(5));
-    for (int shard = 0; shard < 4; shard++) {
-      writeShard(shard, "host-" + shard % 3);
-    }
+    writeShards(3);
     setWorkerClockOffset(Duration.ofHours(1));
 
     assertCompletesCorrectly(submitJob(createSpec()));
@@ -198,9 +190,7 @@ class ShardClockScenarioTest extends LostMachineScenario {
   @Test
   void aCorrectionOfFastClocksAfterARemovalDoesNotHideIt() throws IOException {
     setWorkerClockOffset(Duration.ofMinutes(60));
-    for (int shard = 0; shard < 4; shard++) {
-      writeShard(shard, "host-" + shard);
-    }
+    writeShards(4);
     cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::losePower);
     simulator.runFor(Duration.ofSeconds(11));
     removeMachine();
@@ -332,9 +322,7 @@ class ShardClockScenarioTest extends LostMachineScenario {
   void slowClocksAtABootAfterTheWriteHideNoRemoval() throws IOException {
     cluster.listWorkers().forEach(SimulatedCluster.WorkerSlot::losePower);
     simulator.runFor(Duration.ofMinutes(5));
-    for (int shard = 0; shard < 4; shard++) {
-      writeShard(shard, "host-" + shard);
-    }
+    writeShards(4);
     cluster.listCoordinators().forEach(SimulatedCluster.NodeSlot::losePower);
     for (var node : cluster.listNodes()) {
       if (!listMachineWorkers().contains(node)) {
@@ -354,9 +342,7 @@ class ShardClockScenarioTest extends LostMachineScenario {
     simulator.runFor(Duration.ofSeconds(11));
     removeMachine();
     simulator.runFor(Duration.ofSeconds(10));
-    for (int shard = 0; shard < 4; shard++) {
-      writeShard(shard, "host-" + shard % 3);
-    }
+    writeShards(3);
     simulator.runFor(Duration.ofSeconds(40));
     startRemainingWorkers();
 
@@ -367,9 +353,7 @@ class ShardClockScenarioTest extends LostMachineScenario {
     killMachine();
     removeMachine();
     simulator.runFor(writeDelay);
-    for (int shard = 0; shard < 4; shard++) {
-      writeShard(shard, "host-" + shard % 3);
-    }
+    writeShards(3);
 
     assertCompletesCorrectly(submitJob(createSpec()));
   }
