@@ -48,7 +48,6 @@ final class JobSpecs {
 
   private static final Set<String> INPUT_OPTIONS =
       Set.of(
-          "accept-lost-shards",
           FileCount.OPTION,
           "file-order",
           "target-separator",
@@ -248,6 +247,10 @@ final class JobSpecs {
   }
 
   private static InputSpec convertInput(JobSubmission.Input input) {
+    if (input.options().containsKey("accept-lost-shards")) {
+      throw StaggerException.invalidInput(
+          "the option accept-lost-shards no longer exists; set file-count (--file-count) to the number of files that the job must find");
+    }
     FileCount.parse(input.options());
     InputSpec.Builder spec =
         InputSpec.newBuilder()

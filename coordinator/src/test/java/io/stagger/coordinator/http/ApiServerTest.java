@@ -113,6 +113,18 @@ class ApiServerTest {
     assertThat(api.service.submissions).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'accept-lost-shards': 'host-1'", "'file-count': 'all'"})
+  void theErrorForAnInvalidStatementOfTheFilesNamesFileCount(String option) throws Exception {
+    String json = "{'kind': 'graph', 'input': {'location': '/in', 'options': {" + option + "}}}";
+    HttpResponse<String> response =
+        sendRequest(
+            createRequest(api.leaderUrl, "/v1/jobs")
+                .POST(HttpRequest.BodyPublishers.ofString(json.replace('\'', '"'))));
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains("--file-count");
+  }
+
   @Test
   void refusesAnOversizedBodyWithoutReadingIt() throws Exception {
     assertBodyIsTooLarge(api.leaderUrl.getPort(), "/v1/jobs", 9_000_000_000L);
