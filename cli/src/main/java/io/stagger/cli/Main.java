@@ -11,6 +11,7 @@ import io.stagger.cli.demo.DemoCommand;
 import io.stagger.cli.job.DatasetCommands;
 import io.stagger.cli.job.JobCommands;
 import io.stagger.cli.job.KMeansCommand;
+import io.stagger.cli.job.OutputCommands;
 import io.stagger.cli.job.PageRankCommand;
 import io.stagger.cli.job.RunCommand;
 import io.stagger.cli.job.SubmitCommand;
@@ -54,6 +55,7 @@ public final class Main {
           RunCommand.class,
           JobCommands.class,
           DatasetCommands.class,
+          OutputCommands.class,
           ClusterCommands.class,
           CoordinatorCommand.class,
           WorkerCommand.class,

@@ -306,6 +306,9 @@ class RepeatedCommandTest {
 
     runOnCluster(command + 1).requireSuccess();
     Files.move(directory.resolve("unversioned/2027-01-01"), directory.resolve("archived"));
+    assertThat(runOnCluster(command + 2).json().at("/jobs/pagerank/error/message").asText())
+        .contains("2027-01-01 does not exist on any worker");
+    runOnCluster("output delete @unversioned/2027-01-01").requireSuccess();
     assertNeedsOverwrite(command + 2);
   }
 

@@ -104,6 +104,9 @@ final class JobSubmitter {
       if (request.listRequiredInputs().stream()
           .anyMatch(input -> resolveLocation(input.location()).equals(location.get()))) {
         PartialOutputs.checkNoPartialOutput(location.get());
+        // The leader compares only the workers' own files with its catalog.
+        RecordedOutput.findOutput(new CatalogClient(leader, watcher, null), location.get(), true)
+            .ifPresent(RecordedOutput::checkCurrentCopy);
       }
       // A job that was never accepted does not use up its key, so the next one replaces it.
       uploadedLocations.add(location.get());

@@ -107,6 +107,7 @@ final class ResultExporter {
   }
 
   private StagedOutput createStagedOutput() {
+    checkNotRecorded();
     return StagedOutput.create(
         output.location(), ExportOptions.parse(output.listAllOptions()).createPolicy(job.id()));
   }
@@ -205,22 +206,20 @@ final class ResultExporter {
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1e3);
   }
 
-  private void recordDownload(Instant submitTime) {
-    if (!FileAccess.isS3Location(output.location())) {
-      watcher.retryThroughOutage(
-          job,
-          () -> {
-            new DownloadReporter(leader, output.location()).reportDownload(job.id(), submitTime);
-            return job;
-          });
-    }
+  private void checkNotRecorded() {
+    watcher.retryThroughOutage(
+        job,
+        () -> {
+          new CatalogClient(leader, watcher, null).checkNotRecorded(output);
+          return job;
+        });
   }
 
   private JobStatus publishOutput(
       StagedOutput staged, JobStatus exportedRound, Instant submitTime) {
     JobStatus status = addExportTime(exportedRound);
     String jobJson = ExportTimes.setSubmitTime(Json.formatIndented(status) + "\n", submitTime);
-    recordDownload(submitTime);
+    checkNotRecorded();
     staged.publish(jobJson.getBytes(UTF_8), Set.of(), new GenerationGuard(output.location()));
     if (status.state() == JobState.COMPLETE) {
       // If this request is lost, the cluster keeps the result until its job is deleted.

@@ -9,6 +9,7 @@ import io.stagger.client.model.EmbeddedApi;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.ListingSubmission;
+import io.stagger.client.model.OutputRecord;
 import io.stagger.formats.location.FileCount;
 import io.stagger.formats.output.GenerationGuard;
 import io.stagger.formats.output.OutputFormat;
@@ -73,7 +74,7 @@ public final class StaggerClient {
   }
 
   /**
-   * Returns a client for {@link #listInput} and {@link #findWorkerOutput} only, whose waits and
+   * Returns a client for {@link #listInput} and {@link #getOutputCatalog} only, whose waits and
    * retries end with {@code DEADLINE_EXCEEDED} after {@code deadline}.
    */
   public StaggerClient withLookupDeadline(Instant deadline) {
@@ -216,19 +217,27 @@ public final class StaggerClient {
   }
 
   /**
-   * Returns the first of the local {@code locations} that the workers that are up have in the
-   * highest generation of an output on the workers.
+   * Returns a reader's access to the outputs on the workers.
    *
-   * @param readsCentroids whether to download its centroids, and skip a location without them
    * @param unfinishedJob a job that the caller may attach to. A refusal is then retried.
    */
-  public Optional<FoundOutput> findWorkerOutput(
-      List<String> locations, boolean readsCentroids, @Nullable JobStatus unfinishedJob) {
-    Supplier<Optional<FoundOutput>> lookup =
-        () -> new OutputLookupClient(leader, watcher).findOutput(locations, readsCentroids);
-    return unfinishedJob == null
-        ? lookup.get()
-        : watcher.retryThroughRefusal(unfinishedJob, lookup);
+  public OutputCatalog getOutputCatalog(@Nullable JobStatus unfinishedJob) {
+    return new CatalogClient(leader, watcher, unfinishedJob);
+  }
+
+  /** Lists the outputs on the workers in the order of their paths. */
+  public List<OutputRecord> listOutputs() {
+    return new CatalogClient(leader, watcher, null).listRecords();
+  }
+
+  /** Deletes the output on the workers that is at {@code location} now, but no later one. */
+  public void deleteOutput(String location) {
+    new CatalogClient(leader, watcher, null).deleteRecord(location);
+  }
+
+  /** Throws if an output on the workers prevents an export to {@code output}. */
+  public void checkNotRecorded(JobOutput output) {
+    new CatalogClient(leader, watcher, null).checkNotRecorded(output);
   }
 
   /** Throws if a result could not be exported to {@code output}. Call it before a long job. */

@@ -10,8 +10,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only an export to the workers replaces an output on the workers. */
 class DownloadTargetTest {
@@ -36,12 +39,60 @@ class DownloadTargetTest {
           if (path.endsWith("/exports")) {
             writeGeneration();
           }
-          return FakeLeader.formatJob("COMPLETE").getBytes(UTF_8);
+          return formatResponse(path, "[]");
         });
 
     assertThatThrownBy(() -> client.exportResult("job-1", createOutput(false)))
         .hasMessageContaining("stagger output delete");
     assertThat(output.resolve("job.json")).hasContent(EARLIER_JOB_JSON);
+  }
+
+  /** This machine has no part, or its directory is the download of an earlier release. */
+  @ParameterizedTest
+  @ValueSource(strings = {"CURRENT", "REPLACED"})
+  void refusesARecordedPath(String state) {
+    StaggerClient client =
+        FakeLeader.createClient(path -> formatResponse(path, formatRecord(state)));
+
+    assertThatThrownBy(() -> client.checkNotRecorded(createOutput(false)))
+        .hasMessageContaining("already exists on the workers");
+    assertThatThrownBy(() -> client.exportResult("job-1", createOutput(false)))
+        .hasMessageContaining("already exists on the workers");
+    assertThat(output).isEmptyDirectory();
+    client.checkNotRecorded(createOutput(true));
+  }
+
+  @Test
+  void refusesARecordThatAppearsDuringTheExport() {
+    var records = new AtomicReference<>("[]");
+    StaggerClient client =
+        FakeLeader.createClient(path -> {
+          if (path.endsWith("/exports")) {
+            records.set(formatRecord("CURRENT"));
+          }
+          return formatResponse(path, records.get());
+        });
+
+    assertThatThrownBy(() -> client.exportResult("job-1", createOutput(false)))
+        .hasMessageContaining("already exists on the workers");
+    assertThat(output).isEmptyDirectory();
+  }
+
+  @Test
+  void writesAtThePathOfADeletedRecord() {
+    FakeLeader.createClient(path -> formatResponse(path, formatRecord("DELETED")))
+        .exportResult("job-1", createOutput(false));
+
+    assertThat(output.resolve("job.json")).exists();
+  }
+
+  private String formatRecord(String state) {
+    return "[{\"path\": \"%s\", \"generation\": 7, \"state\": \"%s\"}]".formatted(output, state);
+  }
+
+  private static byte[] formatResponse(String path, String records) {
+    return (path.equals("/v1/outputs") ? records : FakeLeader.formatJob("COMPLETE"))
+        .getBytes(UTF_8);
   }
 
   private JobOutput createOutput(boolean onWorkers) {

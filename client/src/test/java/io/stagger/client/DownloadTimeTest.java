@@ -63,9 +63,14 @@ class DownloadTimeTest {
             .formatted(job, openTime == null ? "" : ", \"openTime\": \"" + openTime + "\"");
     Map<String, String> responses =
         Map.of(
-            "/v1/coordinator", Json.format(leader),
-            "/v1/jobs/job-1/exports", formatJob("job-2", "FAILED", EXPORT_JOB_TIME),
-            "/v1/jobs/job-1/results", result);
+            "/v1/coordinator",
+            Json.format(leader),
+            "/v1/jobs/job-1/exports",
+            formatJob("job-2", "FAILED", EXPORT_JOB_TIME),
+            "/v1/outputs",
+            "[]",
+            "/v1/jobs/job-1/results",
+            result);
     return StaggerClient.createEmbedded(
         new ClientConfig(Map.of(leader.id(), url), "token", ""),
         (_, target, _) -> responses.getOrDefault(target.getPath(), job).getBytes(UTF_8));

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -77,8 +76,7 @@ class ErrorAfterAcceptanceTest {
         };
     var leader = new LeaderConnection(CONFIG, transport, Duration.ZERO);
     var watcher = new JobWatcher(leader, Duration.ZERO, Instant.MAX);
-    Runnable lookup =
-        () -> new OutputLookupClient(leader, watcher).findOutput(List.of("/output"), false);
+    Runnable lookup = () -> new CatalogClient(leader, watcher, null).mayHaveFiles("/output");
 
     assertThatThrownBy(lookup::run)
         .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)

@@ -40,6 +40,7 @@ class LatestRoundTest {
             switch (path) {
               case "/v1/jobs/job-1/results" -> result.getBytes(UTF_8);
               case "/v1/leases/1/blocks/0" -> ResultCodec.encode(parts).toArray(JAVA_BYTE);
+              case "/v1/outputs" -> "[]".getBytes(UTF_8);
               default -> job.getBytes(UTF_8);
             })
         .exportLatestRound("job-1", JobOutput.of(directory.resolve("out").toString()));

@@ -43,7 +43,7 @@ class LookupDeadlineTest {
 
   private static void assertDeadlineExceeded(StaggerClient client) throws IOException {
     JobStatus job = Json.parse(encodeJob("RUNNING"), JobStatus.class);
-    assertThatThrownBy(() -> client.findWorkerOutput(List.of("/output"), false, job))
+    assertThatThrownBy(() -> client.getOutputCatalog(job).mayHaveFiles("/output"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.DEADLINE_EXCEEDED);
     assertThatThrownBy(() ->
             client.listInput(JobInput.of("/input"), List.of(), List.of(), UploadMode.AUTO, job))

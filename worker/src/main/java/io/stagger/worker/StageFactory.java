@@ -1,6 +1,5 @@
 package io.stagger.worker;
 
-import io.stagger.formats.output.OutputLookup;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.exact.ExactRoundStage;
@@ -9,7 +8,6 @@ import io.stagger.worker.fixedpoint.FixedPointStage;
 import io.stagger.worker.graphimport.GraphImportStage;
 import io.stagger.worker.graphimport.VertexJoinStage;
 import io.stagger.worker.listing.ListingStage;
-import io.stagger.worker.listing.OutputLookupStage;
 import io.stagger.worker.pointimport.PointImportStage;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
@@ -21,9 +19,7 @@ public final class StageFactory {
   public static Stage createStage(StageContext context) {
     StageAssignment assignment = context.getAssignment();
     if (assignment.getSpec().getListingOnly()) {
-      return OutputLookup.parseOptions(assignment.getSpec().getInput().getOptionsMap())
-          .<Stage>map(lookup -> new OutputLookupStage(context, lookup))
-          .orElseGet(() -> new ListingStage(context));
+      return new ListingStage(context);
     }
     boolean graph = assignment.getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
     return switch (assignment.getKind()) {

@@ -2,10 +2,11 @@ package io.stagger.cli.job;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
-import io.stagger.client.FoundOutput;
 import io.stagger.client.JobInput;
 import io.stagger.client.JobOutput;
 import io.stagger.client.JobRequest;
+import io.stagger.client.OutputCatalog;
+import io.stagger.client.RecordedOutput;
 import io.stagger.client.StaggerClient;
 import io.stagger.client.UploadMode;
 import io.stagger.client.model.JobStatus;
@@ -15,10 +16,10 @@ import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.InputProtection;
 import io.stagger.formats.output.StagedOutput;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,7 +50,8 @@ abstract class AlgorithmCommand extends JobHostCommand {
   /** The value of {@code --warm-start}, in the commands that have this option. */
   @Nullable String warmStart;
 
-  OutputFinder outputFinder = OutputFinder.NONE;
+  /** Called only for a lookup, so that an error in the options precedes one in the cluster. */
+  Supplier<OutputCatalog> catalogSource = () -> OutputCatalog.EMPTY;
 
   @Mixin InputFormatOptions formatOptions = new InputFormatOptions();
   @Mixin SideInputOptions sideOptions = new SideInputOptions();
@@ -59,27 +61,21 @@ abstract class AlgorithmCommand extends JobHostCommand {
   /** Returns a request with the algorithm's parameters, and may add to {@code inputOptions}. */
   abstract JobRequest describeAlgorithm(Map<String, String> inputOptions) throws IOException;
 
-  /** Returns the first of {@code locations} that the job can read from the workers' own disks. */
-  Optional<String> findWarmStartOnWorkers(List<String> locations) {
+  /** Returns the outputs on the workers that the job can read as its warm start. */
+  OutputCatalog getWarmStartCatalog() {
     return submissionOptions.uploadMode == UploadMode.ALWAYS
-        ? Optional.empty()
-        : findWarmStartOutput(locations).map(FoundOutput::location);
+        ? OutputCatalog.EMPTY
+        : catalogSource.get();
   }
 
   boolean dependsOnWarmStart() {
     return true;
   }
 
-  private Optional<FoundOutput> findWarmStartOutput(List<String> locations) {
-    return dependsOnWarmStart()
-        ? outputFinder.findOutput(locations, false)
-        : outputFinder.findOptionalOutput(locations);
-  }
-
-  /** A repeated command whose job is accepted must not end as refused. */
-  private Optional<FoundOutput> findOutput(List<String> locations, boolean readsCentroids) {
-    StaggerClient client = createClient();
-    return client.findWorkerOutput(locations, readsCentroids, findAcceptedJob(client).orElse(null));
+  /** Returns whether the warm start {@code location} is, or is in, an output on the workers. */
+  final boolean isOnWorkers(String location) {
+    return RecordedOutput.findOutput(getWarmStartCatalog(), location, dependsOnWarmStart())
+        .isPresent();
   }
 
   private Optional<JobStatus> findAcceptedJob(StaggerClient client) {
@@ -91,20 +87,21 @@ abstract class AlgorithmCommand extends JobHostCommand {
             .findAny();
   }
 
-  /** A refused lookup is unnecessary if this machine has the centroids of the accepted job. */
+  /**
+   * A repeated command whose job is accepted must not end as refused. It needs no lookup if this
+   * machine has the centroids of that job, and otherwise retries the lookup.
+   */
   private JobRequest createClusterRequest() throws IOException {
-    outputFinder =
-        (locations, readsCentroids) ->
-            createClient().findWorkerOutput(locations, readsCentroids, null);
+    catalogSource = () -> createClient().getOutputCatalog(null);
     try {
       return createRequest();
     } catch (StaggerException e) {
-      if (e.getCode() != ErrorCode.REFUSED) {
+      if (e.getCode() != ErrorCode.REFUSED && e.getCode() != ErrorCode.UNAVAILABLE) {
         throw e;
       }
-      Optional<JobRequest> request =
-          recreateRequestWithoutLookup(findAcceptedJob(createClient()).orElseThrow(() -> e));
-      outputFinder = this::findOutput;
+      JobStatus acceptedJob = findAcceptedJob(createClient()).orElseThrow(() -> e);
+      Optional<JobRequest> request = recreateRequestWithoutLookup(acceptedJob);
+      catalogSource = () -> createClient().getOutputCatalog(acceptedJob);
       return request.isPresent() ? request.get() : createRequest();
     }
   }
@@ -113,7 +110,7 @@ abstract class AlgorithmCommand extends JobHostCommand {
     if (warmStart != null && WarmStarts.isEmptyDirectory(warmStart)) {
       return Optional.empty();
     }
-    outputFinder = OutputFinder.NONE;
+    catalogSource = () -> OutputCatalog.EMPTY;
     try {
       return Optional.of(createRequest()).filter(request -> request.matchesJob(job));
     } catch (StaggerException e) {
@@ -134,7 +131,7 @@ abstract class AlgorithmCommand extends JobHostCommand {
       warmStart =
           WarmStarts.skipIfEmpty(
               StagedOutput.recoverOutput(FileAccess.createUnrestricted(), warmStart),
-              this::findWarmStartOnWorkers);
+              this::isOnWorkers);
     }
     Map<String, String> inputOptions = formatOptions.toMap();
     inputOptions.keySet().forEach(this::requireInput);
@@ -176,7 +173,11 @@ abstract class AlgorithmCommand extends JobHostCommand {
       var target =
           new ExportTarget(output, JobFile.findRepeatedJob(output, request).orElse(null), false);
       target.checkOutput();
-      return runOnCluster(runners -> printJob(runners.get().runAttempts(request, target)));
+      return runOnCluster(runners -> {
+        JobRunner runner = runners.get();
+        runner.checkNotRecorded(output);
+        return printJob(runner.runAttempts(request, target));
+      });
     }
     if (local) {
       throw StaggerException.invalidInput(

@@ -2,9 +2,10 @@ package io.stagger.cli.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.stagger.client.FoundOutput;
 import io.stagger.client.JobOutput;
 import io.stagger.client.JobRequest;
+import io.stagger.client.OutputCatalog;
+import io.stagger.client.RecordedOutput;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
 import io.stagger.formats.file.InputFile;
@@ -14,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -44,16 +44,21 @@ public final class JobFile {
     }
   }
 
-  /** Like {@link #findJob}, but asks the workers if this machine has no copy of their output. */
-  static Optional<JobStatus> findJobOnWorkers(String location, OutputFinder finder) {
-    Optional<JobStatus> localJob = findJob(location);
-    if (localJob.isPresent() || FileAccess.isS3Location(location)) {
-      return localJob;
+  /** Like {@link #findJob}, for an output on the workers, whose record names its job. */
+  static Optional<JobStatus> findJobOnWorkers(String location, OutputCatalog catalog) {
+    // The job only permits the replacement of its own output, so it needs no verified record.
+    RecordedOutput output =
+        RecordedOutput.findOutput(catalog, location, false)
+            .filter(found -> found.relativeName().isEmpty() && !found.isDeleted())
+            .orElse(null);
+    if (output == null) {
+      return findJob(location);
     }
-    return finder
-        .findOptionalOutput(List.of(resolveName(location, StagedOutput.JOB_FILE)))
-        .map(FoundOutput::jobJson)
-        .flatMap(json -> parseJob(json.getBytes(UTF_8)));
+    // The record omits the largest fields of a job.
+    return findJob(location)
+        .filter(_ -> output.hasCurrentCopy())
+        .or(() -> Optional.ofNullable(output.record().job()))
+        .filter(job -> job.idempotencyKey() != null);
   }
 
   /** Also finds the job of an S3 output whose replacement was killed. */

@@ -49,6 +49,13 @@ public final class JobRunner {
     return clusterPath == null;
   }
 
+  /** Throws if {@code output} would be refused after the job. A new cluster has no records. */
+  void checkNotRecorded(JobOutput output) {
+    if (!hasTemporaryCluster()) {
+      client.checkNotRecorded(output);
+    }
+  }
+
   /** Ends a wait for {@code jobId} at {@code deadline}. That job has an earlier command's own. */
   void limitWait(String jobId, Instant deadline) {
     deadlinesByJobId.put(jobId, deadline);

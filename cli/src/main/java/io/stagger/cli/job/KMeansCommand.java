@@ -1,8 +1,8 @@
 package io.stagger.cli.job;
 
 import io.stagger.api.StaggerException;
-import io.stagger.client.FoundOutput;
 import io.stagger.client.JobRequest;
+import io.stagger.client.OutputCatalog;
 import io.stagger.client.model.InputKind;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.InputProtection;
@@ -14,7 +14,6 @@ import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -76,8 +75,8 @@ public final class KMeansCommand extends AlgorithmCommand {
   boolean noPruning;
 
   @Override
-  Optional<String> findWarmStartOnWorkers(List<String> locations) {
-    return outputFinder.findOutput(locations, true).map(FoundOutput::location);
+  OutputCatalog getWarmStartCatalog() {
+    return catalogSource.get();
   }
 
   @Override
@@ -103,7 +102,7 @@ public final class KMeansCommand extends AlgorithmCommand {
       checkInitSurvives(init);
       PointMatrix centroids =
           InitialCentroids.readFiles(
-              InitialCentroids.listCurrentFiles(init, outputFinder),
+              CentroidFiles.listCurrentFiles(init, getWarmStartCatalog()),
               input,
               inputOptions,
               sideOptions);

@@ -74,13 +74,13 @@ record RunFile(List<String> runArguments, Map<String, List<String>> jobs) {
 
   /** Returns whether {@code argument} is a warm start whose date is chosen when its job starts. */
   static boolean isDatedWarmStart(String argument) {
-    return argument.startsWith("--warm-start=") && argument.contains(WarmStarts.PREVIOUS_DATE);
+    return argument.startsWith("--warm-start=") && argument.contains(NightSearch.PREVIOUS_DATE);
   }
 
   private static String replacePreviousDate(String argument, LocalDate date) {
     return isDatedWarmStart(argument)
         ? argument
-        : argument.replace(WarmStarts.PREVIOUS_DATE, date.minusDays(1).toString());
+        : argument.replace(NightSearch.PREVIOUS_DATE, date.minusDays(1).toString());
   }
 
   private static String resolvePath(Path file, String text) {

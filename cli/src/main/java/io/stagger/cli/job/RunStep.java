@@ -72,24 +72,18 @@ record RunStep(
     StaggerClient lookupClient =
         deadline == null ? runner.getClient() : runner.getClient().withLookupDeadline(deadline);
     if (!runner.hasTemporaryCluster()) {
-      command.outputFinder =
-          (locations, readsCentroids) ->
-              lookupClient.findWorkerOutput(locations, readsCentroids, unfinishedJob.orElse(null));
+      command.catalogSource = () -> lookupClient.getOutputCatalog(unfinishedJob.orElse(null));
     }
     JobRequest request = command.createRequest();
     JobOutput output = command.outputOptions.getOutput();
     RunKey runKey = new RunKey(this, runner, lookupClient, request, unfinishedJob.orElse(null));
-    Optional<JobStatus> outputJob =
-        command.outputOptions.onWorkers
-            ? JobFile.findJobOnWorkers(output.location(), command.outputFinder)
-            : JobFile.findJob(output.location());
+    Optional<JobStatus> outputJob = findOutputJob(output);
     String baseKey = runKey.selectKey(Stream.concat(history.stream(), outputJob.stream()).toList());
     Map<String, String> fingerprints = runKey.computeFingerprints();
     // A job may have ended while the listing waited for a host.
     List<JobStatus> jobs = unfinishedJob.isPresent() ? runner.getClient().listJobs() : history;
     Optional<JobStatus> exported =
-        JobFile.findJob(output.location())
-            .or(() -> outputJob.filter(_ -> command.outputOptions.onWorkers))
+        findOutputJob(output)
             .filter(job ->
                 job.state() == JobState.COMPLETE && job.idempotencyKey().startsWith(baseKey));
     // This machine's job.json does not show that the other machines still have their parts.
@@ -100,6 +94,7 @@ record RunStep(
     }
     ExportTarget target = new ExportTarget(output, exported.orElse(null), true, keyCoversWarmStart);
     target.checkOutput();
+    runner.checkNotRecorded(output);
     List<JobStatus> attempts =
         jobs.stream().filter(job -> job.idempotencyKey().startsWith(baseKey)).toList();
     // An attempt with another dated warm start is not reused, since the output's may be available.
@@ -147,6 +142,12 @@ record RunStep(
           Duration.ofMillis(Math.max(1, Duration.between(Instant.now(), deadline).toMillis())));
     }
     return runner.runAttempts(request, target);
+  }
+
+  private Optional<JobStatus> findOutputJob(JobOutput output) {
+    return command.outputOptions.onWorkers
+        ? JobFile.findJobOnWorkers(output.location(), command.catalogSource.get())
+        : JobFile.findJob(output.location());
   }
 
   private static String createAttemptKey(String baseKey, List<JobStatus> attempts) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.stagger.client.OutputCatalog;
 import io.stagger.formats.location.FileAccess;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -31,12 +32,28 @@ class InterruptedNightTest {
 
   @Test
   void findsTheHiddenOutputOnS3() throws IOException {
+    objects.put("2027-01-02/_stagger-staging-a/content/job.json", JOB_JSON);
+
+    assertThat(findLatestResultOnS3("\"{}\"")).hasValue("s3://bucket/2027-01-02");
+  }
+
+  @Test
+  void failsIfNeitherOutputOnS3IsWhole() {
+    assertThatThrownBy(() -> findLatestResultOnS3("\"{}\""))
+        .hasMessageContainingAll("s3://bucket/2027-01-02", "overwrite was interrupted");
+  }
+
+  @Test
+  void skipsAFirstExportToS3ThatWasInterrupted() throws IOException {
+    assertThat(findLatestResultOnS3("null")).hasValue("s3://bucket/2027-01-01");
+  }
+
+  private Optional<String> findLatestResultOnS3(String replacedJobFile) throws IOException {
     objects.put("2027-01-01/job.json", JOB_JSON);
     objects.put("2027-01-02/assignments.npy", "of either output");
     objects.put(
         "2027-01-02/_stagger-incomplete",
-        "{\"owner\": \"a\", \"revoked\": [], \"replacedJobFile\": \"{}\"}");
-    objects.put("2027-01-02/_stagger-staging-a/content/job.json", JOB_JSON);
+        "{\"owner\": \"a\", \"revoked\": [], \"replacedJobFile\": %s}".formatted(replacedJobFile));
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::handleRequest);
     server.start();
@@ -46,8 +63,7 @@ class InterruptedNightTest {
               List.of("s3://"),
               List.of(),
               Map.of("AWS_ENDPOINT_URL", "http://127.0.0.1:" + server.getAddress().getPort()));
-
-      assertThat(findLatestResult(files, "s3://bucket")).hasValue("s3://bucket/2027-01-02");
+      return findLatestResult(files, "s3://bucket");
     } finally {
       server.stop(0);
     }
@@ -84,8 +100,8 @@ class InterruptedNightTest {
   }
 
   private static Optional<String> findLatestResult(FileAccess files, String parent) {
-    return WarmStarts.findLatestResult(
-        files, parent + "/{previous-date}", LocalDate.of(2027, 1, 3), true, _ -> Optional.empty());
+    return new NightSearch(files, OutputCatalog.EMPTY, parent + "/{previous-date}", true)
+        .findLatestResult(LocalDate.of(2027, 1, 3));
   }
 
   /** Serves the listings and the whole objects of a read-only bucket. */

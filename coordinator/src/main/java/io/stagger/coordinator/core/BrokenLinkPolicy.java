@@ -3,8 +3,8 @@ package io.stagger.coordinator.core;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.formats.location.ListingRoles;
 import io.stagger.formats.output.ExportOptions;
-import io.stagger.formats.output.OutputLookup;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.WorkerInfo;
@@ -175,10 +175,10 @@ final class BrokenLinkPolicy {
   }
 
   private boolean isSufficient(JobRecord job, List<WorkerInfo> fewer, List<WorkerInfo> more) {
-    // A lookup treats a host without a member as down, and would miss its outputs.
+    // A presence listing waits for no host without a member, and would miss its files.
     boolean needsAllHosts =
         (job.getSpec().getListingOnly()
-                && OutputLookup.parseOptions(job.getSpec().getInput().getOptionsMap()).isPresent())
+                && ListingRoles.isPresence(job.getSpec().getInput().getOptionsMap()))
             || (!job.getAccepted()
                 && (jobIdsNeedingAllHosts.contains(job.getId())
                     || job.getStagesList().stream()

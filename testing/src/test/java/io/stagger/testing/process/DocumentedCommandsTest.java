@@ -54,6 +54,9 @@ class DocumentedCommandsTest {
       verify kmeans --input points --result clusters
       kmeans --cluster c --input rows.csv --column-names id,x,y --id-column id --allow-rounding --init init.csv --k 2 --output labels
       wcc --cluster c --input lists.tsv --target-separator comma --output listed
+      kmeans --cluster c --input points --k 2 --output-on-workers --output night
+      output list --cluster c
+      output delete night --cluster c
       dataset import graph stored --cluster c --input edges.csv --columns a,b,w --weighted --undirected
       dataset list --cluster c
       wcc --cluster c --dataset stored --output components

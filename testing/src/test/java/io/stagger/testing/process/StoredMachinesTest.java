@@ -141,10 +141,18 @@ class StoredMachinesTest {
     }
     for (String name : List.of(phase + "/clusters", phase + "/deleted")) {
       assertClustersOnWorkers(name, name);
-      assertWarmStart("machine-2", name, name);
     }
+    assertWarmStart("machine-2", phase + "/clusters", phase + "/clusters");
+    // Without its job, a record has no centroids. Release 83cadd4 wrote them on only one machine.
+    String deleted = phase + "/deleted";
+    boolean hasCentroids =
+        listFiles(directory.resolve("machine-2/disk/" + deleted), ".npy").stream()
+            .anyMatch(file -> file.toString().matches(".*/centroids(\\.npy|/.*)"));
+    assertWarmStart(hasCentroids ? "machine-2" : "machine-1", deleted, deleted);
     String download = phase + "/downloaded";
     assertSameResult("machine-1/disk/" + download, download);
+    // The record of the output that the download has replaced on one machine remains until then.
+    runOn("client", "output delete /srv/" + download);
     assertWarmStart("machine-1", download, download);
 
     String jobId = readJobId(directory.resolve("expected/" + phase + "/downloaded"));

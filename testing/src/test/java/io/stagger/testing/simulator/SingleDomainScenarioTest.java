@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.formats.output.ExportOptions;
-import io.stagger.formats.output.OutputLookup;
 import io.stagger.transport.proto.ExportSpec;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.InputSpec;
@@ -49,24 +48,6 @@ class SingleDomainScenarioTest extends CoordinatorScenario {
 
     assertThat(listing.getFailure().getKind()).isEqualTo(FailureKind.FAILURE_KIND_REFUSED);
     assertThat(listing.getEndMillis() - listing.getSubmitMillis()).isLessThan(10_000);
-  }
-
-  @Test
-  @ExpectedToFail("a lookup returns centroids as blocks, which need two failure domains")
-  void aLookupOfCentroidsCompletesWhileOneFailureDomainIsUp(@TempDir Path output)
-      throws IOException {
-    Files.writeString(output.resolve("_GENERATION"), "5\n");
-    Files.writeString(output.resolve("job.json"), "{}");
-    Files.write(output.resolve("centroids.npy"), new byte[5]);
-    stopSecondDomain();
-    InputSpec.Builder input =
-        InputSpec.newBuilder()
-            .setLocation(output.toString())
-            .putAllOptions(new OutputLookup(List.of(output.toString()), true).toOptions());
-
-    JobView lookup = awaitEnd(submitJob(JobSpec.newBuilder().setListingOnly(true).setInput(input)));
-
-    assertThat(lookup.getSummary().getSchemasMap()).containsEntry(OutputLookup.GENERATION, "5");
   }
 
   /** A repeated {@code run} finds its complete job by the digest of this listing. */

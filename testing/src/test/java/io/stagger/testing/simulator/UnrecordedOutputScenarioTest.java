@@ -2,8 +2,8 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.coordinator.core.OutputQuery;
 import io.stagger.formats.output.ExportOptions;
-import io.stagger.formats.output.OutputLookup;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedConsensus.Backup;
 import io.stagger.transport.proto.ExportSpec;
@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An output lacks its list of parts, or the coordinators lack its publication or job.json. */
+/** An output lacks its list of parts, or the coordinators lack its publication. */
 class UnrecordedOutputScenarioTest extends CoordinatorScenario {
   private static final String JOB_JSON = "{\"globalRounds\": 1}";
 
@@ -50,17 +50,10 @@ class UnrecordedOutputScenarioTest extends CoordinatorScenario {
     String replacedGeneration =
         Files.readString(disks.mountHost("host-0").resolve("out/_GENERATION")).strip();
 
-    assertThat(runLookup()).doesNotContainEntry(OutputLookup.GENERATION, replacedGeneration);
-  }
+    var query = new OutputQuery.ByPath(List.of(output.toString()), false, true);
 
-  @Test
-  @ExpectedToFail("The coordinators keep no job.json above 8 KiB.")
-  void aLookupHasALargeJobFileWhileTheHostsOfItsGenerationAreDown() {
-    exportOnHostPair(0, JOB_JSON);
-    exportOnHostPair(2, "{\"globalRounds\": 1, \"id\": \"%s\"}".formatted("a".repeat(9_000)));
-    startHostPair(0);
-
-    assertThat(runLookup()).containsKey(OutputLookup.JOB_JSON);
+    assertThat(query.selectOutputs(cluster.findLeader().getState()))
+        .noneMatch(match -> replacedGeneration.equals("" + match.output().getGeneration()));
   }
 
   @Test
@@ -100,16 +93,5 @@ class UnrecordedOutputScenarioTest extends CoordinatorScenario {
     cluster.listWorkers().forEach(NodeSlot::losePower);
     cluster.listWorkers().subList(firstHost, firstHost + 2).forEach(NodeSlot::startIfStopped);
     simulator.runFor(Duration.ofSeconds(15));
-  }
-
-  private Map<String, String> runLookup() {
-    String location = output.resolve("job.json").toString();
-    InputSpec.Builder input =
-        InputSpec.newBuilder()
-            .setLocation(location)
-            .putAllOptions(new OutputLookup(List.of(location), false).toOptions());
-    return awaitEnd(submitJob(JobSpec.newBuilder().setListingOnly(true).setInput(input)))
-        .getSummary()
-        .getSchemasMap();
   }
 }

@@ -126,11 +126,9 @@ final class HostLister {
         return describeInput(spec, _ -> {});
       }
       while (true) {
-        HostOutputs outputs =
-            new HostOutputs(spec.getLocation(), rules.assignment(), hosts, worker);
+        HostOutputs outputs = new HostOutputs(spec.getLocation(), hosts, worker);
         try {
-          ListedInput input =
-              outputs.divideInput(describeInput(spec, outputs::visitDirectory), /* nowMillis= */ 0);
+          ListedInput input = outputs.divideInput(describeInput(spec, outputs::visitDirectory));
           if (outputs.areUnchanged()) {
             return InputCompleteness.isHint(rules.assignment().getSpec(), spec)
                 ? WarmStartHints.describeHint(

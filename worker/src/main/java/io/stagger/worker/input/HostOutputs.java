@@ -8,11 +8,9 @@ import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.OutputGenerations.Generation;
 import io.stagger.formats.output.OutputParts;
-import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.ListedOutput;
-import io.stagger.worker.stage.MissedPublications;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +20,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /** Finds the outputs on the workers that one listing of a local location reaches. Blocks. */
 final class HostOutputs {
@@ -31,7 +28,6 @@ final class HostOutputs {
   private final String location;
   private final ByteString hostSet;
   private final String host;
-  private final MissedPublications missedPublications;
   private final Map<Path, Optional<Generation>> generationsByRealPath = new HashMap<>();
 
   /** The real path of each listed directory. The first is the root of the listing. */
@@ -41,10 +37,8 @@ final class HostOutputs {
   private final Optional<Output> enclosingOutput;
 
   /** {@code location} need not exist, and may end in a glob. */
-  HostOutputs(String location, StageAssignment assignment, Hosts hosts, int worker)
-      throws IOException {
+  HostOutputs(String location, Hosts hosts, int worker) throws IOException {
     this.location = location;
-    missedPublications = new MissedPublications(assignment, worker);
     hostSet = hosts.getHostSet(worker);
     host = hosts.getFirstName(hostSet);
     enclosingOutput = findOutput(FileAccess.resolveRealPath(location), PART_DEPTH);
@@ -72,7 +66,7 @@ final class HostOutputs {
   }
 
   /** Moves all that {@code input} has from an output to the section of that output. */
-  ListedInput divideInput(ListedInput input, long nowMillis) throws IOException {
+  ListedInput divideInput(ListedInput input) throws IOException {
     ListedInput rootSection =
         input.toBuilder().clearFiles().clearNestedManifests().clearAliasSizes().build();
     ListedInput emptySection =
@@ -93,12 +87,7 @@ final class HostOutputs {
     }
     addListedDirectories(input, emptySection);
     for (ListedFile file : input.getFilesList()) {
-      ListedInput.Builder section = findSection(file.getName(), emptySection).orElse(divided);
-      long ageMillis = nowMillis - TimeUnit.NANOSECONDS.toMillis(file.getModifiedNanos());
-      if (section.getFilesCount() == 0 || ageMillis > section.getMaxAgeMillis()) {
-        section.setMaxAgeMillis(ageMillis);
-      }
-      section.addFiles(file);
+      findSection(file.getName(), emptySection).orElse(divided).addFiles(file);
     }
     for (var manifest : input.getNestedManifestsMap().entrySet()) {
       findSection(manifest.getKey(), emptySection)
@@ -110,20 +99,14 @@ final class HostOutputs {
           .orElse(divided)
           .putAliasSizes(alias.getKey(), alias.getValue());
     }
-    for (var entry : listedOutputs.entrySet()) {
-      ListedOutput.Builder output = entry.getValue();
-      missedPublications
-          .findReplacement(entry.getKey().realPath(), entry.getKey().generation())
-          .ifPresent(found -> output.addAllReplacementHosts(found.getPossibleHoldersList()));
+    for (ListedOutput.Builder output : listedOutputs.values()) {
       divided.addOutputs(
           output.setIsSelected(
               output.getContainsLocation()
                   || output.getHostsByTableCount() > 0
                   || output.getContent().getFilesCount() > 0));
     }
-    return divided
-        .setIsInAbsentOutput(missedPublications.findAbsentOutput(location).isPresent())
-        .build();
+    return divided.build();
   }
 
   /**
@@ -196,6 +179,7 @@ final class HostOutputs {
                 .setExportHosts(String.join("\n", output.generation().hosts()))
                 .setIsCopy(output.generation().isCopy())
                 .addHosts(host)
+                .addRealPaths(output.realPath().toString())
                 .setContent(emptySection));
   }
 

@@ -7,8 +7,10 @@ import io.stagger.formats.location.Evidence;
 import io.stagger.formats.location.FileCount;
 import io.stagger.formats.location.InputManifest;
 import io.stagger.formats.location.InputStatements;
+import io.stagger.formats.location.ListingRoles;
 import io.stagger.formats.location.ShardNames;
 import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.ImportedOutput;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.StageAssignment;
@@ -38,11 +40,14 @@ record InputCompleteness(
 
   /** Returns why the listing counts as complete, or throws. */
   Evidence checkComplete() {
-    if (!input.getVisible() && !(isHint() && input.getIsInAbsentOutput())) {
-      throw createInvisibleInputError();
+    if (ListingRoles.isPresence(spec.getOptionsMap())) {
+      if (!input.getForbiddingHost().isEmpty()) {
+        throw StaggerException.invalidInput(describeForbiddenLocation());
+      }
+      return Evidence.EXEMPT;
     }
-    if (!isHint()) {
-      InputGenerations.checkNotReplaced(spec.getLocation(), input, listSkippedHosts(), assignment);
+    if (!input.getVisible() && !(isHint() && mayBeOnlyOnAbsentHosts())) {
+      throw createInvisibleInputError();
     }
     if (!isHint() && !isSingleFile() && !input.getMatchesParts()) {
       InputGenerations.checkStaleHosts(spec.getLocation(), input, assignment.getAbsentHostsList());
@@ -187,6 +192,12 @@ record InputCompleteness(
   }
 
   /** An absent host may be the only holder, which matters unless the client uploads its copy. */
+  private boolean mayBeOnlyOnAbsentHosts() {
+    return HostLister.isLocalPath(spec)
+        && !assignment.getSpec().getUploadableLocationsList().contains(spec.getLocation())
+        && !listSkippedHosts().containsAll(assignment.getAbsentHostsList());
+  }
+
   private RuntimeException createInvisibleInputError() {
     String location = spec.getLocation();
     if (input.getHasForbiddenShards()) {
@@ -196,10 +207,7 @@ record InputCompleteness(
     }
     String message =
         location + " does not exist on any worker, or is outside the workers' allowed roots";
-    return HostLister.isLocalPath(spec)
-            && !isHint()
-            && !assignment.getSpec().getUploadableLocationsList().contains(location)
-            && !listSkippedHosts().containsAll(assignment.getAbsentHostsList())
+    return mayBeOnlyOnAbsentHosts()
         ? new AbsentHostsException(FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE, message, assignment)
         : new StaggerException(ErrorCode.PATH_NOT_VISIBLE, message);
   }
@@ -257,6 +265,15 @@ record InputCompleteness(
 
   static String removeGlob(String location, ListedInput input) {
     return location.substring(0, location.length() - input.getGlob().length());
+  }
+
+  /** Returns what the leader compares with its catalog. Any generation serves as a hint. */
+  List<ImportedOutput> listImportedOutputs() {
+    return HostLister.isLocalPath(spec)
+            && !isHint()
+            && !ListingRoles.isPresence(spec.getOptionsMap())
+        ? InputGenerations.listImportedOutputs(spec.getLocation(), input)
+        : List.of();
   }
 
   /** Returns whether a restart without one of the hosts could not read the same files. */

@@ -4,11 +4,9 @@ import com.google.protobuf.ByteString;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.output.OutputParts;
 import io.stagger.transport.proto.ImportedOutput;
-import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.ListedOutput;
-import io.stagger.worker.stage.AbsentHostsException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -69,9 +67,9 @@ final class InputGenerations {
             .setIsCopy(true);
     List<ListedInput> contents = new ArrayList<>();
     Map<String, ByteString> hostsByTable = new HashMap<>();
-    Set<String> replacementHosts = new TreeSet<>();
-    outputs.forEach(output -> replacementHosts.addAll(output.getReplacementHostsList()));
+    Set<String> realPaths = new TreeSet<>();
     for (ListedOutput output : outputs) {
+      realPaths.addAll(output.getRealPathsList());
       merged
           .addAllStaleHosts(output.getStaleHostsList())
           .setIsSelected(merged.getIsSelected() || output.getIsSelected());
@@ -89,14 +87,13 @@ final class InputGenerations {
           .getHostsByTableMap()
           .forEach((table, hostSet) -> hostsByTable.merge(table, hostSet, Hosts::mergeSets));
       contents.add(output.getContent());
-      replacementHosts.retainAll(output.getReplacementHostsList());
     }
     Set<String> foundParts = new TreeSet<>(merged.getFoundPartsList());
     foundParts.forEach(merged::removeHostsByMissingPart);
     return merged
         .clearFoundParts()
         .addAllFoundParts(foundParts)
-        .addAllReplacementHosts(replacementHosts)
+        .addAllRealPaths(realPaths)
         .putAllHostsByTable(hostsByTable)
         .setContent(contentMerger.apply(contents))
         .build();
@@ -203,42 +200,24 @@ final class InputGenerations {
 
   /** Returns what the leader compares with its catalog before it commits the listing. */
   static List<ImportedOutput> listImportedOutputs(String location, ListedInput input) {
-    List<ImportedOutput> imported = new ArrayList<>();
-    for (ListedOutput output : input.getOutputsList()) {
-      if (output.getIsSelected()) {
-        imported.add(
-            ImportedOutput.newBuilder()
-                .addPaths(output.getName())
-                .setGeneration(output.getGeneration())
-                .setIsCopy(output.getIsCopy())
-                .build());
-      }
-    }
-    if (input.getOutputsList().stream().noneMatch(ListedOutput::getContainsLocation)) {
-      imported.add(ImportedOutput.newBuilder().addPaths(location).build());
-    }
-    return imported;
+    List<ImportedOutput> imported =
+        input.getOutputsList().stream()
+            .filter(ListedOutput::getIsSelected)
+            .map(output ->
+                describePaths(output.getName(), output.getRealPathsList())
+                    .setGeneration(output.getGeneration())
+                    .setIsCopy(output.getIsCopy())
+                    .build())
+            .toList();
+    return imported.isEmpty()
+        ? List.of(describePaths(location, List.of(input.getRealRoot())).build())
+        : imported;
   }
 
-  /**
-   * Throws if only absent hosts have the current generation, unless all are {@code acceptedHosts}.
-   */
-  static void checkNotReplaced(
-      String location,
-      ListedInput input,
-      Collection<String> acceptedHosts,
-      StageAssignment assignment) {
-    for (ListedOutput output : input.getOutputsList()) {
-      if (output.getIsSelected() && !acceptedHosts.containsAll(output.getReplacementHostsList())) {
-        throw new AbsentHostsException(
-            "%s, and a later export has replaced the _GENERATION %d of hosts %s"
-                .formatted(
-                    describeOutput(location, output),
-                    output.getGeneration(),
-                    new TreeSet<>(output.getHostsList())),
-            assignment);
-      }
-    }
+  /** The leader cannot resolve a ".." in {@code name}, which may follow a link. */
+  private static ImportedOutput.Builder describePaths(String name, List<String> realPaths) {
+    ImportedOutput.Builder imported = ImportedOutput.newBuilder().addAllPaths(realPaths);
+    return (name + "/").contains("/../") ? imported : imported.addPaths(name);
   }
 
   /**

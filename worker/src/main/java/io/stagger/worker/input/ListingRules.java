@@ -285,6 +285,7 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
                 InputFormat.of(assignment, index, specs.get(index), input).name(),
                 completeness.checkComplete().getLabel());
       }
+      manifest.addAllImportedOutputs(completeness.listImportedOutputs());
       if (completeness.needsAllHosts()) {
         manifest.setNeedsAllHosts(true);
       }
