@@ -19,6 +19,8 @@
 - It had no step for an export that ends between the record and the renames. Without reverts, that would have left neither output whole. The file `prepared` in the staging directory lets any worker finish,
   and distinguishes it from the directory of an earlier release, which holds the replaced output and must still be reverted.
 - Adding the previous record's generation to the replaced ones in every case would let a returning machine delete its part of an archive that a user had moved away. Only a deleted or unfinished generation is added.
+- The files for unpublished attempts also revealed a lost history. Without them, two restore tests failed: an export takes less than a heartbeat interval, so no worker had stored a later position.
+  A worker now stores the position of each such attempt when it gets the assignment. If the backup has that attempt too, only a declared restore makes the workers report.
 
 ## Deletion
 
@@ -30,6 +32,6 @@ A directory with added files stays until they are moved. No directory is deleted
 The leader avoided a broken link for 10 minutes, and so left a healthy host out of an export. That host already counted as absent, but an output without a generation that only it had
 survived `--overwrite`. An export on the workers now avoids only a link that has blocked that export.
 
-- **Cost:** while a link is still broken, each such export first waits for it, for about 5 s.
+- **Cost:** while a link is still broken, each such export first waits for it, until the leader has confirmed it (not measured).
 - **Remains:** the renames of several machines are not atomic. While workers are down between the record and their rename, the recorded generation is incomplete, and jobs refuse it.
-- **Tests:** `OverlappingExportScenarioTest`, `RetainedOutputsTest`, `StaleOutputsTest`.
+- **Tests:** `OverlappingExportScenarioTest`, `PublicationFaultScenarioTest`, `RetainedOutputsTest`, `StaleOutputsTest`.

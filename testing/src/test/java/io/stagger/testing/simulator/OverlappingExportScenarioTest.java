@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -487,8 +488,27 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("The restore is undeclared, and no worker has stored a later position")
   void aPublicationIsFinishedIfTheBackupHasItsAttemptButNotItsCheckpoint() throws IOException {
+    restoreBackupOfRunningAttempt(cluster.getConsensus()::declareRestore);
+
+    restartStoppedWorkers();
+
+    assertOnlyOutput("second");
+  }
+
+  @Test
+  @ExpectedToFail("No worker has stored a later position, so none reveals the restore")
+  void aPublicationThatIsCancelledAfterAnUndeclaredRestoreIsFinished() throws IOException {
+    String exportId = restoreBackupOfRunningAttempt(cluster.getConsensus()::restoreBackup);
+    client.call(service -> service.cancelJob(exportId));
+
+    restartStoppedWorkers();
+
+    assertOnlyOutput("second");
+  }
+
+  /** Stops every node between two renames, and starts only the coordinators again. */
+  private String restoreBackupOfRunningAttempt(Consumer<Backup> restore) {
     awaitEnd(submitExport("out", true, "first"));
     String exportId = submitExport("out", true, "second");
     simulator.runUntil(
@@ -498,14 +518,10 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     simulator.runUntil(() -> countNewOutputs() > 0, Duration.ofSeconds(5));
     cluster.listWorkers().forEach(WorkerSlot::losePower);
     cluster.listCoordinators().forEach(NodeSlot::losePower);
-    cluster.getConsensus().restoreBackup(backup);
+    restore.accept(backup);
     cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
     simulator.runFor(Duration.ofSeconds(15));
-    client.call(service -> service.cancelJob(exportId));
-
-    restartStoppedWorkers();
-
-    assertOnlyOutput("second");
+    return exportId;
   }
 
   /** Only host-0 has deleted its earlier output, so a revert would mix the two. */
