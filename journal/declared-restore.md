@@ -19,7 +19,7 @@ and the unfinished exports, and marks every worker down and unreported. A worker
 | A worker that reveals a recorded restore | No entry if its scope is below the last entry's. | One entry for each term would fail new jobs whenever a late machine starts. |
 | Who reports | The leader asks in its directive. | The worker's own flag was lost if it restarted before its registration. |
 | Machines that the backup lacks | Awaited by disk id, and removed by host name. Replaced disks are remembered, so they are not awaited. | The timer gave a false `DATA_LOST`. |
-| The scan of a host's outputs | No timeout. | After 10 s a partial list passed as complete. |
+| The scan of a host's outputs | No timeout, and repeated after a read error. | After 10 s a partial list passed as complete. My first version still skipped an unreadable output, and a test then showed the lookup take the replaced one. |
 | An export before every host has reported | It runs. If a host later reports a higher generation, readers fail until the next export. | Making it wait is simpler, but one dead machine would stop every export on the workers. |
 | Retained blocks | A drain is refused, and the worker never becomes `DRAINED`. | The refusal alone misses a worker that was drained while down, or in the backup. |
 
@@ -36,6 +36,6 @@ and the unfinished exports, and marks every worker down and unreported. A worker
 In both, those other workers stay down. Each running node has the same disk and receives the same messages, so it acts alike, and the first run must succeed.
 The reserved generations of [restored-export-generation](restored-export-generation.md) stay, since they limit the damage in that case.
 
-A machine that no reporting worker has seen is not awaited. A worker remembers 1,000 output paths, and skips one that it cannot read.
+A machine that no reporting worker has seen is not awaited. A worker remembers only the last 1,000 output paths, and none with a new data directory.
 
 This replaces the rules in [restore-after-deletion-fails-job](restore-after-deletion-fails-job.md), [moved-result-counts-as-released](moved-result-counts-as-released.md) and [restore-hides-night](restore-hides-night.md).

@@ -72,6 +72,7 @@ class DocumentedCommandsTest {
       cluster drain worker-2 --cluster c --timeout 2m
       cluster remove worker-2 --cluster c
       cluster stop --cluster c
+      coordinator restore c/nodes/coordinator-0/data --cluster c --data-directory restored
       wcc --local --workers 2 --input links --output local
       """;
 

@@ -64,6 +64,29 @@ class RestoredCatalogScenarioTest extends RestoreScenario {
   }
 
   @Test
+  void aHostThatCannotReadItsOutputHasNotReported() throws IOException {
+    exportOnWorkers(true, 0, 1, 2, 3);
+    Backup backup = cluster.getConsensus().takeBackup();
+    exportOnWorkers(true, 2, 3);
+    long generation = readGeneration(3);
+    for (int host = 2; host < 4; host++) {
+      Path file = disks.mountHost("host-" + host).resolve("out/_GENERATION");
+      // Invalid UTF-8 makes the read throw an IOException.
+      Files.write(file, new byte[] {-1});
+    }
+
+    declareRestore(backup, 0, 1, 2, 3);
+    assertLookupNames("worker-2, worker-3");
+
+    for (int host = 2; host < 4; host++) {
+      Path file = disks.mountHost("host-" + host).resolve("out/_GENERATION");
+      Files.writeString(file, generation + "\n");
+    }
+    simulator.runFor(Duration.ofSeconds(15));
+    assertThat(findOutput().getGeneration()).isEqualTo(generation);
+  }
+
+  @Test
   void aRecordThatFollowsTheRestoreNeedsNoReport() throws IOException {
     startWorkers(0, 1, 2, 3);
     Backup backup = cluster.getConsensus().takeBackup();

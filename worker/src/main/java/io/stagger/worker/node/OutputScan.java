@@ -2,6 +2,8 @@ package io.stagger.worker.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stagger.api.StaggerException;
+import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ExportTimes;
 import io.stagger.formats.output.OutputGenerations;
@@ -9,6 +11,8 @@ import io.stagger.formats.output.OutputGenerations.Generation;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.transport.proto.PublishedOutput;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -19,12 +23,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads this host's outputs for a registration after a restore of the metadata. It has no timeout,
- * since the leader takes the result as complete.
+ * Reads this host's outputs for a registration after a restore of the metadata. The leader takes
+ * the result as complete, so the scan has no timeout, and is repeated after a read error.
  */
 final class OutputScan {
   private static final Logger LOG = LoggerFactory.getLogger(OutputScan.class);
   private static final Pattern JOB_ID = Pattern.compile("\"id\"\\s*:\\s*\"([^\"]*)\"");
+
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
   private final WorkerEnvironment environment;
   private @Nullable List<PublishedOutput> outputs;
@@ -51,8 +57,8 @@ final class OutputScan {
               onEnd.run();
             },
             cause -> {
-              isRunning = false;
-              LOG.warn("cannot scan the outputs", cause);
+              LOG.warn("This worker registers once it can read its outputs: {}", cause.toString());
+              environment.loop().schedule(RETRY_DELAY, () -> isRunning = false);
             });
   }
 
@@ -88,8 +94,16 @@ final class OutputScan {
                 .setSourceJobId(jobId.find() ? jobId.group(1) : "")
                 .build());
       }
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("cannot read the output {}: {}", location, e.toString());
+    } catch (NoSuchFileException e) {
+      LOG.debug("the output {} was deleted during the scan", location);
+    } catch (IOException e) {
+      throw InputFile.createReadError(location, e);
+    } catch (StaggerException e) {
+      if (InputFile.isReadError(e)) {
+        throw e;
+      }
+      // No job can read it either, as outside the allowed roots.
+      LOG.warn("skipping the output {}: {}", location, e.toString());
     }
     return Optional.empty();
   }
