@@ -168,10 +168,9 @@ final class RunKey {
       return describeFiles(location, includesListing ? List.of() : listRewrittenOutputs());
     }
     long digest = StaggerClient.getInputDigest(listing).orElseThrow();
-    // The workers of an earlier release report no version.
     versionFingerprints.put(
         VERSION_FINGERPRINT_PREFIX + location,
-        listing.getStringMap(InputVersion.FIELD_NAME).getOrDefault("input", Long.toString(digest)));
+        Objects.requireNonNull(listing.getStringMap(InputVersion.FIELD_NAME).get("input")));
     return includesListing ? List.of(digest) : List.of(location);
   }
 

@@ -1,10 +1,14 @@
 package io.stagger.coordinator.core;
 
+import io.stagger.coordinator.metadata.WorkerTable;
+import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,11 +21,15 @@ final class AddressProbe {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
   private final Term term;
+  private final WorkerSessions sessions;
+  private final BooleanSupplier isStopped;
   private final Set<Long> recentIncarnations = new HashSet<>();
   private final Set<Long> loggedIncarnations = new HashSet<>();
 
-  AddressProbe(Term term) {
+  AddressProbe(Term term, WorkerSessions sessions, BooleanSupplier isStopped) {
     this.term = term;
+    this.isStopped = isStopped;
+    this.sessions = sessions;
   }
 
   /** Runs {@code onVerified} if {@code worker} may register. Otherwise it repeats its request. */
@@ -37,6 +45,7 @@ final class AddressProbe {
               isListening -> {
                 term.getLoop().schedule(RETRY_DELAY, () -> recentIncarnations.remove(incarnation));
                 if (isListening) {
+                  probeReplacedMachine(worker);
                   onVerified.run();
                 } else if (loggedIncarnations.add(incarnation)) {
                   LOG.warn(
@@ -47,6 +56,30 @@ final class AddressProbe {
                       worker.getPort());
                 }
               });
+    }
+  }
+
+  /** A new disk may be that of a new machine, while the other workers of the old one still run. */
+  private void probeReplacedMachine(WorkerInfo worker) {
+    WorkerTable workers = term.getState().getWorkers();
+    WorkerRecord previous = workers.findWorker(worker.getNodeId());
+    if (previous == null || previous.getInfo().getDiskId() == worker.getDiskId()) {
+      return;
+    }
+    for (WorkerRecord other : workers.listWorkers()) {
+      WorkerInfo info = other.getInfo();
+      if (other.getUp()
+          && info.getHost().equals(worker.getHost())
+          && !info.equals(previous.getInfo())) {
+        term.getNetwork()
+            .probeAddress(
+                Peer.of(info),
+                isListening -> {
+                  if (!isListening && !isStopped.getAsBoolean()) {
+                    sessions.markDown(List.of(info), "its advertised address does not reach it");
+                  }
+                });
+      }
     }
   }
 }

@@ -15,11 +15,8 @@ final class ClockOffset {
   private final long[] differenceMillis = new long[SAMPLE_COUNT];
   private long addedCount;
 
-  /** Ignores a {@code sendMillis} of 0, which a worker of an earlier version sends. */
   void addSample(long sendMillis, long receiveMillis) {
-    if (sendMillis != 0) {
-      differenceMillis[(int) (addedCount++ % SAMPLE_COUNT)] = receiveMillis - sendMillis;
-    }
+    differenceMillis[(int) (addedCount++ % SAMPLE_COUNT)] = receiveMillis - sendMillis;
   }
 
   /** Returns {@code report} with its spans on the leader's clock. */

@@ -56,7 +56,6 @@ final class CommitQueue {
             StageCommit.newBuilder()
                 .setIncarnation(sender.incarnation())
                 .setRequest(message)
-                .setKeepsLostDisks(true)
                 .setReleasesUploads(true)
                 .build());
     requests.put(request.getId(), request);

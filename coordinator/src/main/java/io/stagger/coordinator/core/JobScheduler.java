@@ -56,7 +56,6 @@ final class JobScheduler {
   private final BrokenLinkPolicy brokenLinks;
   private final FailingHostPolicy failingHosts;
   private final DeferredFailures deferredFailures;
-  private final LossTimeRecorder lossTimes;
   private final DeadlineTracker deadlines;
   private final int maxRunningJobs;
   private final Map<String, JobTimers> timersByJob = new HashMap<>();
@@ -69,7 +68,6 @@ final class JobScheduler {
       DeferredFailures deferredFailures,
       JobAborter aborter,
       ResultConfirmer confirmer,
-      LossTimeRecorder lossTimes,
       int maxRunningJobs) {
     this.term = term;
     this.sessions = sessions;
@@ -78,7 +76,6 @@ final class JobScheduler {
     this.deferredFailures = deferredFailures;
     this.aborter = aborter;
     this.confirmer = confirmer;
-    this.lossTimes = lossTimes;
     this.maxRunningJobs = maxRunningJobs;
     outOfMemory = admission.getOutOfMemoryPolicy();
     diskShortages = new DiskShortagePolicy(term, sessions, monitor, aborter, admission);
@@ -255,7 +252,6 @@ final class JobScheduler {
             .setDisablesReassignment(outOfMemory.isIsolated(job))
             .setMaxPartitionsPerWorker(
                 outOfMemory.computePartitionLimit(stage, List.copyOf(members)))
-            .putAllAgesByLossMillis(lossTimes.estimateAges())
             .setAllowsSingleDomain(
                 !failingWorkers.isEmpty()
                     || FailureDomainProbe.getMinDomainCount(job.getSpec()) == 1)

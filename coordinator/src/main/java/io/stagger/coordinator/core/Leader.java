@@ -39,8 +39,6 @@ final class Leader {
   private final RepairScheduler repair;
   private final SurplusCopyPolicy surplusCopies;
   private final LeaseTracker leases;
-  private final LostDiskProbe lostDiskProbe;
-  private final LossTimeRecorder lossTimes;
   private final ViewBuilder views;
   private final ConditionWaiters waiters;
   private boolean reconcileRequested;
@@ -50,7 +48,7 @@ final class Leader {
   Leader(Term term, BlockClient blockClient, RandomGenerator random, CoordinatorSettings settings) {
     this.term = term;
     sessions = new WorkerSessions(term, settings.failureTimeout());
-    addressProbe = new AddressProbe(term);
+    addressProbe = new AddressProbe(term, sessions, () -> stopped);
     directives = new DirectiveSender(term, sessions);
     workerLists = new WorkerListSender(term);
     monitor = new JobMonitor(term, sessions);
@@ -63,7 +61,6 @@ final class Leader {
     var aborter = new JobAborter(term, sessions, monitor, deferredFailures);
     rollbacks = new RollbackDetector(term, sessions, () -> stopped);
     var confirmer = new ResultConfirmer(term, sessions, monitor, aborter, repair);
-    lossTimes = new LossTimeRecorder(term, sessions);
     scheduler =
         new JobScheduler(
             term,
@@ -73,11 +70,9 @@ final class Leader {
             deferredFailures,
             aborter,
             confirmer,
-            lossTimes,
             settings.maxRunningJobs());
     commits = new CommitQueue(term, admission, monitor, aborter);
     leases = new LeaseTracker(term, sessions, blockClient, random);
-    lostDiskProbe = new LostDiskProbe(term, sessions, directives);
     views = new ViewBuilder(term.getState(), sessions, monitor);
   }
 
@@ -160,10 +155,6 @@ final class Leader {
     }
     Heartbeat previous = sessions.getLastHeartbeat(sender.incarnation());
     if (sessions.recordHeartbeat(sender.incarnation(), heartbeat)) {
-      if (previous.getSequence() == 0) {
-        // This entry must precede the start of any attempt that includes the worker.
-        lossTimes.recordPendingTimes();
-      }
       monitor.recordReports(sender.incarnation(), heartbeat);
       if (heartbeat.hasPreviousHalt()) {
         admission
@@ -245,8 +236,6 @@ final class Leader {
     if (!stopped) {
       RollbackDetector.proposeDeclaredRestores(term);
       sessions.onTick();
-      lostDiskProbe.onTick();
-      lossTimes.recordPendingTimes();
       monitor.onTick();
       long requiredFreeBytes = scheduler.computeRequiredFreeBytes();
       repair.onTick(/* hasDiskShortage= */ requiredFreeBytes > 0);

@@ -312,9 +312,7 @@ final class LeaderService implements ClusterService {
           ErrorCode.CONFLICT,
           "worker '" + nodeId + "' is not drained yet; wait for the state DRAINED");
     }
-    return LogEntry.newBuilder()
-        .setRemoveWorker(nodeId)
-        .putAllMillisByHost(leader.getSessions().getMillisByHost());
+    return LogEntry.newBuilder().setRemoveWorker(nodeId);
   }
 
   @Override

@@ -4,7 +4,6 @@ import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.IncarnationList;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.WorkerRecord;
-import io.stagger.transport.LostDisks;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.Heartbeat;
 import io.stagger.transport.proto.Registration;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -71,7 +69,6 @@ final class WorkerSessions {
   private final Set<Long> deferredIncarnations = new HashSet<>();
   private final Set<WorkerInfo> exitedWorkers = new LinkedHashSet<>();
   private final Map<String, Long> downTicksByNodeId = new HashMap<>();
-  private final Map<String, Long> preStepMillisByHost = new HashMap<>();
   private long tickCount;
   private long settleStartTick;
   private long lastRegistrationTick;
@@ -94,11 +91,6 @@ final class WorkerSessions {
     session.receiveNanos = term.getLoop().nanoTime();
     session.clockOffset.addSample(heartbeat.getSendMillis(), term.getLoop().currentTimeMillis());
     session.lastTick = tickCount;
-    WorkerRecord worker = workers.findIncarnation(incarnation);
-    if (worker != null && heartbeat.getPreStepMillis() > 0) {
-      preStepMillisByHost.merge(
-          worker.getInfo().getHost(), heartbeat.getPreStepMillis(), Math::max);
-    }
     return true;
   }
 
@@ -126,27 +118,6 @@ final class WorkerSessions {
     return millisByHost;
   }
 
-  /**
-   * Returns {@code LostDisk.millis_by_host} for a loss now. Silent hosts fill the spare entries.
-   */
-  Map<String, Long> getMillisByHost() {
-    Map<String, Long> clocks = estimateHostClocks();
-    Map<String, Long> millisByHost = new TreeMap<>();
-    Stream.concat(
-            clocks.keySet().stream(),
-            workers.listWorkers().stream().map(worker -> worker.getInfo().getHost()))
-        .distinct()
-        .limit(LostDisks.MAX_HOST_CLOCKS)
-        .forEach(
-            host -> millisByHost.put(host, clocks.getOrDefault(host, LostDisks.PENDING_MILLIS)));
-    // A file from before a backward step can have a later time than the present one.
-    millisByHost.replaceAll((host, millis) ->
-        clocks.containsKey(host)
-            ? Math.max(millis, preStepMillisByHost.getOrDefault(host, millis))
-            : millis);
-    return millisByHost;
-  }
-
   void registerWorker(Registration registration, Consumer<List<WorkerInfo>> onRegistered) {
     WorkerInfo worker = registration.getWorker();
     if (!workers.isUp(worker.getIncarnation())
@@ -157,11 +128,7 @@ final class WorkerSessions {
       }
       lastRegistrationTick = tickCount;
       term.proposeEntry(
-          LogEntry.newBuilder()
-              .setRegisterWorker(registration)
-              .setRecordsNewDisk(true)
-              .setNewDiskEndsDrain(true)
-              .putAllMillisByHost(getMillisByHost()),
+          LogEntry.newBuilder().setRegisterWorker(registration).setNewDiskEndsDrain(true),
           _ -> {
             registeringWorkers.remove(worker.getIncarnation());
             getSession(worker.getIncarnation()).lastTick = tickCount;

@@ -42,9 +42,6 @@ final class AttemptTransitions {
           if (command.getRefreshesHolders() && stage.hasDurableInput()) {
             refreshHolders(assignment);
           }
-          if (assignment.getLostDisksCount() > 0) {
-            assignment.putAllAgesByLossMillis(command.getAgesByLossMillisMap());
-          }
           if (command.getDisablesReassignment()) {
             assignment.setSpec(assignment.getSpec().toBuilder().putTuning("reassignment", "false"));
           }
@@ -83,7 +80,6 @@ final class AttemptTransitions {
     if (stage.getKind() == StageKind.STAGE_KIND_IMPORT
         || stage.getKind() == StageKind.STAGE_KIND_JOIN) {
       state.getOutputs().addMissedPublications(assignment, state.getWorkers());
-      state.getShards().addToAssignment(assignment);
     }
     if (stage.getKind() != StageKind.STAGE_KIND_IMPORT) {
       assignment.setSource(stage.getSource());

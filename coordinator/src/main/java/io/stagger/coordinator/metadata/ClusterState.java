@@ -31,7 +31,6 @@ public final class ClusterState {
   private final Map<Long, LeaseRecord> leases = new TreeMap<>();
   private final OutputTable outputs = new OutputTable(this, blocks);
   private final ScopeAllocator scopes = new ScopeAllocator();
-  private final ShardHistory shards = new ShardHistory(scopes);
   private long entryMillis;
   private int metadataVersion;
 
@@ -48,7 +47,6 @@ public final class ClusterState {
     snapshot.getLeasesList().forEach(state::putLease);
     state.outputs.restoreSnapshot(snapshot);
     snapshot.getBlocksList().forEach(state.blocks::restoreHolders);
-    state.shards.restoreSnapshot(snapshot);
     return state;
   }
 
@@ -62,7 +60,7 @@ public final class ClusterState {
 
   public Snapshot toSnapshot() {
     return outputs
-        .addToSnapshot(restore.addToSnapshot(scopes.addToSnapshot(shards.createSnapshot())))
+        .addToSnapshot(restore.addToSnapshot(scopes.addToSnapshot(Snapshot.newBuilder())))
         .setFormatVersion(FORMAT_VERSION)
         .setMetadataVersion(metadataVersion)
         .addAllWorkers(workers.listWorkers())
@@ -165,10 +163,6 @@ public final class ClusterState {
   void beginEntry(long timeMillis, long termFirstScope) {
     scopes.beginEntry(timeMillis, termFirstScope);
     entryMillis = timeMillis;
-  }
-
-  public ShardHistory getShards() {
-    return shards;
   }
 
   long getEntryMillis() {

@@ -9,7 +9,6 @@ import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
-import io.stagger.transport.proto.ShardListing;
 import io.stagger.transport.proto.StageKind;
 import java.util.List;
 import java.util.Objects;
@@ -127,15 +126,6 @@ public final class CommitRule {
     }
     if (manifest.hasOutputPathHash()) {
       state.getOutputs().recordCommit(stage, request);
-    }
-    for (ShardListing listing : manifest.getShardListingsList()) {
-      state
-          .getShards()
-          .recordListing(listing.toBuilder().setListMillis(state.getEntryMillis()).build());
-      // A member may run on a replaced machine, so only an earlier release's entry trusts it.
-      if (!commit.getKeepsLostDisks()) {
-        state.getShards().recordPresentDisks(stage.getAssignment().getMembersList());
-      }
     }
     if (stage.getKind() == StageKind.STAGE_KIND_ITERATE) {
       job.setAwaitsModel(false);

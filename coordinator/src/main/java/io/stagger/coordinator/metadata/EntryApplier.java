@@ -37,17 +37,11 @@ public final class EntryApplier {
     try {
       switch (entry.getCommandCase()) {
         case REGISTER_WORKER -> {
-          if (entry.getRecordsNewDisk()) {
-            state
-                .getShards()
-                .recordNewDisk(entry.getRegisterWorker().getWorker(), state.getWorkers(), entry);
-          }
           workers.registerWorker(entry);
           state
               .getOutputs()
               .recordUnpublishedAttempts(
                   entry.getRegisterWorker().getUnpublishedAttemptsList(), state.getJobs());
-          state.getShards().recordForgottenHosts(state.getWorkers(), entry);
           reports.recordOutputs(entry.getRegisterWorker(), state.getVersion());
           if (state.getMetadataVersion() > 0) {
             state
@@ -55,14 +49,9 @@ public final class EntryApplier {
                 .recordReportedOutputs(entry.getRegisterWorker().getLocalOutputsList());
           }
         }
-        case RECORD_CLONED_DISK -> state.getShards().recordClonedDisk(entry.getRecordClonedDisk());
-        case FORGET_LOST_DISKS ->
-            state.getShards().forgetLostDisks(entry.getForgetLostDisks().getDisksList());
-        case RECORD_LOSS_TIMES ->
-            state
-                .getShards()
-                .recordLossTimes(
-                    entry.getRecordLossTimes().getDisksList(), state.getWorkers().listHosts());
+        case RECORD_CLONED_DISK, FORGET_LOST_DISKS, RECORD_LOSS_TIMES -> {
+          // Stored logs have these commands, whose state no longer exists.
+        }
         case MARK_DOWN -> workers.markDown(entry.getMarkDown().getIncarnationsList());
         case DRAIN_WORKER -> workers.drainWorker(entry.getDrainWorker());
         case REMOVE_WORKER -> workers.removeWorker(entry);

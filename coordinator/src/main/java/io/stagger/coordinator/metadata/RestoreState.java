@@ -4,7 +4,7 @@ import io.stagger.coordinator.proto.RestoreRecord;
 import io.stagger.coordinator.proto.Snapshot;
 import io.stagger.coordinator.proto.UnknownDisk;
 import io.stagger.coordinator.proto.WorkerRecord;
-import io.stagger.transport.proto.LostDisk;
+import io.stagger.transport.proto.HostDisks;
 import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.List;
@@ -119,8 +119,8 @@ public final class RestoreState {
       return;
     }
     Set<Long> memberDiskIds = workers.listDiskIds();
-    for (LostDisk known : registration.getKnownHostsList()) {
-      for (long diskId : known.getHostDiskIdsList()) {
+    for (HostDisks known : registration.getKnownHostsList()) {
+      for (long diskId : known.getDiskIdsList()) {
         if (!memberDiskIds.contains(diskId) && !retiredDiskIds.contains(diskId)) {
           hostsByUnknownDiskId.put(diskId, known.getHost());
         }

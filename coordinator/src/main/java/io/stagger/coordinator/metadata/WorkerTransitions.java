@@ -52,18 +52,16 @@ final class WorkerTransitions {
           .limit(MAX_RETIRED_INCARNATIONS)
           .forEach(worker::addRetiredIncarnations);
     }
-    if (found != null && previous.getInfo().getDiskId() != info.getDiskId()) {
-      state.getShards().recordLostDisk(previous.getInfo(), workers, entry);
-      if (entry.getNewDiskEndsDrain()) {
-        worker.clearDraining();
-      }
+    if (found != null
+        && previous.getInfo().getDiskId() != info.getDiskId()
+        && entry.getNewDiskEndsDrain()) {
+      worker.clearDraining();
     }
     if (found == null
         || previous.getInfo().getDiskId() != info.getDiskId()
         || !previous.getInfo().getHost().equals(info.getHost())) {
       worker.setIdentityVersion(state.getVersion()).setJoinVersion(findJoinVersion(info));
     }
-    state.getShards().recordPresentDisks(List.of(info));
     workers.putWorker(worker.build());
     if (state.getMetadataVersion() > 0) {
       state.getRestore().recordRegistration(registration, previous.getInfo());
@@ -123,7 +121,6 @@ final class WorkerTransitions {
     }
     markDown(List.of(worker.getInfo().getIncarnation()));
     blocks.replaceInventory(nodeId, Set.of());
-    state.getShards().recordLostDisk(worker.getInfo(), workers, entry);
     workers.removeWorker(nodeId);
     workers.addTombstone(worker.getInfo());
   }

@@ -7,7 +7,6 @@ import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.Cancellable;
-import io.stagger.worker.stage.ClockStep;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.util.List;
@@ -25,8 +24,6 @@ interface AttemptHost {
 
   /** Asks the leader for the holders of {@code block} that are up. */
   Cancellable locateBlock(BlockRef block, Consumer<List<WorkerInfo>> onHolders);
-
-  List<ClockStep> listClockSteps();
 
   /** Tells the leader of an attempt's end or model size, ahead of the next heartbeat. */
   void sendReportNow();

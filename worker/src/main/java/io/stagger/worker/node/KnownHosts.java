@@ -3,7 +3,7 @@ package io.stagger.worker.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.storage.disk.Disk;
-import io.stagger.transport.proto.LostDisk;
+import io.stagger.transport.proto.HostDisks;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.TaskPool;
 import java.net.URLDecoder;
@@ -55,15 +55,12 @@ final class KnownHosts {
     }
   }
 
-  List<LostDisk> listDiskGroups() {
+  List<HostDisks> listDiskGroups() {
     return groupsByHost.entrySet().stream()
         .flatMap(host ->
             host.getValue().values().stream()
                 .map(diskIds ->
-                    LostDisk.newBuilder()
-                        .setHost(host.getKey())
-                        .addAllHostDiskIds(diskIds)
-                        .build()))
+                    HostDisks.newBuilder().setHost(host.getKey()).addAllDiskIds(diskIds).build()))
         .toList();
   }
 

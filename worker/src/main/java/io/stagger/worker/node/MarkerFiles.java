@@ -3,13 +3,11 @@ package io.stagger.worker.node;
 import io.stagger.storage.disk.Disk;
 import io.stagger.transport.runtime.TaskPool;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,17 +33,6 @@ final class MarkerFiles {
     this.disk = disk;
     this.diskPool = diskPool;
     this.namePattern = namePattern;
-  }
-
-  /** Returns each of {@code numbers} in hexadecimal, after a '-'. */
-  static String formatNumbers(long... numbers) {
-    return Arrays.stream(numbers).mapToObj("-%x"::formatted).collect(Collectors.joining());
-  }
-
-  static long[] parseNumbers(String text) {
-    return Arrays.stream(text.substring(1).split("-", -1))
-        .mapToLong(number -> Long.parseUnsignedLong(number, 16))
-        .toArray();
   }
 
   /** Returns a match for each of the directory's {@code fileNames} that belongs to this set. */

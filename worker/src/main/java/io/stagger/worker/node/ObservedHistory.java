@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,7 +30,6 @@ public final class ObservedHistory {
   private final Disk disk;
   private final TaskPool diskPool;
   private final KnownHosts knownHosts;
-  private final ClockHistory clock;
   private final OutputLocations outputLocations;
   private HistoryPosition position = HistoryPosition.getDefaultInstance();
   private HistoryPosition savedPosition = position;
@@ -48,21 +46,11 @@ public final class ObservedHistory {
     this.disk = disk;
     this.diskPool = diskPool;
     knownHosts = new KnownHosts(disk, diskPool);
-    clock = new ClockHistory(disk, diskPool);
     outputLocations = new OutputLocations(disk, diskPool);
   }
 
   OutputLocations getOutputLocations() {
     return outputLocations;
-  }
-
-  ClockHistory getClock() {
-    return clock;
-  }
-
-  void recordClocks(long monotonicNanos, long wallMillis) {
-    clock.addSample(
-        ClockHistory.BOOT_ID, TimeUnit.NANOSECONDS.toMillis(monotonicNanos), wallMillis, position);
   }
 
   KnownHosts getKnownHosts() {
@@ -79,7 +67,6 @@ public final class ObservedHistory {
         names -> {
           names.forEach(this::loadFileName);
           knownHosts.loadFileNames(names);
-          clock.loadFileNames(names, position);
           savedPosition = position;
           savedRetentionScope = firstCollectableScope;
           // A block proves that its scope was allocated, even on a disk without a position.

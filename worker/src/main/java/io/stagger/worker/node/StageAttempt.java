@@ -19,7 +19,6 @@ import io.stagger.transport.runtime.Cancellable;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.transport.runtime.TaskPool;
 import io.stagger.worker.stage.AbsentHostsException;
-import io.stagger.worker.stage.ClockStep;
 import io.stagger.worker.stage.PartitionGroups;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
@@ -278,11 +277,6 @@ final class StageAttempt implements StageContext {
   @Override
   public RandomGenerator getRandom() {
     return environment.random();
-  }
-
-  @Override
-  public List<ClockStep> listClockSteps() {
-    return host.listClockSteps();
   }
 
   @Override

@@ -28,7 +28,6 @@ import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.proto.WorkerMessage;
 import io.stagger.transport.runtime.Cancellable;
 import io.stagger.worker.export.StaleOutputs;
-import io.stagger.worker.stage.ClockStep;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
@@ -141,8 +140,6 @@ public final class WorkerNode {
   }
 
   private void sendHeartbeat() {
-    long nowMillis = environment.loop().currentTimeMillis();
-    history.recordClocks(environment.loop().nanoTime(), nowMillis);
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setNodeId(settings.nodeId())
@@ -150,8 +147,7 @@ public final class WorkerNode {
             .setTerm(directive.getTerm())
             .setProbe(directive.getProbe())
             .setSeenPosition(history.getPosition())
-            .setSendMillis(nowMillis)
-            .setPreStepMillis(history.getClock().getPreStepMillis())
+            .setSendMillis(environment.loop().currentTimeMillis())
             .setOutputVersion(outputVersion)
             .setFreeDiskBytes(environment.store().getFreeBytes())
             .setFirstCollectableScope(history.getFirstCollectableScope())
@@ -379,11 +375,6 @@ public final class WorkerNode {
           requestId ->
               WorkerMessage.newBuilder().setLocate(request.setRequestId(requestId)).build(),
           reply -> onHolders.accept(reply.getHoldersList()));
-    }
-
-    @Override
-    public List<ClockStep> listClockSteps() {
-      return history.getClock().listSteps();
     }
 
     @Override

@@ -6,7 +6,6 @@ import io.stagger.formats.location.FileAccess;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.runtime.EventLoop;
-import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
@@ -40,9 +39,6 @@ public interface StageContext extends StageLinks, StageThreads, StageControl {
 
   /** Returns access to input and output files under this worker's allowed roots. */
   FileAccess getFiles();
-
-  /** Returns the known backward steps of the clock that dates this host's files. */
-  List<ClockStep> listClockSteps();
 
   /**
    * Returns the decoded blocks that the stages of this job share on this worker. Import puts each

@@ -23,7 +23,6 @@ import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.StageStatistics;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.Cancellable;
-import io.stagger.worker.stage.ClockStep;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
@@ -367,11 +366,6 @@ public final class StageHarness {
                   workers.stream()
                       .filter(holder -> block.getHoldersList().contains(holder.getIncarnation()))
                       .toList()));
-    }
-
-    @Override
-    public List<ClockStep> listClockSteps() {
-      return List.of();
     }
 
     @Override
