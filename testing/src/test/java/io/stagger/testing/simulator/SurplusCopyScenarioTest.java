@@ -163,7 +163,7 @@ class SurplusCopyScenarioTest extends ShortageScenario {
     cluster.listWorkers().getFirst().getDisk().setReservedBytes(datasetBytes * 95 / 100);
 
     target.replaceDisk(new SimulatedDisk());
-    setFreeBytes(target, datasetBytes);
+    setFreeBytes(target, datasetBytes * 90 / 100);
     target.startIfStopped();
     simulator.runFor(Duration.ofSeconds(60));
     cluster.listWorkers().get(1).getDisk().setCapacityBytes(LARGE_DISK_BYTES);
