@@ -8,6 +8,7 @@ from urllib.parse import parse_qs, urlsplit
 
 import numpy as np
 import pytest
+from conftest import wait_until
 
 import stagger
 from stagger.catalog import OutputCatalog
@@ -56,6 +57,9 @@ def test_outputs_are_listed_and_deleted(client, download, points, tmp_path, monk
         client.submit_job(stagger.define_kmeans(points, k=2, warm_start=locations[4]))
     with pytest.raises(stagger.StaggerError, match=r"NOT_FOUND.*no output on the workers"):
         client.delete_output(download)
+    wait_until(lambda: not Path(locations[4]).exists())
+    client.export_result(download.job.id, locations[4])
+    assert client.find_latest_output(tmp_path).location == locations[4]
 
 
 @pytest.mark.parametrize("name", ["published", "copy"])

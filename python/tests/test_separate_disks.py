@@ -1,6 +1,7 @@
 """The client and the workers see different files at one path, as separate machines do."""
 
 import shutil
+import subprocess
 from functools import partial
 
 import numpy as np
@@ -109,12 +110,14 @@ def test_warm_start_names_both_a_download_and_an_export(
         job_ids.append(run_kmeans(*options)["id"])
     shutil.copytree("download", location)
 
+    with pytest.raises(subprocess.CalledProcessError) as java_failure:
+        run_kmeans("--init", location, "--output", "java")
     with pytest.raises(stagger.StaggerError, match="CONFLICT") as submission_failure:
         client.submit_job(stagger.define_kmeans(points, k=3, warm_start=location))
     with pytest.raises(stagger.StaggerError, match="CONFLICT") as search_failure:
         stagger.find_latest_output(location.parent)
 
-    for message in [submission_failure.value, search_failure.value]:
+    for message in [java_failure.value.output, submission_failure.value, search_failure.value]:
         assert all(job_id in str(message) for job_id in job_ids)
 
 
@@ -182,6 +185,10 @@ def test_warm_start_rejects_a_higher_generation_that_this_machine_published(
 
     with pytest.raises(stagger.StaggerError, match=f"CONFLICT.*{unrecorded_id}.*{recorded_id}"):
         client.submit_job(stagger.define_kmeans(points, k=3, warm_start=location))
+    options = ["--k", "3", "--input", points, "--init", location, "--detach"]
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        cluster.run_command("kmeans", *options, working_directory=tmp_path)
+    assert unrecorded_id.encode() in failure.value.output
 
 
 def test_warm_start_takes_missing_centroids_from_the_catalog(cluster, client, tmp_path, disk):
