@@ -5,7 +5,6 @@ import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.DatasetView;
 import io.stagger.coordinator.proto.JobTimeline;
 import io.stagger.coordinator.proto.JobView;
-import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.coordinator.proto.ResultLease;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.JobSpec;
@@ -47,12 +46,6 @@ public interface ClusterService {
 
   /** Marks {@code generation} of the output at {@code path} as deleted. Idempotent. */
   CompletableFuture<Void> deleteOutput(String path, long generation);
-
-  /** Returns the highest recorded generation at {@code location} or {@code pathHash}, or 0. */
-  CompletableFuture<Long> getOutputGeneration(String location, long pathHash);
-
-  /** Records that a download replaces a generation. */
-  CompletableFuture<Void> recordDownload(RecordDownload download);
 
   CompletableFuture<JobTimeline> getTimeline(String jobId);
 

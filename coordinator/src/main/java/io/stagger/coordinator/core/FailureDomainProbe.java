@@ -3,7 +3,6 @@ package io.stagger.coordinator.core;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.coordinator.metadata.WorkerTable;
-import io.stagger.formats.output.OutputLookup;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.WorkerInfo;
@@ -38,14 +37,9 @@ final class FailureDomainProbe {
         .formatted(BlockClient.DURABLE_COPY_COUNT, domainCount);
   }
 
-  /** A listing stores no block, unless it is a lookup that returns centroids. */
+  /** A listing stores no block. */
   static int getMinDomainCount(JobSpec spec) {
-    return spec.getListingOnly()
-            && OutputLookup.parseOptions(spec.getInput().getOptionsMap())
-                .filter(OutputLookup::readsCentroids)
-                .isEmpty()
-        ? 1
-        : BlockClient.DURABLE_COPY_COUNT;
+    return spec.getListingOnly() ? 1 : BlockClient.DURABLE_COPY_COUNT;
   }
 
   /**

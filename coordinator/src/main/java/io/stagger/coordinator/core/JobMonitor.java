@@ -152,8 +152,7 @@ final class JobMonitor {
             .setJobId(job.getId())
             .setState(state)
             .setSeparatesAuxiliaryRecords(true)
-            .setOmitsUploadedFiles(true)
-            .setKeepsRecentLookups(true);
+            .setOmitsUploadedFiles(true);
     JobActivity activity = getActivity(job.getId());
     JobStage.listStages(job)
         .forEach(stage -> command.addStatistics(activity.sumStatistics(stage.getKind())));

@@ -17,7 +17,6 @@ import io.stagger.coordinator.proto.JobTimeline;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.OpenLease;
-import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.coordinator.proto.ResultLease;
 import io.stagger.coordinator.proto.WorkerState;
 import io.stagger.storage.BlockClient;
@@ -236,17 +235,6 @@ final class LeaderService implements ClusterService {
     return runCommand(_ ->
         LogEntry.newBuilder()
             .setDeleteOutput(DeleteOutput.newBuilder().setPath(path).setGeneration(generation)));
-  }
-
-  @Override
-  public CompletableFuture<Long> getOutputGeneration(String location, long pathHash) {
-    return runQuery(
-        leader -> leader.getTerm().getState().getOutputs().getGeneration(location, pathHash));
-  }
-
-  @Override
-  public CompletableFuture<Void> recordDownload(RecordDownload download) {
-    return runCommand(_ -> LogEntry.newBuilder().setRecordDownload(download));
   }
 
   @Override

@@ -1,27 +1,19 @@
 package io.stagger.coordinator.http;
 
-import io.stagger.api.StaggerException;
-import io.stagger.client.model.DownloadReport;
 import io.stagger.client.model.ExportSubmission;
-import io.stagger.client.model.GenerationQuery;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
 import io.stagger.client.model.ListingSubmission;
-import io.stagger.client.model.LookupSubmission;
 import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.proto.JobView;
-import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.transport.proto.JobSpec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** The endpoints under {@code /v1/jobs}. */
 final class JobRoutes {
-  private static final int MAX_REPORT_FIELD_LENGTH = 4_096;
-
   private static final long MAX_WAIT_MILLIS = 60_000;
 
   private final ClusterService service;
@@ -41,9 +33,6 @@ final class JobRoutes {
     router.addRoute("POST /v1/jobs/*/exports", this::submitExport);
     router.addCommand("POST /v1/jobs/*/exported", service::confirmExport);
     router.addRoute("POST /v1/listings", this::submitListing);
-    router.addRoute("POST /v1/output-lookups", this::submitLookup);
-    router.addRoute("POST /v1/generation-queries", this::queryGeneration);
-    router.addRoute("POST /v1/generations/*/downloads/*", this::recordDownload);
     router.addRoute(
         "GET /v1/jobs/*/timeline",
         request ->
@@ -87,45 +76,6 @@ final class JobRoutes {
   private Response submitListing(Request request) throws IOException {
     return respondWithJob(
         service.submitJob(JobSpecs.convertListing(request.readJson(ListingSubmission.class))));
-  }
-
-  private Response submitLookup(Request request) throws IOException {
-    return respondWithJob(
-        service.submitJob(JobSpecs.convertLookup(request.readJson(LookupSubmission.class))));
-  }
-
-  private Response queryGeneration(Request request) throws IOException {
-    GenerationQuery query = request.readJson(GenerationQuery.class);
-    String location = requireField("location", query.location());
-    long generation =
-        ServiceCalls.awaitReply(service.getOutputGeneration(location, query.pathHash()));
-    return Response.ofJson(new GenerationQuery.Result(generation));
-  }
-
-  private Response recordDownload(Request request) throws IOException {
-    DownloadReport report = request.readJson(DownloadReport.class);
-    RecordDownload.Builder download =
-        RecordDownload.newBuilder()
-            .setLocation(requireField("location", report.location()))
-            .setPathHash(report.pathHash())
-            .setJobId(requireField("jobId", report.jobId()))
-            .setReplacesSameJob(report.replacesSameJob())
-            .setHost(requireField("host", report.host()))
-            .setGeneration(
-                Request.parseInteger("generation", request.getPathParameter(0), 1, Long.MAX_VALUE))
-            .setExportMillis(
-                Request.parseInteger(
-                    "exportMillis", request.getPathParameter(1), 1, Long.MAX_VALUE));
-    ServiceCalls.awaitReply(service.recordDownload(download.build()));
-    return Response.ofSuccess();
-  }
-
-  private static String requireField(String name, @Nullable String value) {
-    if (value == null || value.length() > MAX_REPORT_FIELD_LENGTH) {
-      throw StaggerException.invalidInput(
-          "%s must be a string of at most %d characters".formatted(name, MAX_REPORT_FIELD_LENGTH));
-    }
-    return value;
   }
 
   private Response getJob(Request request) {

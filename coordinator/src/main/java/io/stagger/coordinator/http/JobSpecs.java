@@ -11,7 +11,6 @@ import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
 import io.stagger.client.model.Json;
 import io.stagger.client.model.ListingSubmission;
-import io.stagger.client.model.LookupSubmission;
 import io.stagger.client.model.Sync;
 import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.formats.location.ChecksumDirectories;
@@ -19,7 +18,6 @@ import io.stagger.formats.location.FileCount;
 import io.stagger.formats.location.ListingRoles;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.OutputFormat;
-import io.stagger.formats.output.OutputLookup;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.ExportSpec;
@@ -205,29 +203,11 @@ final class JobSpecs {
     if (listing.role() != null) {
       input.putAllOptions(ListingRoles.formatOptions(listing.role()));
     }
-    return createListing(input).toBuilder()
-        .addAllUploadableLocations(listing.uploadable() ? List.of(input.getLocation()) : List.of())
-        .build();
-  }
-
-  static JobSpec convertLookup(LookupSubmission submission) {
-    var lookup =
-        new OutputLookup(
-            Objects.requireNonNullElse(submission.locations(), List.of()),
-            submission.readsCentroids(),
-            submission.childrenBefore(),
-            submission.includesDownloads());
-    return createListing(
-        InputSpec.newBuilder()
-            .setLocation(lookup.locations().getFirst())
-            .putAllOptions(lookup.toOptions()));
-  }
-
-  private static JobSpec createListing(InputSpec.Builder input) {
     return JobSpec.newBuilder()
         .setIdempotencyKey(resolveKey(null))
         .setListingOnly(true)
         .setInput(input)
+        .addAllUploadableLocations(listing.uploadable() ? List.of(input.getLocation()) : List.of())
         .build();
   }
 

@@ -77,10 +77,6 @@ final class AttemptTransitions {
             .addAllMembers(members)
             .setStartMillis(state.getEntryMillis())
             .addAllAbsentHosts(absentHosts);
-    if (stage.getKind() == StageKind.STAGE_KIND_IMPORT
-        || stage.getKind() == StageKind.STAGE_KIND_JOIN) {
-      state.getOutputs().addMissedPublications(assignment, state.getWorkers());
-    }
     if (stage.getKind() != StageKind.STAGE_KIND_IMPORT) {
       assignment.setSource(stage.getSource());
     }

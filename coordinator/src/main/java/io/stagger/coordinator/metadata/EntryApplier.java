@@ -33,21 +33,11 @@ public final class EntryApplier {
       upgradeState(entry.getMetadataVersion());
     }
     EntryReply.Builder reply = EntryReply.newBuilder();
-    ReportedOutputs reports = state.getOutputs().getReports();
     try {
       switch (entry.getCommandCase()) {
         case REGISTER_WORKER -> {
           workers.registerWorker(entry);
-          state
-              .getOutputs()
-              .recordUnpublishedAttempts(
-                  entry.getRegisterWorker().getUnpublishedAttemptsList(), state.getJobs());
-          reports.recordOutputs(entry.getRegisterWorker(), state.getVersion());
-          if (state.getMetadataVersion() > 0) {
-            state
-                .getOutputs()
-                .recordReportedOutputs(entry.getRegisterWorker().getLocalOutputsList());
-          }
+          state.getOutputs().recordRegistration(entry.getRegisterWorker());
         }
         case RECORD_CLONED_DISK, FORGET_LOST_DISKS, RECORD_LOSS_TIMES -> {
           // Stored logs have these commands, whose state no longer exists.

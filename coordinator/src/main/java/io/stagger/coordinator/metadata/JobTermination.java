@@ -28,7 +28,7 @@ public final class JobTermination {
    */
   private static final int RETAINED_RECORD_COUNT = 1_000;
 
-  /** A client has this long to open the result of its lookup, however many others complete. */
+  /** Of the result of a listing job, which only entries of metadata version 0 have. */
   private static final Duration MIN_LOOKUP_RETENTION = Duration.ofMinutes(10);
 
   private final ClusterState state;
@@ -113,7 +113,8 @@ public final class JobTermination {
         recordExport(source.getId());
       }
     } else if (spec.getListingOnly()) {
-      // The blocks of an output lookup are copies of files, so they may expire without an export.
+      // In metadata version 0, it may have copies of centroid files, which expire without an
+      // export.
       if (result.getEntriesCount() > 0) {
         ended.setLastRound(result).setExportVersion(state.getVersion());
       }

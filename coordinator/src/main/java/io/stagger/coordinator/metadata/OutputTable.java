@@ -13,6 +13,7 @@ import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.PublicationAttempt;
 import io.stagger.transport.proto.PublishedOutput;
+import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.ReplacedGeneration;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.UnpublishedAttempt;
@@ -48,8 +49,8 @@ public final class OutputTable {
   /** The paths of earlier releases' exports, which may have left outputs without a generation. */
   private final Set<Long> pathHashes = new TreeSet<>();
 
-  private final DownloadTable downloads = new DownloadTable();
-  private final ReportedOutputs reports = new ReportedOutputs();
+  private final StoredDownloads downloads = new StoredDownloads();
+  private final StoredReports reports = new StoredReports();
 
   OutputTable(ClusterState state, BlockTable blocks) {
     this.state = state;
@@ -60,11 +61,11 @@ public final class OutputTable {
     return catalog;
   }
 
-  ReportedOutputs getReports() {
+  StoredReports getReports() {
     return reports;
   }
 
-  DownloadTable getDownloads() {
+  StoredDownloads getDownloads() {
     return downloads;
   }
 
@@ -107,7 +108,7 @@ public final class OutputTable {
         .max();
   }
 
-  /** Returns whether some machines may have replaced their output, and the export has not ended. */
+  /** Returns whether the export {@code jobId} has passed its first checkpoint and has not ended. */
   public boolean isPublishing(String jobId) {
     return streamRunningAttempts(jobId).findAny().isPresent();
   }
@@ -123,25 +124,8 @@ public final class OutputTable {
         .filter(attempt -> isRunning(attempt, jobId));
   }
 
-  /**
-   * Returns whether one of {@code hosts} may have published an earlier attempt of {@code stage},
-   * whose generation no confirmed one exceeds.
-   */
-  public boolean hasUnconfirmedAttempt(JobStage stage, Set<String> hosts) {
-    PublishedOutput output =
-        catalog.getOutput(stage.getRecord().getCheckpoint().getOutputPathHash());
-    return output.getAttemptsList().stream()
-        .anyMatch(attempt ->
-            isRunning(attempt, stage.job().getId())
-                && attempt.getGeneration() > output.getGeneration()
-                && attempt.getGeneration() != ReservedGenerations.getGeneration(stage)
-                && !attempt.getAbsentHostsList().containsAll(hosts));
-  }
-
-  /**
-   * Tells the workers to revert those of {@code attempts} that only a lost history has recorded.
-   */
-  void recordUnpublishedAttempts(List<UnpublishedAttempt> attempts, JobTable jobs) {
+  /** Replays the attempts that only a lost history had, which workers reported in version 0. */
+  private void recordUnpublishedAttempts(List<UnpublishedAttempt> attempts, JobTable jobs) {
     for (UnpublishedAttempt unpublished : attempts) {
       PublishedOutput output = catalog.getOutput(unpublished.getPathHash());
       long generation = unpublished.getAttempt().getGeneration();
@@ -180,15 +164,6 @@ public final class OutputTable {
   static boolean isReusable(PublishedOutput output) {
     return (output.getIsDeleted() || output.getGeneration() == 0)
         && output.getAttemptsList().stream().allMatch(PublicationAttempt::getHasEnded);
-  }
-
-  public long getGeneration(String location, long pathHash) {
-    return Math.max(
-        catalog.getOutput(pathHash).getGeneration(),
-        catalog
-            .findOutput(List.of(location))
-            .map(match -> match.output().getGeneration())
-            .orElse(0L));
   }
 
   void recordCommit(JobStage stage, CommitRequest request) {
@@ -244,6 +219,19 @@ public final class OutputTable {
           "an export is publishing at %s; wait for its end".formatted(command.getPath()));
     }
     announceOutput(output.toBuilder().setIsDeleted(true).clearCentroids().clearJobJson());
+  }
+
+  void recordRegistration(Registration registration) {
+    if (state.getMetadataVersion() == 0) {
+      recordUnpublishedAttempts(registration.getUnpublishedAttemptsList(), state.getJobs());
+      reports.recordOutputs(registration, state.getVersion());
+    } else {
+      recordReportedOutputs(registration.getLocalOutputsList());
+    }
+  }
+
+  void recordDownload(RecordDownload download) {
+    downloads.recordDownload(download, catalog.getOutputs());
   }
 
   /** Adds what a host has found on its disk after a restore, unless the records have it. */
@@ -310,21 +298,7 @@ public final class OutputTable {
     return output;
   }
 
-  /** The download's machine may have had the current generation, or one that it has replaced. */
-  void recordDownload(RecordDownload download) {
-    long generation = download.getGeneration();
-    downloads.recordDownload(
-        download,
-        catalog.getOutputs().stream()
-            .filter(output -> !output.getIsReported())
-            .filter(output ->
-                output.getGeneration() == generation
-                    || output.getReplacedGenerationsList().stream()
-                        .anyMatch(replaced -> replaced.getGeneration() == generation))
-            .findFirst());
-  }
-
-  /** Tells the workers to revert or clean up the attempts of the job {@code jobId}. */
+  /** Tells the workers to finish or clean up the attempts of the job {@code jobId}. */
   void recordJobEnd(String jobId) {
     for (PublishedOutput output : catalog.listActiveOutputs()) {
       if (output.getAttemptsList().stream().anyMatch(attempt -> isRunning(attempt, jobId))) {
@@ -434,33 +408,6 @@ public final class OutputTable {
           .filter(pathHash -> catalog.getOutput(pathHash).getGeneration() == 0)
           .forEach(assignment::addOutputPathHashes);
     }
-  }
-
-  /** Lets the members recognize a replaced generation while no holder of the current one is up. */
-  void addMissedPublications(StageAssignment.Builder assignment, WorkerTable workers) {
-    if (assignment.getAbsentHostsCount() > 0) {
-      PublicationHosts hosts = new PublicationHosts(workers);
-      List<PublishedOutput> recorded =
-          catalog.getOutputs().stream().filter(output -> !output.getIsReported()).toList();
-      recorded.forEach(output -> hosts.addIfMissed(output, assignment));
-      reports.addToAssignment(assignment, recorded, hosts);
-      if (assignment.getSpec().getListingOnly()) {
-        addReplacingDownloads(assignment);
-      }
-    }
-  }
-
-  /** Only an absent host can hide a download. The unknown holder "" may be any of them. */
-  private void addReplacingDownloads(StageAssignment.Builder assignment) {
-    List<String> absentHosts = assignment.getAbsentHostsList();
-    downloads.listDownloads().stream()
-        .filter(download ->
-            download.getPossibleHoldersList().stream()
-                .anyMatch(host -> host.isEmpty() || absentHosts.contains(host)))
-        .filter(download ->
-            download.getSubmitMillis()
-                > catalog.getOutput(download.getPathHash()).getSubmitMillis())
-        .forEach(assignment::addReplacingDownloads);
   }
 
   Snapshot.Builder addToSnapshot(Snapshot.Builder snapshot) {

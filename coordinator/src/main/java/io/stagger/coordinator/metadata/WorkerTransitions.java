@@ -11,7 +11,6 @@ import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Membership. A registration makes a worker up, a failure makes it down, and removal leaves a
@@ -57,32 +56,11 @@ final class WorkerTransitions {
         && entry.getNewDiskEndsDrain()) {
       worker.clearDraining();
     }
-    if (found == null
-        || previous.getInfo().getDiskId() != info.getDiskId()
-        || !previous.getInfo().getHost().equals(info.getHost())) {
-      worker.setIdentityVersion(state.getVersion()).setJoinVersion(findJoinVersion(info));
-    }
     workers.putWorker(worker.build());
     if (state.getMetadataVersion() > 0) {
       state.getRestore().recordRegistration(registration, previous.getInfo());
     }
     blocks.replaceInventory(info.getNodeId(), Set.copyOf(registration.getInventoryList()));
-  }
-
-  /** A machine keeps its outputs under a new name, with a new data directory, and if removed. */
-  private long findJoinVersion(WorkerInfo info) {
-    Predicate<WorkerInfo> mayShareMachine =
-        other ->
-            other.getNodeId().equals(info.getNodeId())
-                || other.getHost().equals(info.getHost())
-                || other.getDiskId() == info.getDiskId();
-    return workers.listTombstones().stream().anyMatch(mayShareMachine)
-        ? 0
-        : workers.listWorkers().stream()
-            .filter(other -> mayShareMachine.test(other.getInfo()))
-            .mapToLong(WorkerRecord::getJoinVersion)
-            .min()
-            .orElse(state.getVersion());
   }
 
   void markDown(List<Long> incarnations) {

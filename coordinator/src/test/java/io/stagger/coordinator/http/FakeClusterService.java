@@ -11,7 +11,6 @@ import io.stagger.coordinator.proto.DatasetView;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobTimeline;
 import io.stagger.coordinator.proto.JobView;
-import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.coordinator.proto.ResultLease;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
@@ -142,16 +141,6 @@ final class FakeClusterService implements ClusterService {
   @Override
   public CompletableFuture<Void> deleteOutput(String path, long generation) {
     return recordCommand("delete output %s %d".formatted(path, generation));
-  }
-
-  @Override
-  public CompletableFuture<Long> getOutputGeneration(String location, long pathHash) {
-    return runCall(() -> 0L);
-  }
-
-  @Override
-  public CompletableFuture<Void> recordDownload(RecordDownload download) {
-    return recordCommand("record download " + download.getGeneration());
   }
 
   @Override

@@ -102,6 +102,26 @@ class CatalogUpgradeTest {
   }
 
   @Test
+  void replayAndSnapshotGiveTheSameRecordForHostsWithDifferentRealPaths() {
+    log.registerWorker(4, OutputLog.createReport("/out", 7).setPathHash(1).build());
+    log.registerWorker(5, OutputLog.createReport("/out", 7).setPathHash(2).build());
+
+    upgradeMetadata();
+
+    assertThat(log.getOutput("/out").getPathHash()).isEqualTo(2);
+  }
+
+  @Test
+  void aStoredDownloadInvalidatesAReportedGeneration() {
+    log.registerWorker(4, OutputLog.createReport("/out", 7).build());
+    recordDownload("/out", 7, "job-other");
+
+    upgradeMetadata();
+
+    assertThat(log.getOutput("/out").getIsReplaced()).isTrue();
+  }
+
+  @Test
   void refusesAnEntryOfALaterRelease() {
     upgradeMetadata();
     log.metadataVersion++;

@@ -1,23 +1,35 @@
 package io.stagger.coordinator.metadata;
 
 import io.stagger.coordinator.proto.RecordDownload;
-import io.stagger.transport.proto.MissedPublication;
+import io.stagger.coordinator.proto.StoredDownload;
 import io.stagger.transport.proto.PublishedOutput;
 import java.io.File;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 
-/** The downloads that have replaced one machine's part of an output on the workers. */
-final class DownloadTable {
+/**
+ * Replays the downloads that, in entries of metadata version 0, have replaced one machine's part of
+ * an output on the workers. {@link CatalogUpgrade} applies them to the records.
+ */
+final class StoredDownloads {
   private static final int MAX_DOWNLOADS = 1_000;
 
-  /** Oldest first, in the form of {@code StageAssignment.replacing_downloads}. */
-  private final SequencedSet<MissedPublication> downloads = new LinkedHashSet<>();
+  /** Oldest first. */
+  private final SequencedSet<StoredDownload> downloads = new LinkedHashSet<>();
 
-  /** {@code output} is empty if a metadata restore or an eviction has removed its record. */
-  void recordDownload(RecordDownload request, Optional<PublishedOutput> output) {
+  /** The download's machine may have had the current generation, or one that it has replaced. */
+  void recordDownload(RecordDownload request, Collection<PublishedOutput> outputs) {
+    long generation = request.getGeneration();
+    Optional<PublishedOutput> output =
+        outputs.stream()
+            .filter(other ->
+                other.getGeneration() == generation
+                    || other.getReplacedGenerationsList().stream()
+                        .anyMatch(replaced -> replaced.getGeneration() == generation))
+            .findFirst();
     if (output.filter(found -> mayHaveSamePath(request, found)).isPresent()) {
       addDownload(request, output);
     }
@@ -43,16 +55,14 @@ final class DownloadTable {
 
   /** Records {@code request} at the path of {@code output}, or at its own if that is empty. */
   private void addDownload(RecordDownload request, Optional<PublishedOutput> output) {
-    MissedPublication download =
-        output
-            .map(PublicationHosts::describePublication)
-            .orElseGet(() ->
-                MissedPublication.newBuilder()
-                    .setPathHash(request.getPathHash())
-                    .setLocation(request.getLocation())
-                    .setGeneration(request.getGeneration()))
+    StoredDownload download =
+        StoredDownload.newBuilder()
+            .setPathHash(output.map(PublishedOutput::getPathHash).orElse(request.getPathHash()))
+            .setLocation(output.map(PublishedOutput::getLocation).orElse(request.getLocation()))
+            .setGeneration(
+                output.map(PublishedOutput::getGeneration).orElse(request.getGeneration()))
             .setSubmitMillis(request.getExportMillis())
-            .addPossibleHolders(request.getHost())
+            .addHosts(request.getHost())
             .build();
     boolean hasSameJob =
         output
@@ -63,7 +73,7 @@ final class DownloadTable {
         hasSameJob
             && downloads.stream()
                 .filter(other -> other.getGeneration() == download.getGeneration())
-                .allMatch(MissedPublication::getHasSameResult);
+                .allMatch(StoredDownload::getHasSameResult);
     downloads.add(download.toBuilder().setHasSameResult(hasSameResult).build());
     if (downloads.size() > MAX_DOWNLOADS) {
       downloads.removeFirst();
@@ -75,7 +85,8 @@ final class DownloadTable {
     return output.getGeneration() > 0
         && downloads.stream()
             .anyMatch(download ->
-                download.getPathHash() == output.getPathHash()
+                (download.getPathHash() == output.getPathHash()
+                        || download.getLocation().equals(output.getLocation()))
                     && !download.getHasSameResult()
                     && (download.getGeneration() == output.getGeneration()
                         || download.getSubmitMillis() > output.getSubmitMillis()));
@@ -85,11 +96,11 @@ final class DownloadTable {
     downloads.clear();
   }
 
-  List<MissedPublication> listDownloads() {
+  List<StoredDownload> listDownloads() {
     return List.copyOf(downloads);
   }
 
-  void restoreDownloads(List<MissedPublication> stored) {
+  void restoreDownloads(List<StoredDownload> stored) {
     downloads.addAll(stored);
   }
 }
