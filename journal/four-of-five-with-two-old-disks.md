@@ -1,5 +1,7 @@
 # Four of five coordinators lost an entry if two of their disks were old
 
+Replaced by [one-process-for-each-coordinator](one-process-for-each-coordinator.md), which removes the start of four.
+
 **Fixed if a running worker has seen the entry. Otherwise no fix is possible.** Three of five coordinators have failed, and five tolerate two.
 
 - **Found by:** a developer (model); see [absent-machines.md](absent-machines.md).

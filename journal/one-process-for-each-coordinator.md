@@ -45,3 +45,4 @@ At the same address, that member cannot be running. Statuses now carry the join 
 ## Tests
 
 `ClonedMemberTest` and `RatisLogTest.fourOfFiveMembersWithTwoOldDisksWaitForAnEntryThatNoWorkerReports` were expected to fail. `ReplacedTwiceTest` failed before.
+The long `RaftFuzzTest`, with network cuts, passed 25 batches of seed 1 with three members and with five.
