@@ -45,6 +45,7 @@ The coordinator's event loop encodes a snapshot every 512 entries, which is the 
 - **A deleted record must stay**, or a returning machine's directory would be read as plain files. If such records counted forever, a full catalog could never take a new path. So at the limit a new path takes the oldest deleted record's place, if no machine is absent.
 - **An upgrade entry is not enough.** A lookup can precede every entry of the new release, and would see no pins. The first entry of metadata version 1 upgrades the state, whatever its command, and a lookup proposes one if there is none yet.
 - **The table of downloads cannot go.** One coordinator may replay a download while another has it in a snapshot. Marking the record at once in the first case, and from the list in the second, could pin different blocks on them. Both keep the list until the upgrade.
+- **The records of 83cadd4 get no centroids**, even if their jobs are stored. Its snapshots lack the exported job, so a pin from replayed entries alone would differ between coordinators.
 - **The refusal after a restore is the server's**, so that no client can forget it. It is `REFUSED`, since clients retry `UNAVAILABLE` as a missing leader.
 
 ## What failed

@@ -108,7 +108,7 @@ class OutputCatalogScenarioTest extends CoordinatorScenario {
     long generation = getOutput().getGeneration();
     restartHosts(0, 1, 2, 3);
 
-    cluster.listWorkers().subList(2, 4).forEach(NodeSlot::losePower);
+    cluster.listWorkers().subList(2, 4).forEach(worker -> worker.getProcess().pause());
     simulator.runFor(Duration.ofSeconds(2));
 
     assertThat(getOutput().getGeneration()).isEqualTo(generation);
