@@ -74,6 +74,8 @@ class IdRulesTest {
     InputFile file = writeEdges(format, PAGE, "if(range = 30, 'http://a/0 ', 'http://a/0')");
 
     assertThatThrownBy(() -> readRows(file, Map.of())).hasMessageContaining("--trim true");
+    assertThatThrownBy(() -> readRows(file, Map.of("ids", "string")))
+        .hasMessageContaining("--trim true");
     assertThat(readRows(file, Map.of("trim", "true")))
         .isEqualTo(listRows(row -> "http://a/" + row + "|http://a/0"));
     assertThat(readRows(file, Map.of("trim", "false"))).contains("http://a/30|http://a/0 ");
@@ -152,6 +154,8 @@ class IdRulesTest {
     InputFile file = writeEdges("parquet", "unhex('20' || md5(range::VARCHAR))", "unhex('02ff20')");
 
     assertThat(readRows(file, Map.of())).hasSize(ROW_COUNT).allMatch(row -> row.startsWith(" "));
+    assertThat(readRows(file, Map.of("ids", "string", "trim", "true")))
+        .isEqualTo(readRows(file, Map.of()));
   }
 
   private static List<String> listRows(IntFunction<String> formatter) {

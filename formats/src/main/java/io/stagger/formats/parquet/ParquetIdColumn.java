@@ -30,7 +30,7 @@ final class ParquetIdColumn {
   private final IdType idType;
   private final ReadOptions options;
   private final boolean hasText;
-  private final boolean trimsIds;
+  private final @Nullable Boolean trimsIds;
   private final List<String> sampleIds;
   private final @Nullable StringIdRules rules;
   private @Nullable String ambiguity;
@@ -44,20 +44,20 @@ final class ParquetIdColumn {
         table.openIdColumn(
             field, idType == IdType.STRING || options.idType() != null || options.isWarmStart());
     hasText = column.getLeaf().getKind() == Column.Kind.TEXT;
-    boolean checksIds =
-        idType == IdType.STRING && options.checksTextIds() && !table.isResultTable();
-    List<String> sample = checksIds ? readSample(field) : List.of();
+    List<String> sample = idType == IdType.STRING ? readSample(field) : List.of();
     // Some writers annotate no string, so only the content tells text from binary hashes.
     boolean isBinary =
         column.getLeaf().getTypeName().equals("BYTE_ARRAY")
             && sample.stream().anyMatch(BINARY_CHARACTER.asPredicate());
-    sampleIds = isBinary ? List.of() : sample;
+    boolean isVerbatim = isBinary || table.isResultTable();
+    trimsIds = isVerbatim ? Boolean.FALSE : options.trimsIds();
+    boolean checksIds = options.checksTextIds() && !isVerbatim;
+    sampleIds = checksIds ? sample : List.of();
     rules =
-        checksIds && !isBinary
+        checksIds
             ? new StringIdRules(
                 isTarget ? IdSample.splitTargets(sampleIds, options) : sampleIds, options)
             : null;
-    trimsIds = Boolean.TRUE.equals(options.trimsIds()) && !isBinary && !table.isResultTable();
   }
 
   /** Every split reads the first rows of the file, so that all apply the same rules. */
@@ -103,10 +103,11 @@ final class ParquetIdColumn {
   void readText(int idIndex, byte[] bytes, int start, int length, IdSink sink) {
     ambiguity = null;
     int end = start + length;
-    while (trimsIds && start < end && isBlank(bytes[start])) {
+    boolean dropsBlanks = Boolean.TRUE.equals(trimsIds);
+    while (dropsBlanks && start < end && isBlank(bytes[start])) {
       start++;
     }
-    while (trimsIds && start < end && isBlank(bytes[end - 1])) {
+    while (dropsBlanks && start < end && isBlank(bytes[end - 1])) {
       end--;
     }
     if (idType == IdType.INTEGER) {
@@ -120,6 +121,14 @@ final class ParquetIdColumn {
     if (rules != null) {
       applyRules(rules, bytes, start, end - start);
     }
+    // Parquet has no syntax that could explain a blank.
+    if (trimsIds == null && (isBlank(bytes[start]) || isBlank(bytes[end - 1]))) {
+      ambiguity =
+          "the id %s starts or ends with a blank; %s"
+              .formatted(
+                  quoteId(bytes, start, end - start),
+                  options.formatChoice("trim", "true", "blanks are not part of an id", "false"));
+    }
     sink.appendTextId(bytes, start, end - start);
   }
 
@@ -129,14 +138,7 @@ final class ParquetIdColumn {
     if (expected != null) {
       throw column.createValueError(quoteId(bytes, start, length), expected);
     }
-    // Parquet has no syntax that could explain a blank.
-    ambiguity =
-        options.trimsIds() == null && (isBlank(bytes[start]) || isBlank(bytes[start + length - 1]))
-            ? "the id %s starts or ends with a blank; %s"
-                .formatted(
-                    quoteId(bytes, start, length),
-                    options.formatChoice("trim", "true", "blanks are not part of an id", "false"))
-            : idRules.findAmbiguity(bytes, start, length);
+    ambiguity = idRules.findAmbiguity(bytes, start, length);
   }
 
   /** Throws if the last id has two meanings. Call it once the row is known to be kept. */
