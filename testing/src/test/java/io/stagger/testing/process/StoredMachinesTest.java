@@ -36,11 +36,12 @@ class StoredMachinesTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"83cadd4", "9d369297"})
+  @ValueSource(strings = {"637f048", "83cadd4", "9d369297"})
   void opensEverythingThatTheReleaseStored(String release) throws Exception {
     assumeTrue(VirtualNetwork.isIsolated());
     installArchive(release);
     String exportId = findInterruptedExport();
+    boolean hasRecords = Files.exists(directory.resolve("machine-1/disk/log/clusters/_GENERATION"));
     try {
       for (String machine : MACHINES) {
         runOn(machine, "cluster start --no-wait");
@@ -61,7 +62,7 @@ class StoredMachinesTest {
       for (String phase : PHASES) {
         assertStoredDatasets(phase);
         assertOutputAsInput(phase + "/components");
-        assertStoredOutputs(phase);
+        assertStoredOutputs(phase, hasRecords);
       }
     } finally {
       for (String machine : MACHINES) {
@@ -89,7 +90,9 @@ class StoredMachinesTest {
   }
 
   private String findInterruptedExport() throws IOException {
-    assertThat(readGenerations("interrupted")).doesNotHaveDuplicates();
+    assertThat(listOutputsOnWorkers("interrupted"))
+        .map(StoredMachinesTest::readJobId)
+        .doesNotHaveDuplicates();
     try (Stream<Path> entries = Files.list(directory.resolve("machine-2/disk"))) {
       return entries
           .map(entry -> STAGING_NAME.matcher(entry.getFileName().toString()))
@@ -134,7 +137,8 @@ class StoredMachinesTest {
     runOn("client", "verify kmeans --input points --result new");
   }
 
-  private void assertStoredOutputs(String phase) throws IOException {
+  /** Without {@code hasRecords}, the outputs on the workers are plain files. */
+  private void assertStoredOutputs(String phase, boolean hasRecords) throws IOException {
     for (String name : List.of(phase + "/components", phase + "/ranks")) {
       assertThat(readRowsOnWorkers(name))
           .containsExactlyInAnyOrderElementsOf(readRows(directory.resolve("expected/" + name)));
@@ -142,17 +146,20 @@ class StoredMachinesTest {
     for (String name : List.of(phase + "/clusters", phase + "/deleted")) {
       assertClustersOnWorkers(name, name);
     }
-    assertWarmStart("machine-2", phase + "/clusters", phase + "/clusters");
-    // Without its job, a record has no centroids. Release 83cadd4 wrote them on only one machine.
+    String clusters = phase + "/clusters";
+    // The releases that give every machine this file also record the job, so the upgrade pins it.
+    boolean isPinned =
+        Files.exists(directory.resolve("machine-1/disk/" + clusters + "/centroids.npy"));
+    assertWarmStart(isPinned ? "client" : findCentroidHolder(clusters), clusters, clusters);
+    // Without its job, a record has no centroids.
     String deleted = phase + "/deleted";
-    boolean hasCentroids =
-        listFiles(directory.resolve("machine-2/disk/" + deleted), ".npy").stream()
-            .anyMatch(file -> file.toString().matches(".*/centroids(\\.npy|/.*)"));
-    assertWarmStart(hasCentroids ? "machine-2" : "machine-1", deleted, deleted);
+    assertWarmStart(findCentroidHolder(deleted), deleted, deleted);
     String download = phase + "/downloaded";
     assertSameResult("machine-1/disk/" + download, download);
-    // The record of the output that the download has replaced on one machine remains until then.
-    runOn("client", "output delete /srv/" + download);
+    if (hasRecords) {
+      // The record of the output that the download has replaced on one machine remains until then.
+      runOn("client", "output delete /srv/" + download);
+    }
     assertWarmStart("machine-1", download, download);
 
     String jobId = readJobId(directory.resolve("expected/" + phase + "/downloaded"));
@@ -173,7 +180,6 @@ class StoredMachinesTest {
 
   private void assertClustersOnWorkers(String outputName, String expectedName) throws IOException {
     Path expected = directory.resolve("expected").resolve(expectedName);
-    assertThat(readGenerations(outputName)).containsOnly(readGenerations(outputName).getFirst());
     List<Path> slices = new ArrayList<>();
     for (Path output : listOutputsOnWorkers(outputName)) {
       assertThat(readJobId(output)).isEqualTo(readJobId(expected));
@@ -208,12 +214,10 @@ class StoredMachinesTest {
     return MACHINES.stream().map(name -> directory.resolve(name + "/disk/" + outputName)).toList();
   }
 
-  private List<String> readGenerations(String outputName) throws IOException {
-    List<String> generations = new ArrayList<>();
-    for (Path output : listOutputsOnWorkers(outputName)) {
-      generations.add(Files.readString(output.resolve("_GENERATION")));
-    }
-    return generations;
+  /** Before 9d369297, only one machine got the centroids. */
+  private String findCentroidHolder(String outputName) throws IOException {
+    Path centroids = directory.resolve("machine-2/disk/" + outputName + "/centroids");
+    return listFiles(centroids, ".npy").isEmpty() ? "machine-1" : "machine-2";
   }
 
   private List<String> readRowsOnWorkers(String outputName) throws IOException {
