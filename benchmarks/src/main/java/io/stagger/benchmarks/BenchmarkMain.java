@@ -2,6 +2,8 @@ package io.stagger.benchmarks;
 
 import io.stagger.benchmarks.kmeans.KernelRooflineCommand;
 import io.stagger.benchmarks.kmeans.LocalRoundsCommand;
+import io.stagger.benchmarks.lift.CheckRanksCommand;
+import io.stagger.benchmarks.lift.MergeRankReportsCommand;
 import io.stagger.benchmarks.machines.MachinesCommand;
 import io.stagger.benchmarks.nightly.NightlyCommand;
 import io.stagger.benchmarks.peers.PeersCommand;
@@ -24,6 +26,8 @@ public final class BenchmarkMain {
     CommandLine parser =
         new CommandLine(new NightlyCommand())
             .addSubcommand(new MachinesCommand())
+            .addSubcommand(new CheckRanksCommand())
+            .addSubcommand(new MergeRankReportsCommand())
             .addSubcommand(new TraceCommand())
             .addSubcommand(new PeersCommand())
             .addSubcommand(new ShapesCommand())

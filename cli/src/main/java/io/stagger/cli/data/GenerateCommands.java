@@ -5,9 +5,11 @@ import io.stagger.cli.console.BaseCommand;
 import io.stagger.cli.console.CountConverter;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.location.ShardManifests;
+import io.stagger.generator.PartCompression;
 import io.stagger.generator.PartFiles;
 import io.stagger.generator.graph.GraphGenerator;
 import io.stagger.generator.graph.GraphShape;
+import io.stagger.generator.graph.LiftedGraph;
 import io.stagger.generator.points.PointGenerator;
 import io.stagger.generator.points.PointShape;
 import java.io.IOException;
@@ -112,9 +114,28 @@ public final class GenerateCommands {
             "The same crawl N nights later. Each night changes 2%% of the links and replaces 0.2%% of the pages. Default: 0.")
     int night;
 
+    @Option(
+        names = "--lift",
+        paramLabel = "M",
+        description =
+            "Join M copies of a smaller graph, so that the exact ranks are known at any size. M must divide --edges. A web graph then has 25.6 edges a vertex.")
+    @Nullable Integer copyCount;
+
+    @Option(
+        names = "--compression",
+        paramLabel = "CODEC",
+        description = "none, zstd or gzip. Default: none.")
+    PartCompression compression = PartCompression.NONE;
+
     @Override
     PartFiles createPartFiles() {
-      return new GraphGenerator(shape, edgeCount, seed, night).createPartFiles();
+      if (copyCount != null && night != 0) {
+        throw StaggerException.invalidInput("--lift needs --night 0, but --night is " + night);
+      }
+      return compression.compressParts(
+          copyCount == null
+              ? new GraphGenerator(shape, edgeCount, seed, night).createPartFiles()
+              : new LiftedGraph(shape, edgeCount, copyCount, seed).createPartFiles());
     }
   }
 

@@ -19,11 +19,12 @@ record DegreeTemplate(int[] edgeOffsets, @Nullable SetPage[] setPages) {
   /** Page {@code index} of {@code set}. A set has consecutive vertices of the template. */
   record SetPage(SlowSet set, int index) {}
 
-  static DegreeTemplate drawTemplate(GraphShape shape, int vertexCount, SplittableRandom random) {
+  static DegreeTemplate drawTemplate(
+      GraphShape shape, int vertexCount, int edgeCount, SplittableRandom random) {
     @Nullable SetPage[] setPages = new @Nullable SetPage[vertexCount];
     int[] minDegrees = new int[vertexCount];
     double[] weights = new double[vertexCount];
-    int spareEdgeCount = vertexCount * shape.edgesPerVertex;
+    int spareEdgeCount = edgeCount;
     int vertex = 0;
     while (vertex < vertexCount) {
       SlowSet set = random.nextDouble() < SET_START_PROBABILITY ? SlowSet.drawSet(random) : null;

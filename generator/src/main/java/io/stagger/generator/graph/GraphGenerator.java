@@ -16,6 +16,7 @@ public final class GraphGenerator {
   private static final int MAX_NIGHT = 100;
 
   private final WebGraph graph;
+  private final VertexIds ids;
   private final boolean hashed;
   private final boolean hasUrlIds;
   private final long edgeCount;
@@ -42,6 +43,7 @@ public final class GraphGenerator {
     this.hashed = shape == GraphShape.HASHED;
     this.edgeCount = edgeCount;
     this.hashKey = Hashing.hashPair(seed, 1);
+    this.ids = new VertexIds(shape, hashKey);
   }
 
   /** Writes the files of shard {@code shardIndex}: a contiguous range of the part files. */
@@ -76,11 +78,7 @@ public final class GraphGenerator {
     if (!hasUrlIds) {
       return text.append(id);
     }
-    return text.append("https://www.")
-        .append(Long.toHexString(Hashing.permuteBits(graph.findHost(id), 32, hashKey)))
-        .append(".example/pages/")
-        .append(Long.toHexString(Hashing.permuteBits(id, 48, hashKey)))
-        .append(".html");
+    return ids.appendUrl(text, graph.findHost(id), id);
   }
 
   /**
@@ -93,11 +91,7 @@ public final class GraphGenerator {
       if (edge < page.firstEdge || edge >= page.endEdge) {
         page = graph.findPage(edge);
       }
-      visitor.visitEdge(toId(page.id), toId(page.computeTargetId(edge)));
+      visitor.visitEdge(ids.encodeInteger(page.id), ids.encodeInteger(page.computeTargetId(edge)));
     }
-  }
-
-  private long toId(long vertex) {
-    return hashed ? Hashing.permuteBits(vertex, 63, hashKey) : vertex;
   }
 }

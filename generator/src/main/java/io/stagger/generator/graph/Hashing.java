@@ -2,6 +2,9 @@ package io.stagger.generator.graph;
 
 /** Stateless pseudo-random functions, which let any edge be computed without the others. */
 final class Hashing {
+  private static final long MULTIPLIER = 0xbf58476d1ce4e5b9L;
+  private static final long INVERSE_MULTIPLIER = 0x96de1b173f119089L;
+
   private Hashing() {}
 
   static long hashPair(long key, long value) {
@@ -18,8 +21,19 @@ final class Hashing {
     long mask = -1L >>> (64 - bitCount);
     long result = value;
     for (int round = 0; round < 3; round++) {
-      result = ((result + key + round) * 0xbf58476d1ce4e5b9L) & mask;
+      result = ((result + key + round) * MULTIPLIER) & mask;
       result ^= result >>> ((bitCount + 1) / 2);
+    }
+    return result;
+  }
+
+  /** The inverse of {@link #permuteBits}. */
+  static long restoreBits(long value, int bitCount, long key) {
+    long mask = -1L >>> (64 - bitCount);
+    long result = value;
+    for (int round = 2; round >= 0; round--) {
+      result ^= result >>> ((bitCount + 1) / 2);
+      result = (result * INVERSE_MULTIPLIER - key - round) & mask;
     }
     return result;
   }

@@ -33,23 +33,31 @@ final class WebGraph {
   private final long key;
   private final int night;
   private final int blockVertexCount;
+  private final int blockEdgeCount;
   private final long blockCount;
   private final long vertexCount;
   private final DegreeTemplate[] templates;
   private final long[] hostStarts;
 
   WebGraph(GraphShape shape, long edgeCount, long seed, int night) {
+    this(shape, shape.edgesPerVertex, edgeCount, seed, night);
+  }
+
+  WebGraph(GraphShape shape, double edgesPerVertex, long edgeCount, long seed, int night) {
     SplittableRandom random = new SplittableRandom(seed);
-    long minVertexCount = Math.max(2, Math.ceilDiv(edgeCount, shape.edgesPerVertex));
+    long minVertexCount = Math.max(2, (long) Math.ceil(edgeCount / edgesPerVertex));
     this.shape = shape;
     this.night = night;
     this.key = random.nextLong();
     this.blockCount = Math.ceilDiv(minVertexCount, MAX_BLOCK_VERTEX_COUNT);
     this.blockVertexCount = (int) Math.ceilDiv(minVertexCount, blockCount);
+    this.blockEdgeCount = (int) Math.ceil(blockVertexCount * edgesPerVertex);
     this.vertexCount = blockCount * blockVertexCount;
     this.templates =
         new DegreeTemplate[Math.clamp(blockCount / MIN_BLOCKS_PER_TEMPLATE, 1, MAX_TEMPLATE_COUNT)];
-    Arrays.setAll(templates, _ -> DegreeTemplate.drawTemplate(shape, blockVertexCount, random));
+    Arrays.setAll(
+        templates,
+        _ -> DegreeTemplate.drawTemplate(shape, blockVertexCount, blockEdgeCount, random));
     LongStream.Builder starts = LongStream.builder();
     long maxHostSize = Math.max(MIN_HOST_SIZE, vertexCount / 25);
     for (long start = 0; start < vertexCount; ) {
@@ -61,6 +69,19 @@ final class WebGraph {
     this.hostStarts = starts.add(vertexCount).build().toArray();
   }
 
+  long getVertexCount() {
+    return vertexCount;
+  }
+
+  /** Returns the pages that receive a fixed share of the links of every host. */
+  LongStream streamHotPages() {
+    return LongStream.range(0, HOT_PAGE_COUNT).map(this::computeHotPage);
+  }
+
+  private long computeHotPage(long index) {
+    return (long) (hashToUnit(key + 2, index) * vertexCount);
+  }
+
   int findHost(long id) {
     int position = Arrays.binarySearch(hostStarts, id % vertexCount);
     return position >= 0 ? position : -position - 2;
@@ -68,7 +89,6 @@ final class WebGraph {
 
   /** Returns the page whose links include the edge {@code edgeIndex}. */
   Page findPage(long edgeIndex) {
-    int blockEdgeCount = blockVertexCount * shape.edgesPerVertex;
     long block = edgeIndex / blockEdgeCount;
     DegreeTemplate template = templates[(int) (block % templates.length)];
     return new Page(block, template, template.findSource((int) (edgeIndex % blockEdgeCount)));
@@ -118,10 +138,9 @@ final class WebGraph {
     private final int navigationCount;
 
     private Page(long block, DegreeTemplate template, int index) {
-      long blockStart = block * blockVertexCount;
-      vertex = blockStart + index;
-      firstEdge = blockStart * shape.edgesPerVertex + template.edgeOffsets()[index];
-      endEdge = blockStart * shape.edgesPerVertex + template.edgeOffsets()[index + 1];
+      vertex = block * blockVertexCount + index;
+      firstEdge = block * blockEdgeCount + template.edgeOffsets()[index];
+      endEdge = block * blockEdgeCount + template.edgeOffsets()[index + 1];
       id = computeId(vertex);
       pageKey = hashPair(key, id);
       setPage = template.setPages()[index];
@@ -184,7 +203,7 @@ final class WebGraph {
     private long computeExternalTarget(long linkKey, double uniform) {
       double choice = hashToUnit(linkKey, 0);
       if (uniform < HOT_LINK_FRACTION) {
-        return (long) (hashToUnit(key + 2, skewIndex(choice, HOT_PAGE_COUNT)) * vertexCount);
+        return computeHotPage(skewIndex(choice, HOT_PAGE_COUNT));
       }
       if (uniform < HOT_LINK_FRACTION + PARTNER_LINK_FRACTION) {
         choice = hashToUnit(hashPair(key + 3, host), (long) (choice * choice * PARTNER_COUNT));

@@ -7,7 +7,6 @@ import io.stagger.formats.file.InputFile;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Synchronous power iteration in one process.
@@ -23,8 +22,6 @@ public record PageRankReference(
     List<InputFile> teleportFiles,
     double damping,
     Function<String, ReadOptions> sideOptions) {
-  private static final double TARGET_ERROR_BOUND = 1e-12;
-
   public PageRankReference {
     if (!(damping >= 0 && damping < 1)) {
       throw StaggerException.invalidInput("damping must be in [0, 1), but is " + damping);
@@ -50,30 +47,11 @@ public record PageRankReference(
   public ExpectedRanks computeRanks() {
     RowShape shape = options.weighted() ? RowShape.WEIGHTED_EDGE : RowShape.EDGE;
     VertexIndex index = new VertexIndex(edgeFiles, shape, options);
-    TransitionMatrix matrix = new TransitionMatrix(index, edgeFiles, shape, options);
+    TransitionMatrix matrix = TransitionMatrix.readMatrix(index, edgeFiles, shape, options);
     index.readRows(vertexFiles, RowShape.VERTEX, sideOptions.apply("vertices"), (_, _, _) -> {});
     double[] teleport = readTeleport(index);
-    double[] ranks = teleport;
-    double previousBound = Double.POSITIVE_INFINITY;
-    while (true) {
-      double[] previous = ranks;
-      double[] linked = matrix.multiplyVector(previous);
-      double teleportedRank = 1 - damping * Arrays.stream(linked).parallel().sum();
-      double[] next = new double[previous.length];
-      Arrays.parallelSetAll(
-          next, vertex -> damping * linked[vertex] + teleportedRank * teleport[vertex]);
-      double change =
-          IntStream.range(0, next.length)
-              .parallel()
-              .mapToDouble(vertex -> Math.abs(next[vertex] - previous[vertex]))
-              .sum();
-      double errorBound = change * damping / (1 - damping);
-      if (errorBound <= TARGET_ERROR_BOUND || !(errorBound < previousBound)) {
-        return new ExpectedRanks(index, next, Math.max(errorBound, TARGET_ERROR_BOUND));
-      }
-      ranks = next;
-      previousBound = errorBound;
-    }
+    PowerIteration solution = PowerIteration.solve(matrix, teleport, damping);
+    return new ExpectedRanks(index, solution.ranks(), solution.errorBound());
   }
 
   private double[] readTeleport(VertexIndex index) {

@@ -4,7 +4,9 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.InputFile;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -16,7 +18,8 @@ final class TransitionMatrix {
   private final double[] weights;
   private final double[] outWeights;
 
-  TransitionMatrix(VertexIndex index, List<InputFile> files, RowShape shape, ReadOptions options) {
+  static TransitionMatrix readMatrix(
+      VertexIndex index, List<InputFile> files, RowShape shape, ReadOptions options) {
     IntArrayList edgeSources = new IntArrayList();
     IntArrayList edgeTargets = new IntArrayList();
     DoubleArrayList edgeWeights = new DoubleArrayList();
@@ -38,10 +41,16 @@ final class TransitionMatrix {
             edges.acceptRow(/* source= */ target, /* target= */ source, weight);
           }
         });
-    offsets = new int[index.getVertexCount() + 1];
+    return new TransitionMatrix(index.getVertexCount(), edgeSources, edgeTargets, edgeWeights);
+  }
+
+  /** {@code edgeWeights} is empty if the graph is not weighted. */
+  TransitionMatrix(
+      int vertexCount, IntList edgeSources, IntList edgeTargets, DoubleList edgeWeights) {
+    offsets = new int[vertexCount + 1];
     sources = new int[edgeSources.size()];
     weights = new double[edgeWeights.size()];
-    outWeights = new double[index.getVertexCount()];
+    outWeights = new double[vertexCount];
     for (int edge = 0; edge < sources.length; edge++) {
       offsets[edgeTargets.getInt(edge)]++;
     }
@@ -54,7 +63,7 @@ final class TransitionMatrix {
     for (int edge = 0; edge < sources.length; edge++) {
       int position = --offsets[edgeTargets.getInt(edge)];
       sources[position] = edgeSources.getInt(edge);
-      if (shape.hasValue()) {
+      if (weights.length > 0) {
         // Keeps the sum of a source's weights, and its inverse, finite.
         int exponent = Math.getExponent(maxWeights[sources[position]]);
         weights[position] = Math.scalb(edgeWeights.getDouble(edge), -exponent);

@@ -29,6 +29,7 @@ class DocumentedCommandsTest {
       """
       --version
       generate graph --edges 2k --shape web --night 1 --parts 2 --shard 0/1 --seed 3 --output links
+      generate graph --edges 2k --lift 4 --compression zstd --output lifted
       generate points --points 200 --dimensions 3 --shape topics --output points
       manifest points --shard 0/1
       cluster init --cluster template --coordinator-hosts 127.0.0.1 --port 7500 --allowed-root /data
