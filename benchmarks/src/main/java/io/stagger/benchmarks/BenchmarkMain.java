@@ -2,6 +2,8 @@ package io.stagger.benchmarks;
 
 import io.stagger.benchmarks.kmeans.KernelRooflineCommand;
 import io.stagger.benchmarks.kmeans.LocalRoundsCommand;
+import io.stagger.benchmarks.labels.CheckLabelsCommand;
+import io.stagger.benchmarks.labels.MergeLabelReportsCommand;
 import io.stagger.benchmarks.lift.CheckRanksCommand;
 import io.stagger.benchmarks.lift.MergeRankReportsCommand;
 import io.stagger.benchmarks.machines.MachinesCommand;
@@ -28,6 +30,8 @@ public final class BenchmarkMain {
             .addSubcommand(new MachinesCommand())
             .addSubcommand(new CheckRanksCommand())
             .addSubcommand(new MergeRankReportsCommand())
+            .addSubcommand(new CheckLabelsCommand())
+            .addSubcommand(new MergeLabelReportsCommand())
             .addSubcommand(new TraceCommand())
             .addSubcommand(new PeersCommand())
             .addSubcommand(new ShapesCommand())

@@ -1,14 +1,11 @@
 package io.stagger.benchmarks.lift;
 
 import io.stagger.api.StaggerException;
+import io.stagger.benchmarks.JsonFiles;
 import io.stagger.cli.console.BaseCommand;
 import io.stagger.cli.console.ExitCodes;
 import io.stagger.client.model.JobStatus;
-import io.stagger.client.model.Json;
-import io.stagger.formats.file.InputFile;
 import io.stagger.reference.pagerank.RankReport;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,12 +33,14 @@ public final class MergeRankReportsCommand extends BaseCommand {
 
   @Override
   public Integer call() {
-    JobStatus job = readJson(jobFile, JobStatus.class);
+    JobStatus job = JsonFiles.readJson(jobFile, JobStatus.class);
     double errorBound = getMetric(job, "errorBound");
     long edgeCount = (long) getMetric(job, "edgeCount");
     RankReport.Verdict verdict =
         RankReport.mergeReports(
-                reportFiles.stream().map(file -> readJson(file, RankReport.class)).toList())
+                reportFiles.stream()
+                    .map(file -> JsonFiles.readJson(file, RankReport.class))
+                    .toList())
             .verifyJob(edgeCount, tolerance, errorBound);
     if (!verdict.failures().isEmpty()) {
       printResult(verdict, "FAILED: " + String.join("; ", verdict.failures()));
@@ -57,13 +56,5 @@ public final class MergeRankReportsCommand extends BaseCommand {
     return job.findMetric(name)
         .orElseThrow(() ->
             StaggerException.invalidInput("--job %s has no metric %s".formatted(jobFile, name)));
-  }
-
-  private static <T> T readJson(Path file, Class<T> type) {
-    try {
-      return Json.parse(Files.readAllBytes(file), type);
-    } catch (IOException e) {
-      throw InputFile.createReadError(file.toString(), e);
-    }
   }
 }

@@ -141,7 +141,7 @@ public final class GenerateCommands {
 
   @Command(
       name = "points",
-      description = "Write vectors as float32 .npy files.",
+      description = "Write vectors as .npy files.",
       footer = {
         "%nExample:",
         "  stagger generate points --points 2m --dimensions 128 --output vectors"
@@ -155,17 +155,24 @@ public final class GenerateCommands {
         description = "The row count, such as 50k or 2m.")
     long pointCount;
 
-    @Option(names = "--dimensions", paramLabel = "D", description = "Default: 128.")
-    int dimensionCount = 128;
+    @Option(
+        names = "--dimensions",
+        paramLabel = "D",
+        description = "Default: 128, or 768 for embeddings.")
+    @Nullable Integer statedDimensionCount;
 
     @Option(
         names = "--shape",
         paramLabel = "SHAPE",
-        description = "topics, unstructured, duplicates or far_from_origin. Default: topics.")
+        description =
+            "topics, unstructured, duplicates, far_from_origin (all float32) or embeddings (float16, like those of text). Default: topics.")
     PointShape shape = PointShape.TOPICS;
 
     @Override
     PartFiles createPartFiles() {
+      int dimensionCount =
+          Objects.requireNonNullElse(
+              statedDimensionCount, shape == PointShape.EMBEDDINGS ? 768 : 128);
       return new PointGenerator(shape, pointCount, dimensionCount, seed).createPartFiles();
     }
   }

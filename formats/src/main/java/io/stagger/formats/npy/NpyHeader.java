@@ -32,11 +32,16 @@ public record NpyHeader(
 
   /** Returns the header of a little-endian, row-major array of one or two dimensions. */
   public static byte[] encode(ElementType type, long... shape) {
+    return encode(getTypeCode(type), shape);
+  }
+
+  /** Takes NumPy's {@code typeCode} without the byte order, such as {@code f2}. */
+  public static byte[] encode(String typeCode, long... shape) {
     String lengths =
         Arrays.stream(shape).mapToObj(Long::toString).collect(Collectors.joining(", "));
     String dictionary =
         "{'descr': '<%s', 'fortran_order': False, 'shape': (%s), }"
-            .formatted(getTypeCode(type), shape.length == 1 ? lengths + "," : lengths);
+            .formatted(typeCode, shape.length == 1 ? lengths + "," : lengths);
     int dictionaryBytes = ENCODED_BYTES - 10;
     String padding = " ".repeat(dictionaryBytes - dictionary.length() - 1) + "\n";
     return (MAGIC + "\1\0" + (char) dictionaryBytes + "\0" + dictionary + padding)

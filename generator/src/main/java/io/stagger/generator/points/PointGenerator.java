@@ -2,7 +2,6 @@ package io.stagger.generator.points;
 
 import io.stagger.api.StaggerException;
 import io.stagger.api.points.PointDataset;
-import io.stagger.api.result.ElementType;
 import io.stagger.formats.npy.NpyHeader;
 import io.stagger.generator.PartFiles;
 import java.io.IOException;
@@ -10,11 +9,12 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 
-/** Writes points as float32 {@code .npy} files. Row i depends only on the shape and the seed. */
+/** Writes points as {@code .npy} files. Row i depends only on the shape and the seed. */
 public final class PointGenerator {
   private static final int CHUNK_VALUE_COUNT = 1 << 18;
 
   private final PointSampler sampler;
+  private final boolean isFloat16;
   private final long rowCount;
   private final int dimensionCount;
 
@@ -28,6 +28,7 @@ public final class PointGenerator {
               .formatted(PointDataset.MAX_DIMENSION_COUNT, dimensionCount));
     }
     this.sampler = new PointSampler(shape, dimensionCount, seed);
+    this.isFloat16 = shape == PointShape.EMBEDDINGS;
     this.rowCount = rowCount;
     this.dimensionCount = dimensionCount;
   }
@@ -43,14 +44,22 @@ public final class PointGenerator {
         "npy",
         rowCount,
         CHUNK_VALUE_COUNT / dimensionCount,
-        partRowCount -> NpyHeader.encode(ElementType.FLOAT32, partRowCount, dimensionCount),
+        partRowCount -> NpyHeader.encode(isFloat16 ? "f2" : "f4", partRowCount, dimensionCount),
         this::encodeRows);
   }
 
   private byte[] encodeRows(long firstRow, long endRow) {
     float[] values = sampler.sampleRows(firstRow, (int) (endRow - firstRow));
-    byte[] bytes = new byte[values.length * Float.BYTES];
-    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().put(values);
-    return bytes;
+    ByteBuffer bytes =
+        ByteBuffer.allocate(values.length * (isFloat16 ? Short.BYTES : Float.BYTES))
+            .order(ByteOrder.LITTLE_ENDIAN);
+    if (isFloat16) {
+      for (float value : values) {
+        bytes.putShort(Float.floatToFloat16(value));
+      }
+    } else {
+      bytes.asFloatBuffer().put(values);
+    }
+    return bytes.array();
   }
 }

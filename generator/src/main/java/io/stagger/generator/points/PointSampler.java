@@ -1,139 +1,33 @@
 package io.stagger.generator.points;
 
-import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 
 /**
  * Computes any row of a dataset from the seed and the row index alone, so threads and machines can
- * generate disjoint ranges. Thread-safe.
- *
- * <p>Topics share a common direction and one of a few themes. A run of consecutive rows is one
- * site, with a main topic and an offset. Each row mixes in a second topic, varies along a few axes
- * of its main topic, and adds isotropic noise. No global rotation concentrates the variance.
+ * generate disjoint ranges. The values equal those in {@link PointGenerator}'s files. Thread-safe.
  */
 public final class PointSampler {
-  private static final int THEME_COUNT = 32;
-  private static final int TOPIC_COUNT = 4096;
-  private static final int AXES_PER_TOPIC = 8;
-  private static final int ROWS_PER_SITE = 16;
-  private static final int REPEATED_ROW_COUNT = 10_000;
-  private static final double MAIN_TOPIC_PROBABILITY = 0.8;
-  private static final double MAX_SECOND_TOPIC_WEIGHT = 0.7;
-  private static final double COMMON_NORM = 0.4;
-  private static final double THEME_NORM = 0.3;
-  private static final double TOPIC_NORM = 0.35;
-  private static final double AXIS_NORM = 0.2;
-  private static final double SITE_NORM = 0.2;
-  private static final double NOISE_NORM = 0.8;
-  private static final double MAX_TRANSLATION = 1000;
-
-  /** Separates the random streams that one seed yields. */
-  private enum Stream {
-    COMMON,
-    THEME,
-    TOPIC,
-    AXIS,
-    SITE,
-    ROW,
-    REPETITION,
-    TRANSLATION
-  }
-
-  private final PointShape shape;
+  private final LongFunction<float[]> rowSampler;
   private final int dimensionCount;
-  private final long seed;
-  private final float[][] topics = new float[TOPIC_COUNT][];
-  private final float[][] axes = new float[TOPIC_COUNT + AXES_PER_TOPIC][];
-  private final double[] translation;
 
   public PointSampler(PointShape shape, int dimensionCount, long seed) {
-    this.shape = shape;
+    this.rowSampler =
+        shape == PointShape.EMBEDDINGS
+            ? new EmbeddingSampler(dimensionCount, seed)::sampleRow
+            : new TopicSampler(shape, dimensionCount, seed)::sampleRow;
     this.dimensionCount = dimensionCount;
-    this.seed = new SplittableRandom(seed).nextLong();
-    for (int topic = 0; topic < TOPIC_COUNT; topic++) {
-      topics[topic] = new float[dimensionCount];
-      addNoise(topics[topic], COMMON_NORM, createRandom(Stream.COMMON, 0));
-      addNoise(topics[topic], THEME_NORM, createRandom(Stream.THEME, topic % THEME_COUNT));
-      addNoise(topics[topic], TOPIC_NORM, createRandom(Stream.TOPIC, topic));
-    }
-    for (int axis = 0; axis < axes.length; axis++) {
-      axes[axis] = new float[dimensionCount];
-      addNoise(axes[axis], AXIS_NORM, createRandom(Stream.AXIS, axis));
-    }
-    translation =
-        shape == PointShape.FAR_FROM_ORIGIN
-            ? createRandom(Stream.TRANSLATION, 0)
-                .doubles(dimensionCount, -MAX_TRANSLATION, MAX_TRANSLATION)
-                .toArray()
-            : new double[dimensionCount];
+  }
+
+  public float[] sampleRow(long row) {
+    return rowSampler.apply(row);
   }
 
   /** Returns {@code rowCount} rows from {@code firstRow} on, in row-major order. */
   public float[] sampleRows(long firstRow, int rowCount) {
     float[] values = new float[Math.multiplyExact(rowCount, dimensionCount)];
     for (int row = 0; row < rowCount; row++) {
-      float[] direction = sampleDirection(chooseSourceRow(firstRow + row));
-      double squaredNorm = Double.MIN_NORMAL;
-      for (float value : direction) {
-        squaredNorm += value * value;
-      }
-      double scale = 1 / Math.sqrt(squaredNorm);
-      for (int dimension = 0; dimension < dimensionCount; dimension++) {
-        values[row * dimensionCount + dimension] =
-            (float) (direction[dimension] * scale + translation[dimension]);
-      }
+      System.arraycopy(sampleRow(firstRow + row), 0, values, row * dimensionCount, dimensionCount);
     }
     return values;
-  }
-
-  private long chooseSourceRow(long row) {
-    SplittableRandom random = createRandom(Stream.REPETITION, row);
-    return shape == PointShape.DUPLICATES && random.nextBoolean()
-        ? (long) sampleZipf(REPEATED_ROW_COUNT, random) * ROWS_PER_SITE
-        : row;
-  }
-
-  private float[] sampleDirection(long row) {
-    SplittableRandom random = createRandom(Stream.ROW, row);
-    float[] direction = new float[dimensionCount];
-    addNoise(direction, NOISE_NORM, random);
-    if (shape == PointShape.UNSTRUCTURED) {
-      return direction;
-    }
-    SplittableRandom siteRandom = createRandom(Stream.SITE, row / ROWS_PER_SITE);
-    addNoise(direction, SITE_NORM, siteRandom);
-    boolean hasSiteTopic = random.nextDouble() < MAIN_TOPIC_PROBABILITY;
-    int mainTopic = sampleZipf(TOPIC_COUNT, hasSiteTopic ? siteRandom : random);
-    addVector(direction, 1, topics[mainTopic]);
-    addVector(
-        direction,
-        random.nextDouble(MAX_SECOND_TOPIC_WEIGHT),
-        topics[sampleZipf(TOPIC_COUNT, random)]);
-    for (int axis = 0; axis < AXES_PER_TOPIC; axis++) {
-      addVector(direction, random.nextGaussian(), axes[mainTopic + axis]);
-    }
-    return direction;
-  }
-
-  /** Returns a rank below {@code count}, with a probability close to proportional to 1 / rank. */
-  private static int sampleZipf(int count, SplittableRandom random) {
-    return Math.min(count, (int) StrictMath.pow(count + 1.0, random.nextDouble())) - 1;
-  }
-
-  private static void addVector(float[] sum, double weight, float[] vector) {
-    for (int dimension = 0; dimension < sum.length; dimension++) {
-      sum[dimension] += (float) weight * vector[dimension];
-    }
-  }
-
-  private static void addNoise(float[] vector, double norm, SplittableRandom random) {
-    double deviation = norm / Math.sqrt(vector.length);
-    for (int dimension = 0; dimension < vector.length; dimension++) {
-      vector[dimension] += (float) (deviation * random.nextGaussian());
-    }
-  }
-
-  private SplittableRandom createRandom(Stream stream, long index) {
-    long streamSeed = seed + ((long) stream.name().hashCode() << 40) + index;
-    return new SplittableRandom(new SplittableRandom(streamSeed).nextLong());
   }
 }

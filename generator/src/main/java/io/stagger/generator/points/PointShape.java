@@ -9,5 +9,7 @@ public enum PointShape {
   /** {@link #TOPICS}, but half of the rows repeat other rows, with Zipf frequencies. */
   DUPLICATES,
   /** {@link #TOPICS}, moved by up to 1,000 in every dimension. */
-  FAR_FROM_ORIGIN
+  FAR_FROM_ORIGIN,
+  /** Float16 unit vectors with the spectrum, neighbours and near-duplicates of text embeddings. */
+  EMBEDDINGS
 }

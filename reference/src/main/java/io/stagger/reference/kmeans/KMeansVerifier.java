@@ -191,7 +191,7 @@ public final class KMeansVerifier {
         .sum();
   }
 
-  private static double computeSquaredDistance(float[] point, float[] centroid) {
+  static double computeSquaredDistance(float[] point, float[] centroid) {
     double sum = 0;
     for (int dimension = 0; dimension < point.length; dimension++) {
       double difference = (double) point[dimension] - centroid[dimension];
@@ -221,12 +221,12 @@ public final class KMeansVerifier {
     return unmatched.size();
   }
 
-  private static float[][] readMatrix(Path file) throws IOException {
+  static float[][] readMatrix(Path file) throws IOException {
     NpyArray array = readArray(file, ElementType.FLOAT32, 2);
     return splitRows(array.values().toFloatArray(), (int) array.shape()[0], (int) array.shape()[1]);
   }
 
-  private static NpyArray readArray(Path file, ElementType type, int rank) throws IOException {
+  static NpyArray readArray(Path file, ElementType type, int rank) throws IOException {
     NpyArray array = NpyArray.read(file);
     if (array.values().type() != type || array.shape().length != rank) {
       throw invalidInput(

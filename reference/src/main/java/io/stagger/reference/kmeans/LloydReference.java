@@ -3,6 +3,7 @@ package io.stagger.reference.kmeans;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Synchronous Lloyd's algorithm with every distance in float64, on the common thread pool. */
@@ -74,17 +75,29 @@ public final class LloydReference {
     return IntStream.range(0, previous.length)
         .parallel()
         .mapToObj(cluster ->
-            members[cluster].length == 0
-                ? previous[cluster]
-                : metric.computeCentroid(
-                    computeSum(members[cluster]), members[cluster].length, previous[cluster]))
+            computeCentroid(
+                members[cluster].length,
+                index -> members[cluster][index],
+                previous[cluster],
+                metric))
         .toArray(float[][]::new);
   }
 
-  private static double[] computeSum(float[][] members) {
-    double[] sums = new double[members[0].length];
+  /** Returns one cluster's updated centroid. It holds one of the {@code members} at a time. */
+  static float[] computeCentroid(
+      int memberCount, IntFunction<float[]> members, float[] previous, ReferenceMetric metric) {
+    return memberCount == 0
+        ? previous
+        : metric.computeCentroid(
+            computeSum(memberCount, members, previous.length), memberCount, previous);
+  }
+
+  private static double[] computeSum(
+      int memberCount, IntFunction<float[]> members, int dimensionCount) {
+    double[] sums = new double[dimensionCount];
     long[][] digits = new long[sums.length][DIGIT_COUNT];
-    for (float[] member : members) {
+    for (int index = 0; index < memberCount; index++) {
+      float[] member = members.apply(index);
       for (int dimension = 0; dimension < sums.length; dimension++) {
         addToDigits(digits[dimension], member[dimension]);
       }

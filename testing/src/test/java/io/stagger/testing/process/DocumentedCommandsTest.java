@@ -31,6 +31,7 @@ class DocumentedCommandsTest {
       generate graph --edges 2k --shape web --night 1 --parts 2 --shard 0/1 --seed 3 --output links
       generate graph --edges 2k --lift 4 --compression zstd --output lifted
       generate points --points 200 --dimensions 3 --shape topics --output points
+      generate points --points 20 --shape embeddings --output embeddings
       manifest points --shard 0/1
       cluster init --cluster template --coordinator-hosts 127.0.0.1 --port 7500 --allowed-root /data
       cluster start --cluster c --coordinators 1 --workers 3 --worker-memory 256m --worker-threads 1 --warm-up false --coordinator-java-option=-Xmx256m --worker-java-option=-Xss1m --no-wait
