@@ -45,7 +45,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | After `job delete` of a failed `KEY`, Python's `_find_attempt` submits `KEY` beside a running `KEY/2` | Fixed: [python-deleted-key-hides-attempt](python-deleted-key-hides-attempt.md) |
 | `job result --round latest` of a cancelled job says "has no committed round", and the manual does not say there that a job's end deletes it | Untried since it was seen once |
 | Python found no leader for 8 s after a leader's kill, with Airflow, SeaweedFS and seven nodes on three cores | Untried since it was seen once. The tester suspects CPU starvation. |
-| A custom job whose intermediate models have no result parts gives a `--round latest` output with only `job.json` | Untried |
+| A custom job whose intermediate models have no result parts gives a `--round latest` output with only `job.json` | Fixed: [catalog-readers](catalog-readers.md) |
 | A repeated `run_job` raises `CONFLICT` while its job is still queued, if a file landed after the submission; a later repeat succeeds. | Fixed: [python-repeat-conflicts-while-queued](python-repeat-conflicts-while-queued.md) |
 | If the submission's listing failed with `INVALID_INPUT` or `DATA_LOST` but the job succeeded, a repeated `run_job` with a shard holder down raises a false `CONFLICT` | Fixed by reading, if each other host has a shard of its own: [python-late-input-misses-deleted-shard](python-late-input-misses-deleted-shard.md) |
 | After an election with most of its hosts down and two failure domains up, an overdue job can end `COMPLETE`. Elections less than 2 minutes apart each restart its age. | Untried: [clock-step-expires-deadline](clock-step-expires-deadline.md) |
@@ -81,9 +81,9 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Malformed sparse vectors shift later rows | Fixed: [sparse-vector-checks](sparse-vector-checks.md) |
 | Damage to Parquet page headers and footers goes unnoticed | Fixed: [parquet-page-header-damage](parquet-page-header-damage.md), [parquet-row-count-damage](parquet-row-count-damage.md) |
 | Long string ids exhaust the memory of a graph import | True, and now a refusal: [long-ids-exhaust-import](long-ids-exhaust-import.md) |
-| A clock step after a replacement gives `DATA_LOST` for complete newer shards | Open for forward steps: [forward-step-refuses-newer-shards](forward-step-refuses-newer-shards.md). A backward step of the leader's machine was seen once, and is untried since. |
-| A worker that is added after a backward step has no record of it, and may list for its host | Fixed while the leader that saw the step records the loss: [correction-after-boot-hid-removal](correction-after-boot-hid-removal.md). Otherwise a known issue. |
-| With `upload = "never"`, a client with another file at the input path may key a run by content that the job does not read | The listing [now waits](restarting-holder-changed-run-key.md). By reading, it remains if the holder returns between the listing's timeout and the job. |
+| A clock step after a replacement gives `DATA_LOST` for complete newer shards | Fixed: [shards-need-evidence](shards-need-evidence.md) |
+| A worker that is added after a backward step has no record of it, and may list for its host | Fixed: [shards-need-evidence](shards-need-evidence.md) |
+| With `upload = "never"`, a client with another file at the input path may key a run by content that the job does not read | Fixed: [catalog-readers](catalog-readers.md) |
 | A later shard that starts with 40 rows `()` and then has a tuple is refused as "header or data" | Fixed up to 128 KiB of such rows: [empty-tuples-fill-sample](empty-tuples-fill-sample.md) |
 
 ## Algorithms and runtimes
@@ -131,7 +131,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A failed rollback, or a crash between two renames, deletes the earlier output | Fixed: [local-overwrite-between-renames](local-overwrite-between-renames.md) |
 | An older export on the workers finishes last | Fixed: [overlapping-exports-on-workers](overlapping-exports-on-workers.md) |
 | A restarted S3 export races with its earlier attempt | Fixed: [s3-export-complete-without-rows](s3-export-complete-without-rows.md) |
-| A late S3 copy leaves a table marker or a stray array in a complete output | The marker is fixed, and the array is a known issue: [s3-late-table-marker](s3-late-table-marker.md) |
+| A late S3 copy leaves a table marker or a stray array in a complete output | Fixed: [s3-complete-responses-and-fenced-writes](s3-complete-responses-and-fenced-writes.md) |
 | Two S3 exports without `--overwrite` both succeed | Fixed: [s3-overlapping-exports](s3-overlapping-exports.md) |
 | A restarted export replaces another job's output | Fixed: [resumed-export-replaced-another-job](resumed-export-replaced-another-job.md) |
 | A cut response to a copy or a HEAD counts as an answer | Fixed: [s3-truncated-response](s3-truncated-response.md) |
@@ -148,24 +148,24 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | An upgrade from 83cadd4 during exports on the workers leaves `.stagger-staging-JOB-ATTEMPT-deleted`, which may stay or make its parent unusable as an input | Untried since it was seen once. All 36 outputs were right. |
 | An S3 output with a backslash in its name fails on SeaweedFS with "rejected every conditional write" | Untried since it was seen once. The tester suspects the server. |
 | With one failure domain, repeating a complete `run` on machine-local shards exits with 3, and one with `output-on-workers` was still waiting after 50 s | Present, and a known issue: [keyed-retry-waits-for-lookup](keyed-retry-waits-for-lookup.md) |
-| `pagerank --rounds --warm-start OUTPUT` ignores `OUTPUT/ranks/_MANIFEST` for an absent machine or a missing table, while the error recommends a `_MANIFEST`. With a machine down, `--warm-start OUTPUT/ranks` runs at once | A known issue, reproduced in the simulator for an absent machine: [warm-start-ignores-table-manifest](warm-start-ignores-table-manifest.md). The missing table is untried. |
+| `pagerank --rounds --warm-start OUTPUT` ignores `OUTPUT/ranks/_MANIFEST` for an absent machine or a missing table, while the error recommends a `_MANIFEST`. With a machine down, `--warm-start OUTPUT/ranks` runs at once | Fixed: [shards-need-evidence](shards-need-evidence.md) |
 | `pagerank --rounds` from an output that a download has replaced on one machine fails with "give each shard its own file name", which does not name the cause | Untried since it was seen once |
-| `--init 'OUTPUT/cent*.npy'` on a client without a copy says that the path does not exist | Untried since it was seen once |
+| `--init 'OUTPUT/cent*.npy'` on a client without a copy says that the path does not exist | Fixed: [catalog-readers](catalog-readers.md) |
 | `--local --overwrite`, a second download over the first, and a download on a machine that missed the export leave no record, so `--init` would read older centroids after that machine's crash | Fixed for downloads, and a known issue for `--local`: [second-download-unreported](second-download-unreported.md) |
-| A download is recorded before it publishes, so a killed or failed one refuses k-means while a machine is down | Narrowed to its own machine, by reading: [deleted-download-blocks-night](deleted-download-blocks-night.md) |
-| A deleted night on shared storage is selected again, and refuses k-means, if every member joined later or missed it and one former member is down or drained | Untried; from reading |
-| `recordJobEnd` raises `PublishedOutput.version` after a failed export. Machines that joined between the publication and that failure then count as participants | Untried; from reading |
-| `PublicationHosts` takes the minimum identity version of a host. A replacement machine with fewer workers keeps an old record, and counts as a participant | Untried; from reading |
-| Python raises `UNAVAILABLE` for an absent output whose record has no `job.json`: one from an earlier release, or above 8 KiB | Untried; from reading |
+| A download is recorded before it publishes, so a killed or failed one refuses k-means while a machine is down | The mechanism is deleted: [output-catalog](output-catalog.md) |
+| A deleted night on shared storage is selected again, and refuses k-means, if every member joined later or missed it and one former member is down or drained | The mechanism is deleted: [output-catalog](output-catalog.md) |
+| `recordJobEnd` raises `PublishedOutput.version` after a failed export. Machines that joined between the publication and that failure then count as participants | Fixed: [output-catalog](output-catalog.md) |
+| `PublicationHosts` takes the minimum identity version of a host. A replacement machine with fewer workers keeps an old record, and counts as a participant | Fixed: [output-catalog](output-catalog.md) |
+| Python raises `UNAVAILABLE` for an absent output whose record has no `job.json`: one from an earlier release, or above 8 KiB | Fixed: [python-output-catalog](python-output-catalog.md) |
 | Output lookups with machines that are added, removed, renamed or replaced, and under upgrades, pauses, network cuts or load | Not run by the tester of lookups |
 | A machine whose disk was read-only when an export completed without it keeps its stale output and hidden staging directories until the next export | Fixed if it had published that export: [failing-host-cannot-revert](failing-host-cannot-revert.md). Otherwise untried since it was seen. No wrong read followed. |
 | An export that completes without a failing machine can put the whole result on one machine, and the client gets no warning | Untried since it was seen |
-| `OutputParts.isTableRenamed` takes any empty directory for the renamed table if any host, not only this one, wrote no part | Untried; from reading |
+| `OutputParts.isTableRenamed` takes any empty directory for the renamed table if any host, not only this one, wrote no part | Fixed: [shards-need-evidence](shards-need-evidence.md) |
 | Publication with metadata restores, a full disk, a shared file system, or Parquet and k-means outputs under faults, and `ExportTimes.orderAfterReplaced` | Not run by the tester of publication |
-| An export fails just before a killed publisher is declared down, while another host is read-only. The dead machine alone has the highest generation, although two others could complete it: `hasUnconfirmedAttempt` ignores the running attempt. Seen in 1 of 21 rounds. | Present, and a known issue: [export-fails-before-crash-is-detected](export-fails-before-crash-is-detected.md) |
+| An export fails just before a killed publisher is declared down, while another host is read-only. The dead machine alone has the highest generation, although two others could complete it: `hasUnconfirmedAttempt` ignores the running attempt. Seen in 1 of 21 rounds. | Fixed: [record-before-rename](record-before-rename.md) |
 | `DownloadTable` ignores a download of the generation's own job unless an earlier one is recorded, so after its machine's crash `--init` may read an older, unrecorded download of another job | Fixed: [second-download-unreported](second-download-unreported.md) |
 | `checkOrderIsCertain` is skipped with any `--columns`, also with names that two comments list in different orders, and the last one wins | Fixed: [unknown-label-reverses-edges](unknown-label-reverses-edges.md) |
-| A revert that always fails repeats `revokeClaims` every 5 s, which undoes unfinished renames of sibling staging areas, perhaps of a running export or download | The publisher starts again: [export-fails-before-crash-is-detected](export-fails-before-crash-is-detected.md) |
+| A revert that always fails repeats `revokeClaims` every 5 s, which undoes unfinished renames of sibling staging areas, perhaps of a running export or download | Fixed: [record-before-rename](record-before-rename.md) |
 | A drained host counts as down. If it is not in the attempt's `absent_hosts`, an export may complete where it should fail. | It completes with a whole output: [export-fails-before-crash-is-detected](export-fails-before-crash-is-detected.md) |
 | Not run on the latest output fixes: metadata restores, `job.json` as a result part, `--init` through links, ENOSPC, S3 | Untried |
 | The tester's script for an export with a failing host exits with 0 if it misses its trigger | Untried |
@@ -197,9 +197,9 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | An accepted job still requires its uploaded input files, which also keep their disk space | Fixed: [accepted-job-required-uploads](accepted-job-required-uploads.md) |
 | `ChunkServer` keeps a damaged mapping, and reports nothing, while requests arrive less than 2 s apart | Fixed: [served-mapping-stays-damaged](served-mapping-stays-damaged.md) |
 | Hedged and retried writes leave copies that the leader and `worker_block_bytes` do not count, until the worker registers again | Untried |
-| A stop between a rollback and the registration loses the report of forgotten machines in `KnownHosts` | Untried |
+| A stop between a rollback and the registration loses the report of forgotten machines in `KnownHosts` | Fixed: [declared-restore](declared-restore.md) |
 | After an election, a job's deadline ends early if most sampled hosts stepped forward. A job from before any heartbeat has only the leader's clock. | The first is a known issue. The second is untried. |
-| `_GENERATION` after a restore in which a worker with an older position reports first | Untried |
+| `_GENERATION` after a restore in which a worker with an older position reports first | Fixed: [declared-restore](declared-restore.md) |
 
 ## Operation
 
@@ -215,31 +215,31 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | One machine counts as two failure domains | Fixed: [one-machine-two-failure-domains](one-machine-two-failure-domains.md) |
 | A drain survives a new disk, and cannot be undone | Fixed: a new disk ends it, as does a removal: [replacement-inherits-drain](replacement-inherits-drain.md) |
 | `curl` rejects a replacement coordinator's new host name | Fixed in the manual's steps for a replacement |
-| A cloned machine starts under the original's identity | Open if its coordinator wins an election: [cloned-coordinator-leads](cloned-coordinator-leads.md) |
+| A cloned machine starts under the original's identity | Fixed: [one-process-for-each-coordinator](one-process-for-each-coordinator.md) |
 | `cluster wait` counts drained workers, and `/metrics` omits failed exports | The first is fixed: [wait-counts-drained-workers](wait-counts-drained-workers.md). The manual lists no gauge for exports. |
 | Clients with an old `client.json` find no leader while a moved coordinator leads | Untried. The manual says to distribute the change. |
 | An import may erase the record of a replaced machine's lost shards, if that machine still runs undrained | Fixed: [old-worker-hides-lost-shards](old-worker-hides-lost-shards.md) |
 | `CopyPlanner` tracks free space for each worker, also where workers share a disk, so a plan may overfill a small machine | Untried; two workers on a disk showed nothing |
 | An upload evicts no surplus copies | Untried |
-| On one host, a restore does not wait for workers that were added after the backup | Untried |
-| After two replacements of one coordinator, a peer with an old log may compare it with the first replacement, if that still runs | Untried |
+| On one host, a restore does not wait for workers that were added after the backup | Fixed: [declared-restore](declared-restore.md) |
+| After two replacements of one coordinator, a peer with an old log may compare it with the first replacement, if that still runs | Fixed: [one-process-for-each-coordinator](one-process-for-each-coordinator.md) |
 | A supervisor cannot restart workers if only `vector.jar` is deleted | Untried |
 | `cluster start` on an emptied directory, by hand or under another supervisor, creates a local cluster | Documented in both releases. Only the unit is guarded: [empty-disk-forms-second-cluster](empty-disk-forms-second-cluster.md) |
 | With two hosts, a clock that steps back extends a deadline after a coordinator's restart | Seen in two overloaded runs, and not in a third |
 | After its timeout, `cluster stop` warns, but lists a surviving process as stopped and exits with 0 | Seen. Deliberate, so that the other nodes can start: [stop-returns-before-exit](stop-returns-before-exit.md) |
 | `NodeLauncher.stopNodes` waits without a timeout for its own children | Untried |
 | With negative free space, blocks may move without a blocked job, or to a full disk | Untried |
-| For 2 minutes after a restore, expired results may count as unavailable | Untried |
-| A download's host is renamed before it crashes, and `CopyPlanner.isUnrecoverable` ignores temporary files | Untried |
+| For 2 minutes after a restore, expired results may count as unavailable | They now do until their jobs are deleted: [declared-restore](declared-restore.md) |
+| A download's host is renamed before it crashes, and `CopyPlanner.isUnrecoverable` ignores temporary files | The first is fixed: [output-catalog](output-catalog.md). The second is untried. |
 | Allowed roots that contain the cluster directory expose other nodes' files | Within the promise, which names a worker's own directories |
 | Copying the template over a directory that has formed a second cluster keeps `host=127.0.0.1` in `machine.properties` | Untried |
 | docs/security.md does not replace the template's credentials, and under another supervisor nothing updates `client.json` | Fixed in the manual's steps, which were not run |
 | A signal during the first start leaves `cds/work.PID`, and no later start retries, because `create_caches` writes its stamp first | Untried |
 | `cluster stop` misses a coordinator once `cluster.properties` names another host for it, and extra workers once `workers` is deleted from `machine.properties` | Untried |
-| A machine that starts once without its data disk keeps a lost-disk record, so its older shards are refused | Untried |
+| A machine that starts once without its data disk keeps a lost-disk record, so its older shards are refused | Fixed: [shards-need-evidence](shards-need-evidence.md) |
 | `cluster remove A B` that fails at B cannot be repeated, because A gives `NOT_FOUND` | Fixed: [repeated-removal](repeated-removal.md) |
 | `sudo stagger cluster start --workers N` leaves files that the service's user cannot use | Untried |
-| A drain before step 5 of a restore does not copy retained blocks, which another backup may name | Untried |
+| A drain before step 5 of a restore does not copy retained blocks, which another backup may name | Fixed: [declared-restore](declared-restore.md) |
 | `job delete` moves `stagger_last_completion_timestamp_seconds` back, and a retry of an unaccepted job lowers `stagger_jobs{state="FAILED"}` | Untried |
 | For seconds after a restore, `cluster status` shows an absent worker as `DOWN`, while `cluster remove` says that it is up | Untried since it was seen twice |
 | A replaced machine that still runs, and a one-way cut from the leader to a restarting worker, which keeps it out | Untried |
@@ -254,15 +254,15 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A dashboard whose own coordinator is paused shows it as `UP` and leader, because `api.js` waits 30 s | Untried since it was seen once |
 | Stragglers are listed as 1.1x and 1.6x slow, although the threshold is 1.8 | Untried since it was seen once |
 | `JobActivity.recordSummary` never lowers the live `rounds` or `errorBound` after a restart from an earlier checkpoint | Untried |
-| `LateWorkerPolicy.selectDispensable` may omit a host from a lookup after 1.5 s of silence, which would hide its download | Untried; from reading |
-| `getOutputGeneration` ignores `ReportedOutputs`, so a second download after a restore may go unreported | Untried; from reading |
+| `LateWorkerPolicy.selectDispensable` may omit a host from a lookup after 1.5 s of silence, which would hide its download | Fixed: [output-catalog](output-catalog.md) |
+| `getOutputGeneration` ignores `ReportedOutputs`, so a second download after a restore may go unreported | Fixed: [output-catalog](output-catalog.md) |
 | A host that first starts in a later term repeats `recordRollback`, so hosts that have reported and stopped may count as unreported | Untried; from reading |
-| `OutputLookupStage.describeCopy` ignores read errors, so a night that no running holder can read may be skipped | Untried; from reading |
-| After a restore, workers that missed the lost history may run a queued job before another reports the rollback | Untried; from reading |
-| An export on the workers omits one end of a healed link, so an output there without a generation may survive `--overwrite` | Untried; from reading |
+| `OutputLookupStage.describeCopy` ignores read errors, so a night that no running holder can read may be skipped | Fixed: [catalog-readers](catalog-readers.md) |
+| After a restore, workers that missed the lost history may run a queued job before another reports the rollback | Fixed: [declared-restore](declared-restore.md) |
+| An export on the workers omits one end of a healed link, so an output there without a generation may survive `--overwrite` | Fixed: [record-before-rename](record-before-rename.md) |
 | Streamed k-means with one full disk stalls for 20 s on `OutOfMemoryError`, until the worker restarts | Untried since it was seen |
 | An upload that is paused beyond its lease exits with 2 instead of 3 | Untried since it was seen |
 | A corrupt gzip part with an intact trailer fails a PageRank warm start, while a corrupt bzip2 part is skipped | Untried since it was seen |
 | `cluster drain A B` cannot be repeated after A's removal | Untried since it was seen |
-| Late S3 requests leave k-means arrays in a PageRank output that has replaced them | Untried since it was seen |
+| Late S3 requests leave k-means arrays in a PageRank output that has replaced them | Fixed: [s3-complete-responses-and-fenced-writes](s3-complete-responses-and-fenced-writes.md) |
 | After all jobs are deleted, chained `--rounds` nights on the workers need `--overwrite` | Untried since it was seen |
