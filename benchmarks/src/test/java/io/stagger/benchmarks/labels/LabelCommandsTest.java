@@ -51,6 +51,13 @@ class LabelCommandsTest {
     assertThat(directory.resolve("report.json")).doesNotExist();
   }
 
+  @Test
+  void refusesJsonThatIsNoReport() throws IOException {
+    Files.writeString(directory.resolve("report.json"), "{}");
+
+    assertThat(mergeReports()).isEqualTo(ExitCodes.INVALID_INPUT);
+  }
+
   private int checkLabels() {
     return runCommand(new CheckLabelsCommand(), "--report=" + directory.resolve("report.json"));
   }

@@ -39,7 +39,7 @@ public record LabelVerdict(
       throws IOException {
     LabelReport.Settings settings = checker.computeSettings();
     for (int index = 0; index < reports.size(); index++) {
-      if (!reports.get(index).settings().equals(settings)) {
+      if (!settings.equals(reports.get(index).settings())) {
         throw invalidInput(
             "the report at index %d is for another input, sample or result: expected %s, but found %s"
                 .formatted(index, settings, reports.get(index).settings()));
