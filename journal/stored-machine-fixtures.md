@@ -24,3 +24,5 @@
 **Cost.** The archives take 150 to 170 kB each. Each case takes about 35 s on four cores, mostly for the start of about 50 commands.
 
 **Not covered.** Three coordinators, an unfinished import or iteration, S3, and the log command for a cloned disk, which `RemovedCommandTest` replays from its bytes.
+
+**Found by an upgrade of three coordinators and three workers, outside the suite.** `pagerank --rounds` refused a complete output of 637f048 or 83cadd4 as its warm start, for lack of evidence. A client without a copy names the output, not its table, and `DeclaredTable` counted the rows only of a named table. `EarlierReleaseTableScenarioTest.countsTheRowsOfAWarmStartThatNamesTheOutput` failed before.

@@ -27,14 +27,15 @@ import java.util.zip.CRC32C;
  * one export are disjoint, so they are complete if they have {@code rowCount} rows. Blocks.
  *
  * @param directory the table's real path, which need not exist on this machine
+ * @param isOutput whether {@code directory} is instead the output whose only table this is
  * @param rowCount 0 if {@code job.json} does not state it
  * @param jobChecksum the CRC-32C of {@code job.json}, which is equal on the machines of an export
  */
-public record DeclaredTable(Path directory, long rowCount, int jobChecksum) {
+public record DeclaredTable(Path directory, boolean isOutput, long rowCount, int jobChecksum) {
   private static final Pattern PART_NAME = Pattern.compile("part-\\d+\\.(tsv|parquet|npy)");
   private static final int BUFFER_BYTES = 64 * 1024;
 
-  /** Returns the table that is or contains the local {@code location}, which may end in a glob. */
+  /** Returns the table that the local {@code location} selects, which may end in a glob. */
   public static Optional<DeclaredTable> findTable(FileAccess files, String location)
       throws IOException {
     Optional<Path> output =
@@ -51,6 +52,7 @@ public record DeclaredTable(Path directory, long rowCount, int jobChecksum) {
     return Optional.of(
         new DeclaredTable(
             output.get().resolve(name),
+            name.toString().isEmpty(),
             parseRowCount(jobJson, name.toString()),
             (int) checksum.getValue()));
   }
@@ -78,9 +80,11 @@ public record DeclaredTable(Path directory, long rowCount, int jobChecksum) {
   public OptionalLong countRows(InputFile file) throws IOException {
     Path path = Path.of(Compression.removeSuffix(file.name()));
     Matcher name = PART_NAME.matcher(String.valueOf(path.getFileName()));
-    if (rowCount == 0
-        || !name.matches()
-        || !path.resolveSibling("").toRealPath().equals(directory)) {
+    if (rowCount == 0 || !name.matches()) {
+      return OptionalLong.empty();
+    }
+    Path table = path.resolveSibling("").toRealPath();
+    if (!directory.equals(isOutput ? table.getParent() : table)) {
       return OptionalLong.empty();
     }
     if (name.group(1).equals("npy")) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.SyncMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,23 @@ class EarlierReleaseTableScenarioTest extends CoordinatorScenario {
 
     assertThat(job.getFailure().getMessage()).isEmpty();
     assertThat(job.getSummary().getMetricsOrThrow("inputRowCount")).isEqualTo(3.0);
+  }
+
+  @Test
+  void countsTheRowsOfAWarmStartThatNamesTheOutput() throws IOException {
+    JobSpec.Builder spec =
+        workload
+            .createSpec()
+            .putParameters("rounds", "1")
+            .setSyncMode(SyncMode.SYNC_MODE_BARRIER)
+            .putVertexValues(
+                "warm-start", InputSpec.newBuilder().setLocation(disks.getPath() + "/out").build());
+    assertThat(awaitEnd(submitJob(spec)).getFailure().getMessage()).isEmpty();
+
+    Files.delete(getOutput(1).resolve("ranks/part-00001.tsv"));
+
+    assertThat(awaitEnd(submitJob(spec.setIdempotencyKey("second"))).getFailure().getMessage())
+        .contains("has no evidence");
   }
 
   @Test
