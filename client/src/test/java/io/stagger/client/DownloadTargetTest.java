@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -75,6 +76,21 @@ class DownloadTargetTest {
 
     assertThatThrownBy(() -> client.exportResult("job-1", createOutput(false)))
         .hasMessageContaining("already exists on the workers");
+    assertThat(output).isEmptyDirectory();
+  }
+
+  @Test
+  void writesNothingIfTheLeaderOfAnEarlierReleaseHasNoCatalog() {
+    StaggerClient client =
+        FakeLeader.createClient(path -> {
+          if (path.equals("/v1/outputs")) {
+            throw new StaggerException(ErrorCode.NOT_FOUND, "no such endpoint");
+          }
+          return formatResponse(path, "");
+        });
+
+    assertThatThrownBy(() -> client.exportResult("job-1", createOutput(false)))
+        .hasMessageContaining("no such endpoint");
     assertThat(output).isEmptyDirectory();
   }
 

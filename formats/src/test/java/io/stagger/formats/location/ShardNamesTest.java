@@ -12,6 +12,9 @@ class ShardNamesTest {
   @CsvSource({
     "/in, /in/part-00000-of-00002.csv /in/other.csv",
     "/in, /in/edges-000000000001.csv.gz",
+    "/in, /in/a-01-of-02-9f.csv",
+    "/in, /in/a-0-of-2",
+    "/in, /in/a-2-of-2",
     "s3://b/in/, s3://b/in/day=1/0-of-2 s3://b/in/day=1/1-of-2 s3://b/in/day=2/1-of-2"
   })
   void refusesADirectoryThatLacksAStatedShard(String location, String names) {

@@ -95,7 +95,9 @@ record LocalShards(ProcessCluster cluster, InputCatalog inputs) {
             .runJob(
                 inputs.getInput(workload).createRequest().setInput(getJobInput(workload)), _ -> {});
     ErrorDetail error = job.error();
-    if (error == null || error.code() != ErrorCode.INVALID_INPUT) {
+    if (error == null
+        || error.code() != ErrorCode.INVALID_INPUT
+        || !error.message().contains("--file-count")) {
       recorder.getHistory().appendFailure("a job without a shard ended as " + job);
     }
   }

@@ -117,14 +117,22 @@ class DeclaredRestoreScenarioTest extends RestoreScenario {
     assertThat(listUnreportedNames()).containsExactly("worker-1");
   }
 
-  @Test
-  void aWorkerThatRestartsBeforeItRegistersStillReportsItsKnownHosts() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWorkerThatRestartsBeforeItRegistersStillReportsItsKnownHosts(boolean isDeclared) {
     createCluster(2, 2, 1L << 32);
     startWorkers(0);
     Backup backup = cluster.getConsensus().takeBackup();
     startWorkers(1);
     completeJob();
-    declareRestore(backup);
+    if (isDeclared) {
+      declareRestore(backup);
+    } else {
+      cluster.listNodes().forEach(NodeSlot::losePower);
+      simulator.runFor(Duration.ofSeconds(2));
+      cluster.getConsensus().restoreBackup(backup);
+      startWorkers();
+    }
     WorkerSlot worker = cluster.listWorkers().getFirst();
     worker.startIfStopped();
     simulator.runUntil(() -> !listRetentionFiles(worker).isEmpty(), Duration.ofSeconds(10));

@@ -158,6 +158,8 @@ class OutputAsInputScenarioTest extends OutputInputScenario {
   void aJobRefusesAnOutputWithAHostOutsideTheCluster() throws IOException {
     exportResult();
     writeExportHosts("host-0\nhost-1\nhost-2\nhost-3\nhost-4\n");
+    // The list of parts shows that host-4 has none.
+    assertReadsWholeTable("ranks");
     for (int host = 0; host < HOST_COUNT; host++) {
       Files.delete(getOutput(host).resolve("_GENERATION_PARTS"));
     }

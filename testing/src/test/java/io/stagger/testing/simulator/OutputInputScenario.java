@@ -50,14 +50,16 @@ abstract class OutputInputScenario extends OutputScenario {
     Files.write(getOutput(0).resolve("ranks/_MANIFEST"), names);
   }
 
-  void assertRefusesLocation(String location) {
-    JobView job = runOnLocation(location);
-    assertThat(job.hasFailure())
-        .as(
-            "failure of a job with inputRowCount %s and %s rows per table",
-            job.getSummary().getMetricsOrDefault("inputRowCount", 0),
-            sourceJob.getSummary().getMetricsOrThrow("vertexCount"))
-        .isTrue();
+  void assertLacksPart(String location) {
+    assertRefusesLocation(location, "lacks 1 of the parts");
+  }
+
+  /** Names the cause, since a glob over whole outputs also fails, for its lack of evidence. */
+  void assertRefusesLocation(String location, String expectedText) {
+    assertThat(runOnLocation(location).getFailure().getMessage()).contains(expectedText);
+    inputOptions.put("file-count", "any");
+    assertThat(runOnLocation(location).getFailure().getMessage()).contains(expectedText);
+    inputOptions.remove("file-count");
   }
 
   static List<Path> listParts(Path output) throws IOException {

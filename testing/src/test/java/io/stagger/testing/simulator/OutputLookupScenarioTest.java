@@ -2,6 +2,7 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.coordinator.metadata.OutputCatalog.Match;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.formats.location.ListingRoles;
 import io.stagger.formats.output.ExportOptions;
@@ -12,6 +13,7 @@ import io.stagger.transport.proto.PublishedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,24 @@ class OutputLookupScenarioTest extends OutputScenario {
     cluster.listWorkers().get(3).losePower();
 
     assertReadsLastCentroids("out");
+  }
+
+  @Test
+  void findsTheLatestNightAlthoughNoHostCanReadIt() throws IOException {
+    startHosts(4, 4, root);
+    exportCentroids("nights/1");
+    exportCentroids("nights/2");
+    for (int host = 0; host < 4; host++) {
+      // Invalid UTF-8 makes the read throw an IOException.
+      Files.write(getPath(host, "nights/2/_GENERATION"), new byte[] {-1});
+    }
+    restartOnly(0, 1, 2, 3);
+
+    var catalog = cluster.findLeader().getState().getOutputs().getCatalog();
+    assertThat(catalog.listChildren(List.of(getLocation("nights")), null, 1))
+        .extracting(Match::path)
+        .containsExactly(getLocation("nights/2"));
+    assertReadsLastCentroids("nights/2");
   }
 
   @Test

@@ -33,7 +33,7 @@ class OutputPartsScenarioTest extends OutputInputScenario {
     exportResult();
     deleteFirstPart(getOutput(3));
 
-    assertRefusesLocation("out/ranks");
+    assertLacksPart("out/ranks");
   }
 
   @Test
@@ -42,7 +42,7 @@ class OutputPartsScenarioTest extends OutputInputScenario {
     exportResult();
     deleteFirstPart(gatherOutput(copy, "runs/2"));
 
-    assertRefusesLocation("runs/*/ranks");
+    assertLacksPart("runs/*/ranks");
   }
 
   @Test
@@ -67,7 +67,7 @@ class OutputPartsScenarioTest extends OutputInputScenario {
     compressParts(getOutput(1));
     Path part = disks.getPath().relativize(listParts(getOutput(1)).getFirst());
     movePath(1, part.toString(), "deleted");
-    assertRefusesLocation("out/ranks/*.gz");
+    assertLacksPart("out/ranks/*.gz");
 
     movePath(1, "deleted", part.toString());
     assertThat(runOnTable("ranks/*.gz").getFailure().getMessage()).isEmpty();
@@ -116,9 +116,18 @@ class OutputPartsScenarioTest extends OutputInputScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({".lock, 0", ".gz, 0", ".download, 1"})
+  @CsvSource({
+    ".lock, 0, lacks 1 of the parts, lacks 1 of the parts",
+    ".gz, 0, may hold the same rows, the file is truncated",
+    ".download, 1, lacks 1 of the parts, lacks 1 of the parts"
+  })
   void aJobRefusesATruncatedOrDeletedPartWithASiblingFile(
-      String suffix, int siblingRowCount, @TempDir Path copy) throws IOException {
+      String suffix,
+      int siblingRowCount,
+      String truncationError,
+      String deletionError,
+      @TempDir Path copy)
+      throws IOException {
     exportResult();
     Path output = gatherOutput(copy, "copy");
     Path part = listParts(output).getFirst();
@@ -126,12 +135,12 @@ class OutputPartsScenarioTest extends OutputInputScenario {
     Files.write(Path.of(part + suffix), rows.subList(0, siblingRowCount));
 
     Files.write(part, rows.subList(0, 1));
-    assertRefusesLocation("c*/ranks");
+    assertRefusesLocation("c*/ranks", truncationError);
     disks.mountHost("host-0");
     Files.delete(part);
     assertThatThrownBy(() -> PartialOutputs.checkNoPartialOutput(output + "/ranks"))
         .hasMessageContaining("lacks 1 of the parts");
-    assertRefusesLocation("c*/ranks");
+    assertRefusesLocation("c*/ranks", deletionError);
   }
 
   @Test
@@ -143,10 +152,10 @@ class OutputPartsScenarioTest extends OutputInputScenario {
     assertThat(runOnTable(part).getFailure().getMessage()).isEmpty();
     assertThat(runOnTable(part + "*").getFailure().getMessage()).isEmpty();
     int partCount = Files.readAllLines(getOutput(0).resolve("_GENERATION_PARTS")).size();
-    for (String fileCount : List.of("any", Integer.toString(partCount))) {
-      inputOptions.put("file-count", fileCount);
-      assertRefusesLocation("out/ranks");
-    }
+    assertLacksPart("out/ranks");
+    inputOptions.put("file-count", Integer.toString(partCount));
+    assertThat(runOnTable("ranks").getFailure().getMessage())
+        .contains("file-count states " + partCount);
     inputOptions.put("file-count", Integer.toString(partCount - 1));
     assertThat(runOnTable("ranks").getFailure().getMessage()).isEmpty();
     inputOptions.clear();
@@ -162,6 +171,9 @@ class OutputPartsScenarioTest extends OutputInputScenario {
     long vertexCount = (long) sourceJob.getSummary().getMetricsOrThrow("vertexCount");
     for (int host = 0; host < HOST_COUNT; host++) {
       Files.delete(getOutput(host).resolve("_GENERATION_PARTS"));
+    }
+    assertThat(runOnTable("ranks").getFailure().getMessage()).contains("has no evidence");
+    for (int host = 0; host < HOST_COUNT; host++) {
       Files.writeString(
           getOutput(host).resolve("job.json"), "{\"vertexCount\": " + vertexCount + "}");
     }

@@ -148,7 +148,7 @@ class OutputWarmStartScenarioTest extends OutputInputScenario {
     JobView withRounds =
         awaitEnd(submitJob(createWarmStartSpec("runs/2", Map.of()).putParameters("rounds", "1")));
 
-    assertThat(withRounds.hasFailure()).isTrue();
+    assertThat(withRounds.getFailure().getMessage()).contains("host-2, host-3");
     assertThat(findRecord("runs/2").orElseThrow().getJobJson()).contains("globalRounds");
   }
 

@@ -13,6 +13,7 @@ import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.testing.simulator.SimulatedConsensus.Backup;
 import io.stagger.transport.proto.ExportSpec;
+import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -397,10 +398,11 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
 
     assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("has no job.json");
 
+    restartStoppedWorkers();
+    assertJobRefusesOutput();
     for (int host = 0; host < 3; host++) {
       Files.writeString(mountHost(host).resolve("out/job.json"), "{\"globalRounds\": 1}");
     }
-    restartStoppedWorkers();
     simulator.runFor(Duration.ofSeconds(5));
     assertOnlyOutput("second");
   }
@@ -505,6 +507,18 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     restartStoppedWorkers();
 
     assertOnlyOutput("second");
+  }
+
+  @Test
+  void aJobReadsNoMixedOutputAfterAnUndeclaredRestoreAndACancellation() throws IOException {
+    String exportId = restoreBackupOfRunningAttempt(cluster.getConsensus()::restoreBackup);
+    client.call(service -> service.cancelJob(exportId));
+    restartStoppedWorkers();
+    assertJobRefusesOutput();
+
+    assertThat(awaitEnd(submitExport("out", true, "third")).hasFailure()).isFalse();
+
+    assertWholeOutput("out");
   }
 
   /** Stops every node between two renames, and starts only the coordinators again. */
@@ -706,6 +720,16 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
 
   private boolean hasNewOutput(int host) {
     return contentOf(mountHost(host).resolve("out/job.json").toFile()).contains("second");
+  }
+
+  private void assertJobRefusesOutput() {
+    InputSpec.Builder input =
+        InputSpec.newBuilder()
+            .setLocation(disks.getPath() + "/out/ranks")
+            .putOptions("ids", "string")
+            .putOptions("header", "false");
+    assertThat(awaitEnd(submitJob(workload.createSpec().setInput(input))).getFailure().getMessage())
+        .contains("have a lower _GENERATION");
   }
 
   private void assertOnlyOutput(String label) throws IOException {

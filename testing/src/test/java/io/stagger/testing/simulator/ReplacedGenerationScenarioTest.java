@@ -6,6 +6,7 @@ import io.stagger.coordinator.proto.JobView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +38,41 @@ class ReplacedGenerationScenarioTest extends OutputInputScenario {
     assertRefusesReplaced(location);
   }
 
-  /** A machine whose disk is read-only cannot remove its directory either. */
+  @Test
+  void noFileCountOrPartialCopyMakesAJobReadIt() throws IOException {
+    replaceOutputOnHostsThatStop();
+    writeManifest(2);
+    int partCount = Files.readAllLines(getOutput(0).resolve("_GENERATION_PARTS")).size();
+
+    for (String fileCount : List.of(Integer.toString(partCount), "any")) {
+      inputOptions.put("file-count", fileCount);
+      assertThat(runOnTable("ranks").getFailure().getMessage())
+          .contains("a later export has replaced");
+    }
+    inputOptions.clear();
+    Files.writeString(getOutput(1).resolve("_INODE"), "0\n");
+    assertRefusesReplaced("out/ranks");
+  }
+
+  /** An added file prevents the deletion of the stale directories, as a read-only disk does. */
+  @Test
+  void aJobRefusesItOnHostsThatCannotDeleteIt() throws IOException {
+    exportOnHostPair(0);
+    for (int host = 0; host < 2; host++) {
+      Files.createFile(getOutput(host).resolve("report.csv"));
+    }
+    exportOnHostPair(2);
+    restartOnly(0, 1, 2, 3);
+    assertThat(readGeneration(0, "out")).isLessThan(readGeneration(2, "out"));
+    assertReadsWholeTable("ranks");
+
+    stopWorkers(2, 3);
+    removeWorkers(2, 3);
+
+    assertRefusesReplaced("out/ranks");
+    assertThat(findRecord("out").orElseThrow().getGeneration()).isEqualTo(readGeneration(2, "out"));
+  }
+
   @Test
   void aJobRefusesItAfterTheHostsOfTheHighestAreRemoved() throws IOException {
     replaceOutputOnHostsThatStop();

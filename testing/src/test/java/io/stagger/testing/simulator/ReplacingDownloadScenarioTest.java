@@ -47,12 +47,17 @@ class ReplacingDownloadScenarioTest extends OutputScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"up", "down", "removed", "moved away", "repeated", "beside a copy"})
+  @ValueSource(
+      strings = {"up", "down", "silent", "removed", "moved away", "repeated", "beside a copy"})
   void aDownloadOnOneHostChangesNoLookup(String state) throws IOException {
     replaceByDownload(3, "out");
     switch (state) {
       case "up" -> {}
       case "down" -> stopWorkers(3);
+      case "silent" -> {
+        cluster.listWorkers().get(3).getProcess().pause();
+        simulator.runFor(Duration.ofSeconds(2));
+      }
       case "removed" -> {
         stopWorkers(3);
         removeWorkers(3);

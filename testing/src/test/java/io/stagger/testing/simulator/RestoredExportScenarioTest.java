@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup has an unfinished overwrite, whose result is on workers that miss the lost history. */
 class RestoredExportScenarioTest extends CoordinatorScenario {
@@ -191,15 +192,28 @@ class RestoredExportScenarioTest extends CoordinatorScenario {
 
   @Test
   void aLaterOutputOfAnEarlierReleaseKeepsAHigherGeneration() throws IOException {
+    assertKeepsLaterOutputOfEarlierRelease(/* isDeclared= */ true);
+  }
+
+  @Test
+  @ExpectedToFail("No running worker has seen the lost history, so the export resumes.")
+  void aLaterOutputOfAnEarlierReleaseKeepsAHigherGenerationAfterAnUndeclaredRestore()
+      throws IOException {
+    assertKeepsLaterOutputOfEarlierRelease(/* isDeclared= */ false);
+  }
+
+  private void assertKeepsLaterOutputOfEarlierRelease(boolean isDeclared) throws IOException {
     restoreExportOfEarlierRelease();
     long backupNextScope = cluster.findLeader().getState().listScopeRanges().get(1).getNextScope();
     for (WorkerSlot worker : otherWorkers) {
       Files.writeString(
           mountOutput(worker.getHost()).resolve("_GENERATION"), (backupNextScope + 1) + "\n");
     }
-    cluster.listNodes().forEach(NodeSlot::losePower);
-    cluster.getConsensus().declareRestore(cluster.getConsensus().takeBackup());
-    startNodes(cluster.listCoordinators());
+    if (isDeclared) {
+      cluster.listNodes().forEach(NodeSlot::losePower);
+      cluster.getConsensus().declareRestore(cluster.getConsensus().takeBackup());
+      startNodes(cluster.listCoordinators());
+    }
 
     startNodes(resultWorkers);
     startNodes(otherWorkers);

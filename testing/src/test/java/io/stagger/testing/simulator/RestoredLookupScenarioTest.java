@@ -65,7 +65,7 @@ class RestoredLookupScenarioTest extends OutputScenario {
     Path jobFile = getPath(3, "out/job.json");
     Files.writeString(jobFile, Files.readString(jobFile).replace("job-other", jobId));
     restoreBackup(backup, 0, 1, 2, 3);
-    restartOnly(0, 1, 2);
+    restartOnly(0, 1);
 
     assertReadsLastCentroids("out");
   }

@@ -251,9 +251,19 @@ class SurplusCopyScenarioTest extends ShortageScenario {
 
   @Test
   void aRestoredJobWaitsForAHolderIfAllReturnedWorkersHaveEmptyDisks() {
+    assertJobOutlastsEmptyDisks(cluster.getConsensus()::declareRestore);
+  }
+
+  @Test
+  @ExpectedToFail("An empty disk has seen no newer metadata, so no worker reveals the restore.")
+  void aJobWaitsForAHolderAfterAnUndeclaredRestoreIfAllReturnedWorkersHaveEmptyDisks() {
+    assertJobOutlastsEmptyDisks(cluster.getConsensus()::restoreBackup);
+  }
+
+  private void assertJobOutlastsEmptyDisks(Consumer<Backup> restore) {
     // With an attachment on the absent worker, the job would wait for that block first.
     String jobId = startSlowJob(createStoredSpec(kMeans));
-    restoreWithoutNewHolder(datasetBlocks.getFirst(), 2, cluster.getConsensus()::declareRestore);
+    restoreWithoutNewHolder(datasetBlocks.getFirst(), 2, restore);
 
     cluster.listNodes().forEach(NodeSlot::startIfStopped);
 

@@ -136,8 +136,14 @@ class ListingRulesTest {
   void aVersionMatchesAfterTheHostOfItsCopyIsRemoved() throws Exception {
     InputVersion afterRemoval = computeVersionFromHost(createRules(), 1, 2, 7);
 
-    assertThat(computeVersionFromHost(0, 1, 8).matchesVersion(afterRemoval)).isFalse();
     assertThat(computeVersionFromHost(0, 1, 7).matchesVersion(afterRemoval)).isTrue();
+  }
+
+  @Test
+  void otherContentDoesNotMatchAfterTheHostOfItsCopyIsRemoved() throws Exception {
+    InputVersion afterRemoval = computeVersionFromHost(createRules(), 1, 2, 7);
+
+    assertThat(computeVersionFromHost(0, 1, 8).matchesVersion(afterRemoval)).isFalse();
   }
 
   @Test
