@@ -39,6 +39,9 @@ final class JobSubmitter {
   private final JobRequest request;
   private final Set<String> uploadedLocations = new HashSet<>();
 
+  /** The client's files there may be one shard, so the job waits for the absent hosts. */
+  private final Set<String> awaitedLocations = new HashSet<>();
+
   /** Such an attempt may arrive at any time, and a refused job leaves the key free for it. */
   private boolean hasUnresolvedAttempt;
 
@@ -83,7 +86,9 @@ final class JobSubmitter {
                 submitted,
                 JobStatus::accepted,
                 status -> {
-                  if (!lacksOwnUpload(status) && findLocationToUpload(status).isEmpty()) {
+                  if (!lacksOwnUpload(status)
+                      && findLocationToAwait(status).isEmpty()
+                      && findLocationToUpload(status).isEmpty()) {
                     onProgress.accept(status);
                   }
                 });
@@ -95,6 +100,9 @@ final class JobSubmitter {
         throw e;
       }
       if (lacksOwnUpload(job)) {
+        continue;
+      }
+      if (findLocationToAwait(job).map(awaitedLocations::add).isPresent()) {
         continue;
       }
       Optional<String> location = findLocationToUpload(job);
@@ -140,23 +148,57 @@ final class JobSubmitter {
             .isPresent();
   }
 
-  /** Prefers the location that the failure names, so a small file never drags a large one along. */
   private Optional<String> findLocationToUpload(JobStatus job) {
+    return findInvisibleInput(job)
+        .filter(input -> mayUpload(input, getErrorMessage(job)))
+        .map(input -> resolveLocation(input.location()));
+  }
+
+  private Optional<String> findLocationToAwait(JobStatus job) {
+    return findInvisibleInput(job)
+        .filter(input -> needsAbsentHosts(input, getErrorMessage(job)))
+        .map(input -> resolveLocation(input.location()))
+        .filter(location -> !awaitedLocations.contains(location));
+  }
+
+  /** Prefers the location that the failure names, so a small file never drags a large one along. */
+  private Optional<JobInput> findInvisibleInput(JobStatus job) {
     ErrorDetail error = job.error();
     if (error == null
         || error.code() != ErrorCode.PATH_NOT_VISIBLE
         || request.getUploadMode() != UploadMode.AUTO) {
       return Optional.empty();
     }
-    return listLocations().stream()
-        .filter(location -> !uploadedLocations.contains(location))
+    return request.listInputs().stream()
+        .filter(input -> !uploadedLocations.contains(resolveLocation(input.location())))
         .max(
-            Comparator.comparingInt(
-                location -> error.message().contains(location) ? location.length() : 0))
-        .filter(FileAccess.createUnrestricted()::isVisible)
-        .filter(location ->
-            !error.message().contains(ShardNames.MISSING_SHARDS_TEXT)
-                || Files.isRegularFile(Path.of(location)));
+            Comparator.comparing(
+                input -> resolveLocation(input.location()),
+                Comparator.comparingInt(
+                    location -> error.message().contains(location) ? location.length() : 0)))
+        .filter(
+            input -> FileAccess.createUnrestricted().isVisible(resolveLocation(input.location())));
+  }
+
+  private static String getErrorMessage(JobStatus job) {
+    ErrorDetail error = job.error();
+    return error == null ? "" : error.message();
+  }
+
+  private static boolean mayUpload(JobInput input, String errorMessage) {
+    return errorMessage.contains(ShardNames.ABSENT_HOLDER_TEXT)
+        ? !needsAbsentHosts(input, errorMessage)
+        : !errorMessage.contains(ShardNames.MISSING_SHARDS_TEXT)
+            || Files.isRegularFile(Path.of(resolveLocation(input.location())));
+  }
+
+  /** Returns whether the client's files at an invisible input may be one of several shards. */
+  static boolean needsAbsentHosts(JobInput input, String errorMessage) {
+    return errorMessage.contains(ShardNames.ABSENT_HOLDER_TEXT)
+        && !FileAccess.createUnrestricted()
+            .listLocation(
+                resolveLocation(input.location()), FileCount.parse(input.options()), _ -> {})
+            .isProvenComplete();
   }
 
   private JobStatus uploadAndSubmit() {
@@ -187,7 +229,9 @@ final class JobSubmitter {
           location,
           options,
           List.of(),
-          request.getUploadMode() == UploadMode.AUTO && hasLocalCopy(location));
+          request.getUploadMode() == UploadMode.AUTO
+              && !awaitedLocations.contains(location)
+              && hasLocalCopy(location));
     }
     List<InputFile> files =
         new ArrayList<>(

@@ -194,6 +194,7 @@ public final class StaggerClient {
             : checksumDirectories.stream().map(JobSubmitter::resolveLocation).toList();
     String hosts = optionalHosts.isEmpty() ? null : String.join(",", optionalHosts);
     String resolved = JobSubmitter.resolveLocation(input.location());
+    boolean isUploadable = uploadMode == UploadMode.AUTO && JobSubmitter.hasLocalCopy(resolved);
     ApiRequest request =
         ApiRequest.of("POST", "/v1/listings")
             .withJson(
@@ -201,7 +202,7 @@ public final class StaggerClient {
                     resolved,
                     hosts,
                     directories,
-                    uploadMode == UploadMode.AUTO && JobSubmitter.hasLocalCopy(resolved),
+                    isUploadable,
                     /* role= */ null,
                     input.options().get(FileCount.OPTION)));
     JobStatus submitted = leader.sendRequest(request, JobStatus.class);
@@ -211,7 +212,10 @@ public final class StaggerClient {
       return Optional.of(listing);
     }
     if (error.code() == ErrorCode.PATH_NOT_VISIBLE) {
-      return Optional.empty();
+      // The job would wait for the absent hosts, and read their files instead of the client's.
+      return isUploadable && JobSubmitter.needsAbsentHosts(input, error.message())
+          ? runListing(input, optionalHosts, checksumDirectories, UploadMode.NEVER)
+          : Optional.empty();
     }
     throw error.toException();
   }

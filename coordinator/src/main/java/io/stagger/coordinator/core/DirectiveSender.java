@@ -155,6 +155,7 @@ final class DirectiveSender {
     Directive.Builder directive =
         createDirective()
             .setNextScope(state.getNextScope())
+            .setMountsVersion(state.getWorkers().getMountsVersion(worker.incarnation()))
             .setHistoryVerified(heartbeat.getSequence() > 0)
             .addAllActiveJobIds(runningJobIds)
             .addAllPublishedOutputs(

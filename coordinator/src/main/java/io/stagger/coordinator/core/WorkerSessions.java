@@ -3,9 +3,11 @@ package io.stagger.coordinator.core;
 import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.IncarnationList;
 import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.RecordMounts;
 import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.Heartbeat;
+import io.stagger.transport.proto.MountTable;
 import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
@@ -55,6 +57,7 @@ final class WorkerSessions {
     private final ClockOffset clockOffset = new ClockOffset();
     private long lastTick;
     private long receiveNanos;
+    private boolean isRecordingMounts;
 
     Session(long lastTick) {
       this.lastTick = lastTick;
@@ -91,7 +94,23 @@ final class WorkerSessions {
     session.receiveNanos = term.getLoop().nanoTime();
     session.clockOffset.addSample(heartbeat.getSendMillis(), term.getLoop().currentTimeMillis());
     session.lastTick = tickCount;
+    if (heartbeat.hasMounts() && !session.isRecordingMounts) {
+      recordMounts(incarnation, session);
+    }
     return true;
+  }
+
+  private void recordMounts(long incarnation, Session session) {
+    MountTable mounts = session.heartbeat.getMounts();
+    if (mounts.getVersion() != workers.getMountsVersion(incarnation)) {
+      session.isRecordingMounts = true;
+      term.proposeEntry(
+          LogEntry.newBuilder()
+              .setRecordMounts(
+                  RecordMounts.newBuilder().setIncarnation(incarnation).setMounts(mounts)),
+          _ -> session.isRecordingMounts = false,
+          _ -> session.isRecordingMounts = false);
+    }
   }
 
   ClockOffset getClockOffset(long incarnation) {

@@ -77,6 +77,11 @@ final class AttemptTransitions {
             .addAllMembers(members)
             .setStartMillis(state.getEntryMillis())
             .addAllAbsentHosts(absentHosts);
+    if (stage.getKind() == StageKind.STAGE_KIND_IMPORT
+        || stage.getKind() == StageKind.STAGE_KIND_JOIN) {
+      assignment.putAllSharingByPath(
+          MountSharing.compareMounts(state.getWorkers().listWorkers(), absentHosts));
+    }
     if (stage.getKind() != StageKind.STAGE_KIND_IMPORT) {
       assignment.setSource(stage.getSource());
     }

@@ -43,6 +43,7 @@ public final class EntryApplier {
           // Stored logs have these commands, whose state no longer exists.
         }
         case MARK_DOWN -> workers.markDown(entry.getMarkDown().getIncarnationsList());
+        case RECORD_MOUNTS -> workers.recordMounts(entry.getRecordMounts());
         case DRAIN_WORKER -> workers.drainWorker(entry.getDrainWorker());
         case REMOVE_WORKER -> workers.removeWorker(entry);
         case UPDATE_REPLICAS -> workers.updateReplicas(entry.getUpdateReplicas());

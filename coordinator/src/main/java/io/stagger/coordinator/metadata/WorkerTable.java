@@ -83,6 +83,12 @@ public final class WorkerTable {
     return worker != null && worker.getUp();
   }
 
+  /** Returns 0 if no mounts of {@code incarnation} are recorded. */
+  public long getMountsVersion(long incarnation) {
+    WorkerRecord worker = byIncarnation.get(incarnation);
+    return worker == null ? 0 : worker.getMounts().getVersion();
+  }
+
   /** Returns whether {@code worker} was removed. With a new disk, its node id is a new worker. */
   public boolean isRemoved(WorkerInfo worker) {
     return tombstones.contains(createTombstone(worker));

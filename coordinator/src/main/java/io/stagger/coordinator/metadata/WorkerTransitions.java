@@ -3,6 +3,7 @@ package io.stagger.coordinator.metadata;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.RecordMounts;
 import io.stagger.coordinator.proto.ReplicaUpdate;
 import io.stagger.coordinator.proto.ReplicaUpdates;
 import io.stagger.coordinator.proto.WorkerRecord;
@@ -43,7 +44,10 @@ final class WorkerTransitions {
       return;
     }
     WorkerRecord.Builder worker =
-        previous.toBuilder().setInfo(info).setUp(true).clearHasOutdatedInventory();
+        previous.toBuilder().setInfo(info).setUp(true).clearHasOutdatedInventory().clearMounts();
+    if (registration.hasMounts()) {
+      worker.setMounts(registration.getMounts());
+    }
     if (found != null && previousIncarnation != info.getIncarnation()) {
       markDown(List.of(previousIncarnation));
       worker.clearRetiredIncarnations().addRetiredIncarnations(previousIncarnation);
@@ -61,6 +65,13 @@ final class WorkerTransitions {
       state.getRestore().recordRegistration(registration, previous.getInfo());
     }
     blocks.replaceInventory(info.getNodeId(), Set.copyOf(registration.getInventoryList()));
+  }
+
+  void recordMounts(RecordMounts command) {
+    WorkerRecord worker = workers.findIncarnation(command.getIncarnation());
+    if (worker != null) {
+      workers.putWorker(worker.toBuilder().setMounts(command.getMounts()).build());
+    }
   }
 
   void markDown(List<Long> incarnations) {

@@ -142,6 +142,16 @@ public final class LocationListing {
         && statements.describeManifestGap().isEmpty();
   }
 
+  /** Returns whether the location is one file, or its files match a statement of the whole. */
+  public boolean isProvenComplete() {
+    if (files.size() == 1 && files.getFirst().name().equals(FileAccess.resolveName(root, ""))) {
+      return true;
+    }
+    return fileCount.isExact()
+        ? fileCount.getValue() == files.size()
+        : !fileCount.isAny() && hasEvidence();
+  }
+
   /** Throws if the files may belong to a table whose log the credentials hide. */
   void checkNoHiddenLog() {
     if (possibleTable != null && !hasEvidence()) {

@@ -21,6 +21,10 @@ public final class ShardNames {
   /** In a {@code PATH_NOT_VISIBLE} message, tells a client that its files may be only one shard. */
   public static final String MISSING_SHARDS_TEXT = "shards may be missing";
 
+  /** Follows {@link #MISSING_SHARDS_TEXT} if the cause is a host that may return. */
+  public static final String ABSENT_HOLDER_TEXT =
+      "a machine that is down may have its own files there";
+
   private static final Pattern INDEX_AND_COUNT =
       Pattern.compile("(?<!\\d)(\\d{1,9})-of-(\\d{1,9})(?!\\d)[^/]*$");
 

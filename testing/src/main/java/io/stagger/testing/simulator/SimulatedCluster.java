@@ -15,6 +15,7 @@ import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.HaltReport;
+import io.stagger.transport.proto.MountTable;
 import io.stagger.transport.runtime.TaskPool;
 import io.stagger.worker.StageFactory;
 import io.stagger.worker.node.CpuClock;
@@ -52,6 +53,7 @@ final class SimulatedCluster {
 
   private Consumer<String> beforeTask = _ -> {};
   private Runnable beforeComputeTask = () -> {};
+  private final Set<String> localDirectories = new HashSet<>();
 
   /** Workers are spread over the failure domains in turn. */
   record Shape(
@@ -95,6 +97,12 @@ final class SimulatedCluster {
   /** {@code listener} gets a worker's host before each task that may use the host's files. */
   void setTaskListener(Consumer<String> listener) {
     beforeTask = listener;
+  }
+
+  /** Makes the workers report a disk of their own at {@code path}. All other paths are shared. */
+  void addLocalDirectory(String path) {
+    localDirectories.add(path);
+    workers.forEach(WorkerSlot::reportMounts);
   }
 
   /** An exception of {@code listener} fails the compute task that it precedes. */
@@ -344,7 +352,19 @@ final class SimulatedCluster {
               _ -> loop.kill());
       node.setPreviousHalt(haltReport);
       haltReport = null;
+      reportMounts();
       node.start();
+    }
+
+    private void reportMounts() {
+      MountTable.Builder mounts =
+          MountTable.newBuilder()
+              .putIdentitiesByPath("/", 0)
+              .setVersion(1L + localDirectories.size());
+      localDirectories.forEach(path -> mounts.putIdentitiesByPath(path, getHost().hashCode()));
+      if (node != null) {
+        node.setMounts(mounts.build());
+      }
     }
   }
 

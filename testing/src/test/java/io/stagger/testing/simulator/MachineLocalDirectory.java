@@ -14,6 +14,7 @@ final class MachineLocalDirectory {
     this.root = root;
     Files.createDirectory(getPath());
     cluster.setTaskListener(this::mountHost);
+    cluster.addLocalDirectory(getPath().toString());
   }
 
   Path getPath() {

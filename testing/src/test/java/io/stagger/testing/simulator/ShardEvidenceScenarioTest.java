@@ -160,12 +160,13 @@ class ShardEvidenceScenarioTest extends ShardScenario {
     assertThat(runJob("", "any")).contains("no worker answers in [host-2]");
   }
 
+  /** The names state the whole input, so those that count only one host need a file count. */
   @Test
-  @ExpectedToFail("A whole sequence on one host, and an absent host without files, look the same.")
-  void theSequenceOfTheOnlyAnsweringHolderIsNoEvidence() throws IOException {
+  void theSequenceOfTheOnlyAnsweringHolderIsEvidenceUnlessACountOverridesIt() throws IOException {
     writeSequencesAndStopAHolder();
 
-    assertThat(runJob("")).isNotEmpty();
+    assertHasEvidence(createSpec(""), "shard-names");
+    assertThat(runJob("", 2)).contains("has 1 files", "no worker answers in [host-2]");
   }
 
   private void writeSequencesAndStopAHolder() throws IOException {
@@ -188,7 +189,6 @@ class ShardEvidenceScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail("An absent host that has mounted the shared directory leaves the same listing.")
   void findsTheShardOfAnAbsentHostThatLacksTheSharedMount(@TempDir Path shared) throws IOException {
     Files.writeString(shared.resolve("part-0"), "a.io\tb.io\n".repeat(20));
     for (int host = 0; host < 2; host++) {
@@ -197,7 +197,7 @@ class ShardEvidenceScenarioTest extends ShardScenario {
     writeShard(2, "in/part-2");
     stopHost(2);
 
-    assertThat(runJob("/in")).isNotEmpty();
+    assertThat(runJob("/in")).contains("no worker answers in [host-2]");
   }
 
   @Test

@@ -18,8 +18,10 @@ import java.util.UUID;
 record FileIdentity(Path kernelDirectory) {
   static final FileIdentity THIS_MACHINE = new FileIdentity(Path.of("/proc/sys/kernel"));
 
+  private static final UUID PROCESS_ID = UUID.randomUUID();
+
   /** Any other type counts as machine-local, which costs only a wait for an absent host. */
-  private static final Set<String> NETWORK_FILE_SYSTEM_TYPES =
+  static final Set<String> NETWORK_FILE_SYSTEM_TYPES =
       Set.of(
           "beegfs",
           "ceph",
@@ -48,13 +50,19 @@ record FileIdentity(Path kernelDirectory) {
     Path root = findListingRoot(location, file);
     if (!isOnNetworkFileSystem(root)) {
       parts.add(Files.getAttribute(root, "unix:dev"));
-      // Machines that were restored from one memory snapshot have the same boot id.
-      for (String name : List.of("random/boot_id", "hostname")) {
-        Path kernelFile = kernelDirectory.resolve(name);
-        parts.add(Files.exists(kernelFile) ? Files.readAllLines(kernelFile) : UUID.randomUUID());
-      }
+      parts.addAll(describeMachine());
     }
     return hashParts(parts);
+  }
+
+  /** Machines that were restored from one memory snapshot have the same boot id. */
+  List<Object> describeMachine() throws IOException {
+    List<Object> parts = new ArrayList<>();
+    for (String name : List.of("random/boot_id", "hostname")) {
+      Path kernelFile = kernelDirectory.resolve(name);
+      parts.add(Files.exists(kernelFile) ? Files.readAllLines(kernelFile) : PROCESS_ID);
+    }
+    return parts;
   }
 
   /** Returns a hash on which hosts agree only if {@code file} is shared or on a cloned disk. */
@@ -71,7 +79,7 @@ record FileIdentity(Path kernelDirectory) {
         : computeForbiddenHash(parent);
   }
 
-  private static long hashParts(List<Object> parts) {
+  static long hashParts(List<Object> parts) {
     return UUID.nameUUIDFromBytes(parts.toString().getBytes(UTF_8)).getLeastSignificantBits();
   }
 

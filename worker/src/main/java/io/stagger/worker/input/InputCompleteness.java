@@ -207,6 +207,13 @@ record InputCompleteness(
     }
     String message =
         location + " does not exist on any worker, or is outside the workers' allowed roots";
+    if (HostLister.isLocalPath(spec)
+        && !isHint()
+        && new AbsentMounts(assignment).mayHaveOwnFiles(Path.of(location))) {
+      message +=
+          "; %s, since %s; pass --upload always if the client has all files"
+              .formatted(ShardNames.MISSING_SHARDS_TEXT, ShardNames.ABSENT_HOLDER_TEXT);
+    }
     return mayBeOnlyOnAbsentHosts()
         ? new AbsentHostsException(FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE, message, assignment)
         : new StaggerException(ErrorCode.PATH_NOT_VISIBLE, message);
@@ -315,14 +322,19 @@ record InputCompleteness(
         && hosts.listAllNames().equals(List.of(LOCAL_CLUSTER_HOST));
   }
 
-  /** A directory counts as shared only if at least two hosts list it, all with the same inodes. */
+  /**
+   * A directory counts as shared only if at least two hosts list it, all with the same inodes, and
+   * the absent hosts have the same mounts for it.
+   */
   private boolean isShared() {
     ByteString allHosts = hosts.getAllHostsSet();
     return hosts.getHostCount() > 1
         && !input.getHasSeparateDirectories()
         && input.getFilesCount() > 0
         && input.getFilesList().stream()
-            .allMatch(file -> file.getHosts().equals(allHosts) && !file.getHasSeparateInodes());
+            .allMatch(file -> file.getHosts().equals(allHosts) && !file.getHasSeparateInodes())
+        && new AbsentMounts(assignment)
+            .isShared(Path.of(removeGlob(spec.getLocation(), input)), Path.of(input.getRealRoot()));
   }
 
   private boolean isSingleFile() {

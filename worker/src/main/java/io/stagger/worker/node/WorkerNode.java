@@ -19,6 +19,7 @@ import io.stagger.transport.proto.Heartbeat;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.LocateRequest;
 import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.MountTable;
 import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.Rollback;
@@ -68,6 +69,7 @@ public final class WorkerNode {
   private boolean isOutputRetryScheduled;
   private boolean hasUnreportedRollback;
   private @Nullable HaltReport previousHalt;
+  private @Nullable MountTable mounts;
 
   /**
    * Creates a worker, which does nothing until {@link #start}.
@@ -118,6 +120,11 @@ public final class WorkerNode {
     previousHalt = report;
   }
 
+  /** Sets the mounts that the leader records, for the time when this worker is down. */
+  public void setMounts(MountTable mounts) {
+    this.mounts = mounts;
+  }
+
   private void loadHistory() {
     history.loadHistory(environment.store().listBlocks(), this::joinCluster, onFatalError);
   }
@@ -157,6 +164,9 @@ public final class WorkerNode {
             .addAllLostBlocks(maintenance.listLostBlocks());
     if (previousHalt != null) {
       heartbeat.setPreviousHalt(previousHalt);
+    }
+    if (mounts != null && mounts.getVersion() != directive.getMountsVersion()) {
+      heartbeat.setMounts(mounts);
     }
     leader.send(WorkerMessage.newBuilder().setHeartbeat(heartbeat).build());
   }
@@ -304,6 +314,9 @@ public final class WorkerNode {
             .addAllInventory(environment.store().listBlocks());
     if (reportsRestore) {
       registration.addAllKnownHosts(history.getKnownHosts().listDiskGroups());
+    }
+    if (mounts != null) {
+      registration.setMounts(mounts);
     }
     leader.send(WorkerMessage.newBuilder().setRegistration(registration).build());
   }

@@ -11,6 +11,7 @@ import io.stagger.transport.netty.NettyNetwork;
 import io.stagger.transport.runtime.TaskPool;
 import io.stagger.transport.security.ClusterCredentials;
 import io.stagger.worker.StageFactory;
+import io.stagger.worker.input.MountScanner;
 import io.stagger.worker.node.ObservedHistory;
 import io.stagger.worker.node.WorkerEnvironment;
 import io.stagger.worker.node.WorkerNode;
@@ -178,6 +179,8 @@ public final class WorkerServer implements AutoCloseable {
             });
     eventLoop.setFailedAllocationListener(node::onOutOfMemory);
     hooks.beforeStart().accept(node);
+    new MountScanner(config.allowedRoots())
+        .startScans(eventLoop, threads.blockingPool(), node::setMounts);
     node.start();
   }
 }

@@ -408,7 +408,9 @@ class ListingRulesTest {
 
   private static ListingRules createRules(String... absentHosts) {
     StageAssignment.Builder assignment =
-        StageAssignment.newBuilder().addAllAbsentHosts(List.of(absentHosts));
+        StageAssignment.newBuilder()
+            .addAllAbsentHosts(List.of(absentHosts))
+            .putSharingByPath("/", true);
     for (int worker = 0; worker < 4; worker++) {
       assignment.addMembers(WorkerInfo.newBuilder().setHost("host-" + worker / 2));
     }
@@ -427,7 +429,7 @@ class ListingRulesTest {
             .setFingerprint(fingerprint)
             .setHosts(rules.hosts().getHostSet(lister));
     return Listing.newBuilder()
-        .addInputs(ListedInput.newBuilder().setVisible(true).addFiles(file))
+        .addInputs(ListedInput.newBuilder().setVisible(true).setRealRoot("/data").addFiles(file))
         .build();
   }
 }
