@@ -31,10 +31,12 @@ public final class CatalogRules {
 
   private final OutputCatalog catalog;
   private final RestoreState restore;
+  private final int metadataVersion;
 
   public CatalogRules(ClusterState state) {
     catalog = state.getOutputs().getCatalog();
     restore = state.getRestore();
+    metadataVersion = state.getMetadataVersion();
   }
 
   /**
@@ -90,7 +92,7 @@ public final class CatalogRules {
     }
   }
 
-  /** Finds no conflict for an entry of metadata version 0, which lacks both causes. */
+  /** Finds no conflict for an entry of metadata version 0. */
   public Optional<Conflict> findConflict(JobStage stage, Manifest manifest) {
     if (manifest.getHasOutputGeneration() && !hasCapacity(stage, manifest.getOutputPathHash())) {
       return Optional.of(
@@ -99,9 +101,30 @@ public final class CatalogRules {
               "cannot add %s, since the cluster records at most %d outputs on the workers; delete one with 'stagger output delete', and export while every machine is up"
                   .formatted(stage.job().getSpec().getExport().getLocation(), MAX_RECORD_COUNT)));
     }
+    if (manifest.getChecksOutputOrder() && !mayReplaceRecord(stage, manifest)) {
+      return Optional.of(
+          new Conflict(
+              Remedy.NONE,
+              "the output %s already exists, although no machine that is up has it; pass --overwrite to replace it, or delete it with 'stagger output delete'"
+                  .formatted(stage.job().getSpec().getExport().getLocation())));
+    }
     return manifest.getImportedOutputsList().stream()
         .flatMap(imported -> findImportConflict(stage, imported).stream())
         .findFirst();
+  }
+
+  /** A member that has found the recorded generation has checked its {@code job.json} instead. */
+  private boolean mayReplaceRecord(JobStage stage, Manifest manifest) {
+    PublishedOutput output = catalog.getOutput(manifest.getOutputPathHash());
+    ExportSpec export = stage.job().getSpec().getExport();
+    return metadataVersion == 0
+        || output.getGeneration() == 0
+        || output.getIsDeleted()
+        || manifest.getObservedGenerationsList().contains(output.getGeneration())
+        || ExportOptions.parse(export.getOptionsMap())
+            .createPolicy(export.getSourceJobId())
+            .isReplaceableJob()
+            .test("{\"id\": \"%s\"}".formatted(output.getSourceJobId()));
   }
 
   /** A new path replaces a deleted record, unless an absent host may still need that. */

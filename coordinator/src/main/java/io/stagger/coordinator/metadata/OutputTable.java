@@ -5,6 +5,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.coordinator.proto.DeleteOutput;
 import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.coordinator.proto.Snapshot;
+import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
@@ -218,7 +219,30 @@ public final class OutputTable {
           ErrorCode.CONFLICT,
           "an export is publishing at %s; wait for its end".formatted(command.getPath()));
     }
-    announceOutput(output.toBuilder().setIsDeleted(true).clearCentroids().clearJobJson());
+    Set<String> absentHosts = new TreeSet<>(state.getWorkers().listHosts());
+    state.getWorkers().listWorkers().stream()
+        .filter(WorkerRecord::getUp)
+        .forEach(worker -> absentHosts.remove(worker.getInfo().getHost()));
+    absentHosts.addAll(output.getAbsentHostsList());
+    announceOutput(
+        markDeleted(output.toBuilder(), state.getEntryMillis())
+            .clearAbsentHosts()
+            .addAllAbsentHosts(absentHosts));
+  }
+
+  /** {@code deleteMillis} is 0 if it is unknown, so that no worker deletes a directory. */
+  private static PublishedOutput.Builder markDeleted(
+      PublishedOutput.Builder output, long deleteMillis) {
+    return output
+        .setIsDeleted(true)
+        .clearCentroids()
+        .clearJobJson()
+        .addReplacedGenerations(
+            ReplacedGeneration.newBuilder()
+                .setGeneration(output.getGeneration())
+                .setReplacingGeneration(output.getGeneration())
+                .setPublishMillis(deleteMillis)
+                .setIsDeleted(true));
   }
 
   void recordRegistration(Registration registration) {
@@ -234,7 +258,7 @@ public final class OutputTable {
     downloads.recordDownload(download, catalog.getOutputs());
   }
 
-  /** Adds what a host has found on its disk after a restore, unless the records have it. */
+  /** Adds what a host has found or remembers after a restore, unless the records have it. */
   void recordReportedOutputs(List<PublishedOutput> reported) {
     for (PublishedOutput report : reported) {
       PublishedOutput recorded = catalog.getOutput(report.getPathHash());
@@ -248,24 +272,52 @@ public final class OutputTable {
           current.getAttemptsList().stream()
               .anyMatch(attempt ->
                   attempt.getGeneration() == report.getGeneration() && !attempt.getHasEnded());
+      // The lost history's clock was ahead, so the highest generation is not the latest output.
+      boolean isOutdated =
+          current.getIsReported()
+              ? current.getIsReplaced()
+              : state.getRestore().isAfterFirstEntry(current.getGeneration());
+      if (report.getIsDeleted() && isOutdated) {
+        continue;
+      }
       if (report.getGeneration() > current.getGeneration() && !isRunning) {
-        // The lost history's clock was ahead, so the highest generation is not the latest output.
-        boolean isOutdated =
-            current.getIsReported()
-                ? current.getIsReplaced()
-                : state.getRestore().isAfterFirstEntry(current.getGeneration());
-        announceOutput(
+        PublishedOutput.Builder output =
             clearGeneration(recorded.toBuilder())
                 .setIsReported(true)
                 .setIsReplaced(isOutdated)
                 .setLocation(report.getLocation())
                 .setGeneration(report.getGeneration())
                 .setSubmitMillis(report.getSubmitMillis())
-                .setSourceJobId(report.getSourceJobId()));
+                .setSourceJobId(report.getSourceJobId());
+        if (recorded.getGeneration() > 0) {
+          // Without a time, no worker deletes it.
+          output
+              .addReplacedGenerationsBuilder()
+              .setGeneration(recorded.getGeneration())
+              .setReplacingGeneration(report.getGeneration());
+        }
+        announceOutput(report.getIsDeleted() ? markDeleted(output, 0) : output);
+      } else if (report.getIsDeleted()) {
+        if (report.getGeneration() == current.getGeneration() && !current.getIsDeleted()) {
+          announceOutput(markDeleted(current.toBuilder(), 0));
+        }
+      } else if (lacksJobOfReport(current, report)) {
+        catalog.putOutput(
+            current.toBuilder()
+                .setSubmitMillis(report.getSubmitMillis())
+                .setSourceJobId(report.getSourceJobId())
+                .build());
       } else if (isReplacingDownload(report, current)) {
         catalog.putOutput(current.toBuilder().setIsReplaced(true).clearCentroids().build());
       }
     }
+  }
+
+  /** A worker without a directory remembers only the generation. */
+  private static boolean lacksJobOfReport(PublishedOutput current, PublishedOutput report) {
+    return current.getIsReported()
+        && current.getSourceJobId().isEmpty()
+        && report.getGeneration() == current.getGeneration();
   }
 
   /** Only a client of an earlier release downloads to a recorded path. */
@@ -321,7 +373,7 @@ public final class OutputTable {
     boolean isUnfinished =
         earlier.getAttemptsList().stream()
             .anyMatch(attempt -> attempt.getGeneration() == earlier.getGeneration());
-    if (state.getMetadataVersion() > 0 && (earlier.getIsDeleted() || isUnfinished)) {
+    if (state.getMetadataVersion() > 0 && isUnfinished) {
       // No member may have observed it, although an absent host has it.
       observedGenerations.add(earlier.getGeneration());
     }

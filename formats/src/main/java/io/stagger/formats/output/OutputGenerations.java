@@ -9,7 +9,9 @@ import io.stagger.formats.store.TargetState;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -18,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Numbers the outputs at one path on the machines' own disks, so that a stale one is deleted. */
@@ -53,15 +56,10 @@ public final class OutputGenerations {
    * An export that has replaced {@code generation} on the machines that it ran on.
    *
    * @param pathHash see {@link #computePathHash}
-   * @param policy what the export was permitted to replace
-   * @param resultNames see {@link ReplacementPolicy#checkNoAddedFiles}
+   * @param isReplaceableJob accepts the {@code job.json} of an output that it could replace
    */
   public record Replacement(
-      String location,
-      long pathHash,
-      long generation,
-      ReplacementPolicy policy,
-      Set<String> resultNames) {}
+      String location, long pathHash, long generation, Predicate<String> isReplaceableJob) {}
 
   private static final class TargetChangedException extends IOException {
     private static final long serialVersionUID = 1;
@@ -152,7 +150,8 @@ public final class OutputGenerations {
   /**
    * Deletes the output that {@code replacement} has missed on this machine, and says so. A copy, or
    * a directory that was linked to the location since then, is not stale. Throws if the export
-   * would have refused to replace the directory.
+   * would have refused the directory's job, or if the directory has a file that its own export did
+   * not write.
    */
   public static boolean deleteIfStale(FileAccess files, Replacement replacement)
       throws IOException {
@@ -171,14 +170,15 @@ public final class OutputGenerations {
         || isCopy(observed.readFile(INODE_FILE_NAME), target)) {
       return false;
     }
+    var exportedFiles = new ExportedFiles(target);
     try {
       staging.create();
       staging.replaceTarget(state -> {
         if (readGeneration(state) != generation) {
           throw new TargetChangedException();
         }
-        ReplacementPolicy.checkNoAddedFiles(
-            location, replacement.policy().checkTarget(location, state), replacement.resultNames());
+        new ReplacementPolicy(replacement.isReplaceableJob(), true).checkTarget(location, state);
+        exportedFiles.checkNoAddedFiles(location, state.listFiles());
       });
       Files.deleteIfExists(target);
       return true;
@@ -200,12 +200,27 @@ public final class OutputGenerations {
   }
 
   /**
-   * Returns the status change time of {@code directory}, or 0 if it is missing. A rename or a copy
-   * sets that time, and no program can set it back.
+   * Returns the latest status change time of {@code path} and all below it, or 0 if it is missing.
+   * A write, a rename or a copy sets that time, and no program can set it back.
    */
-  public static long readChangeMillis(Path directory) throws IOException {
+  public static long readLastChangeMillis(Path path) throws IOException {
+    long millis = readChangeMillis(path);
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
+        for (Path entry : entries) {
+          millis = Math.max(millis, readLastChangeMillis(entry));
+        }
+      } catch (NoSuchFileException e) {
+        return 0;
+      }
+    }
+    return millis;
+  }
+
+  /** Like {@link #readLastChangeMillis}, for {@code path} alone. */
+  public static long readChangeMillis(Path path) throws IOException {
     try {
-      return ((FileTime) Files.getAttribute(directory, "unix:ctime")).toMillis();
+      return ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis();
     } catch (NoSuchFileException e) {
       return 0;
     }

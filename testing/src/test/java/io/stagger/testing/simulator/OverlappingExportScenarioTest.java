@@ -669,6 +669,10 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
 
   @Test
   void aDeletionRemovesEveryDirectoryIncludingThatOfAMachineThatIsDown() throws IOException {
+    // The time of the deletion must follow the files' times, which are not simulated.
+    cluster
+        .listCoordinators()
+        .forEach(node -> node.getProcess().setClockOffset(Duration.ofDays(100 * 365)));
     awaitEnd(submitExport("out", true, "first"));
     long generation = readGeneration(0);
     cluster.listWorkers().get(3).losePower();

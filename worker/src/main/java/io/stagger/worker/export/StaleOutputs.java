@@ -10,16 +10,15 @@ import io.stagger.formats.output.RetainedOutputs;
 import io.stagger.transport.proto.PublicationAttempt;
 import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.ReplacedGeneration;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * Makes this machine's directories follow the catalog. It finishes the renames of an export that
  * has ended after its record, and deletes the generations that were replaced or deleted. The leader
  * repeats all records to a new process, and each is applied only once, because a user may since
- * have restored an older output.
+ * have restored an older output. No deletion removes a file that the directory's own export did not
+ * write, and a late one keeps a directory that has changed since the command.
  */
 public final class StaleOutputs {
   private static final Logger LOG = LoggerFactory.getLogger(StaleOutputs.class);
@@ -47,12 +47,21 @@ public final class StaleOutputs {
   /** The last publication of each path, if it could not be applied. */
   private final Map<Long, PublishedOutput> failedByPathHash = new ConcurrentHashMap<>();
 
+  /** The deleted generation of each path whose directory stays only for an added file. */
+  private final Map<Long, Long> blockedGenerationsByPathHash = new HashMap<>();
+
+  private volatile long registrationVersion = Long.MAX_VALUE;
   private boolean isLoaded;
 
   /** {@code stateFile} stores the applied publications; null if the worker has no directory. */
   public StaleOutputs(FileAccess files, @Nullable Path stateFile) {
     this.files = files;
     this.stateFile = stateFile;
+  }
+
+  /** Records that this worker is up since {@code stateVersion}. Does not block. */
+  public void recordRegistration(long stateVersion) {
+    registrationVersion = stateVersion;
   }
 
   /** Applies {@code outputs}, oldest first, and returns whether any was new. Blocks. */
@@ -88,6 +97,15 @@ public final class StaleOutputs {
             .toList());
   }
 
+  /**
+   * Returns the generation of the last record that this worker has applied to {@code pathHash},
+   * negated if that was deleted, or 0. Blocks.
+   */
+  public synchronized long getAppliedGeneration(long pathHash) throws IOException {
+    loadState();
+    return generationsByPathHash.getOrDefault(pathHash, 0L);
+  }
+
   private static String findLocation(PublishedOutput output) {
     return output.getGeneration() > 0 ? output.getLocation() : output.getAttempts(0).getLocation();
   }
@@ -98,34 +116,53 @@ public final class StaleOutputs {
         .anyMatch(attempt -> attempt.getIsConfirmed() && !attempt.getHasEnded())) {
       return false;
     }
-    // Resolving an attempt sets the time as well, but is no restore by a user.
-    long changeMillis = OutputGenerations.readChangeMillis(Path.of(findLocation(output)));
-    resolveAttempts(output);
-    long applied = generationsByPathHash.getOrDefault(output.getPathHash(), 0L);
+    long applied = getAppliedGeneration(output.getPathHash());
     long current = output.getIsDeleted() ? -output.getGeneration() : output.getGeneration();
     // A reported generation may lack parts, so it replaces nothing.
     if (applied == current || (output.getIsReported() && !output.getIsDeleted())) {
+      resolveAttempts(output);
       return false;
     }
-    // Without a record of its own, a worker knows only from the leader that its host missed one.
-    boolean mayHaveMissedExport = applied != 0 || output.getIsReceiverAbsent();
+    // Resolving an attempt sets the time as well, but is no restore by a user.
+    long changeMillis =
+        output.getReplacedGenerationsCount() == 0
+            ? 0
+            : OutputGenerations.readLastChangeMillis(
+                FileAccess.resolveRealPath(findLocation(output)));
+    resolveAttempts(output);
     for (ReplacedGeneration replaced : output.getReplacedGenerationsList()) {
-      boolean isMissed =
-          mayHaveMissedExport && replaced.getReplacingGeneration() > Math.abs(applied);
       boolean isUnchanged =
           changeMillis <= replaced.getPublishMillis()
-              || isUnfinished(output, replaced.getGeneration());
-      if (isUnchanged && (output.getIsDeleted() || (isMissed && replaced.getIsDeleted()))) {
-        deleteWithdrawn(output, replaced.getGeneration());
-      } else if (isUnchanged && isMissed) {
-        deleteReplaced(output, replaced);
+              || (replaced.getGeneration() != output.getGeneration()
+                  && isUnfinished(output, replaced.getGeneration()));
+      if ((isUnchanged && isMissed(output, replaced, applied)) || isDeletionDue(output, replaced)) {
+        deleteGeneration(output, replaced);
       }
     }
-    if (output.getIsDeleted()) {
-      deleteWithdrawn(output, output.getGeneration());
-    }
     generationsByPathHash.put(output.getPathHash(), current);
+    blockedGenerationsByPathHash.remove(output.getPathHash());
     return true;
+  }
+
+  private static boolean isMissed(
+      PublishedOutput output, ReplacedGeneration replaced, long applied) {
+    // Without a record of its own, a worker knows only from the leader that its host missed one.
+    return applied == 0
+        ? output.getIsReceiverAbsent()
+        : replaced.getReplacingGeneration() > Math.abs(applied)
+            || (replaced.getIsDeleted() && replaced.getReplacingGeneration() == applied);
+  }
+
+  /**
+   * Returns whether {@code replaced} is stale whatever the clocks say: this worker was up when it
+   * was deleted, or has kept it only for an added file, whose removal changes the directory.
+   */
+  private boolean isDeletionDue(PublishedOutput output, ReplacedGeneration replaced) {
+    long generation = replaced.getGeneration();
+    return generation == blockedGenerationsByPathHash.getOrDefault(output.getPathHash(), 0L)
+        || (generation == output.getGeneration()
+            && replaced.getPublishMillis() > 0
+            && output.getVersion() > registrationVersion);
   }
 
   /** A paused worker may rename such a generation after the next one is recorded. */
@@ -163,35 +200,31 @@ public final class StaleOutputs {
     return ExportOptions.parse(export.getOptionsMap()).createPolicy(export.getSourceJobId());
   }
 
-  private void deleteReplaced(PublishedOutput output, ReplacedGeneration replaced)
+  private void deleteGeneration(PublishedOutput output, ReplacedGeneration replaced)
       throws IOException {
+    boolean isWithdrawn = output.getIsDeleted() || replaced.getIsDeleted();
     PublishedOutput export =
-        replaced.getReplacingGeneration() <= output.getLastOverwrite().getGeneration()
+        !isWithdrawn
+                && replaced.getReplacingGeneration() <= output.getLastOverwrite().getGeneration()
             ? output.getLastOverwrite()
             : output;
-    deleteGeneration(
-        export, replaced.getGeneration(), createPolicy(export), export.getResultNamesList());
-  }
-
-  /** A record has only the result names of its own generation, and an old one has none. */
-  private void deleteWithdrawn(PublishedOutput output, long generation) throws IOException {
-    List<String> resultNames = output.getResultNamesList();
-    if (generation != output.getGeneration() || resultNames.isEmpty() || output.getIsReported()) {
-      String[] entryNames = new File(output.getLocation()).list();
-      resultNames = entryNames == null ? List.of() : List.of(entryNames);
-    }
-    deleteGeneration(output, generation, RESULT_ONLY_POLICY, resultNames);
-  }
-
-  private void deleteGeneration(
-      PublishedOutput output, long generation, ReplacementPolicy policy, List<String> resultNames)
-      throws IOException {
-    String location = output.getLocation();
-    if (OutputGenerations.deleteIfStale(
-        files,
+    String location = export.getLocation();
+    long generation = replaced.getGeneration();
+    var replacement =
         new OutputGenerations.Replacement(
-            location, output.getPathHash(), generation, policy, Set.copyOf(resultNames)))) {
-      LOG.info("deleted generation {} of {}, which is no longer current", generation, location);
+            location,
+            output.getPathHash(),
+            generation,
+            (isWithdrawn ? RESULT_ONLY_POLICY : createPolicy(export)).isReplaceableJob());
+    try {
+      if (OutputGenerations.deleteIfStale(files, replacement)) {
+        LOG.info("deleted generation {} of {}, which is no longer current", generation, location);
+      }
+    } catch (StaggerException e) {
+      if (isWithdrawn) {
+        blockedGenerationsByPathHash.put(output.getPathHash(), generation);
+      }
+      throw e;
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.OutputGenerations;
+import io.stagger.formats.output.OutputParts;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.transport.proto.PublishedOutput;
 import java.io.IOException;
@@ -29,6 +30,10 @@ class StaleOutputsTest {
     output = directory.resolve("data/live");
     try (StagedOutput staged = StagedOutput.create(output.toString(), false)) {
       OutputGenerations.writeGeneration(FileAccess.createUnrestricted(), staged, 5);
+      OutputParts.writeParts(
+          FileAccess.createUnrestricted(),
+          staged.getStagingLocation(),
+          List.of("ranks/part-00000.tsv\thost-1\t6"));
       staged.publish("{\"id\": \"job-1\", \"globalRounds\": 1}".getBytes(UTF_8));
     }
     writeFile("ranks/part-00000.tsv");
@@ -287,10 +292,101 @@ class StaleOutputsTest {
     assertThat(output).doesNotExist();
   }
 
-  private void deleteFirstRecord() throws IOException {
-    publication.setGeneration(5).clearReplacedGenerations().clearIsReceiverAbsent();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"mine.npy", "centroids.npy", "analysis/part-00000.tsv", "ranks/part-00007.tsv"})
+  void aDeletionKeepsAnOlderGenerationWithAnAddedFile(String name) throws IOException {
+    Path addedFile = writeFile(name);
     publication.setIsDeleted(true);
+
     restartWorker();
+
+    assertThat(addedFile).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeletionOfAReportedRecordKeepsAnAddedArray(boolean hasPartList) throws IOException {
+    if (!hasPartList) {
+      Files.delete(output.resolve(OutputParts.FILE_NAME));
+    }
+    Path addedFile = writeFile("labels.npy");
+    publication.setIsReported(true).clearResultNames();
+    deleteFirstRecord();
+    assertThat(addedFile).exists();
+
+    Files.delete(addedFile);
+    restartWorker();
+
+    assertThat(output).doesNotExist();
+  }
+
+  @Test
+  void aMissedOverwriteKeepsAnAddedFileWhateverItsTime() throws IOException {
+    Path addedFile = writeFile("ranks/notes.txt");
+
+    restartWorker();
+
+    assertThat(addedFile).exists();
+  }
+
+  @Test
+  void keepsAnOutputWhosePartWasEditedAfterTheMissedOverwrite() throws IOException {
+    publication.getReplacedGenerationsBuilder(0).setPublishMillis(advanceFileClock());
+    Path editedPart = writeFile("ranks/part-00000.tsv");
+
+    restartWorker();
+
+    assertThat(editedPart).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAnOutputThatWasMovedBackAfterItsDeletion(boolean isNewWorker) throws IOException {
+    if (isNewWorker) {
+      Files.delete(directory.resolve("state"));
+    }
+    Path archive = Files.move(output, directory.resolve("archive"));
+    markFirstRecordDeleted(advanceFileClock());
+    Files.move(archive, output);
+
+    restartWorker();
+
+    assertThat(output).exists();
+  }
+
+  @Test
+  void aNewWorkerOfAHostThatWasUpRepeatsNoDeletion() throws IOException {
+    Files.delete(directory.resolve("state"));
+    publication.clearIsReceiverAbsent();
+
+    deleteFirstRecord();
+
+    assertThat(output).exists();
+  }
+
+  private void deleteFirstRecord() throws IOException {
+    markFirstRecordDeleted(Long.MAX_VALUE);
+    restartWorker();
+  }
+
+  private void markFirstRecordDeleted(long deleteMillis) {
+    publication.setGeneration(5).setIsDeleted(true);
+    publication
+        .getReplacedGenerationsBuilder(0)
+        .setReplacingGeneration(5)
+        .setPublishMillis(deleteMillis)
+        .setIsDeleted(true);
+  }
+
+  /** Returns a time that no earlier change of a file exceeds, and every later change exceeds. */
+  private long advanceFileClock() throws IOException {
+    Path probe = Files.writeString(directory.resolve("probe"), "x");
+    long millis = Files.getLastModifiedTime(probe).toMillis();
+    while (Files.getLastModifiedTime(Files.writeString(probe, "x")).toMillis() <= millis) {
+      Thread.onSpinWait();
+    }
+    return millis;
   }
 
   private Path writeFile(String name) throws IOException {
