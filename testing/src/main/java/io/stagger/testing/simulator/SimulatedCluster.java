@@ -25,6 +25,7 @@ import io.stagger.worker.node.WorkerNode;
 import io.stagger.worker.node.WorkerSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -222,6 +223,7 @@ final class SimulatedCluster {
     private long memoryBytes = shape.workerMemoryBytes();
     private SimulatedDisk disk = new SimulatedDisk();
     private @Nullable String failureDomain;
+    private @Nullable Path dataDirectory;
     private @Nullable WorkerNode node;
     private @Nullable HaltReport haltReport;
 
@@ -295,6 +297,11 @@ final class SimulatedCluster {
       return files;
     }
 
+    /** Makes later processes store their applied output records in the real {@code directory}. */
+    void setDataDirectory(Path directory) {
+      dataDirectory = directory;
+    }
+
     private static List<String> listNonEmptyFiles(SimulatedDisk disk) {
       List<String> files = new ArrayList<>();
       try {
@@ -346,7 +353,8 @@ final class SimulatedCluster {
                   nodeId,
                   Objects.requireNonNullElse(failureDomain, getHost()),
                   memoryBytes,
-                  addresses),
+                  addresses,
+                  dataDirectory),
               new ObservedHistory(disk, loop.createTaskPool(1)),
               StageFactory::createStage,
               _ -> loop.kill());

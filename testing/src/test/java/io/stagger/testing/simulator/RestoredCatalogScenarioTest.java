@@ -152,6 +152,79 @@ class RestoredCatalogScenarioTest extends RestoreScenario {
     } while (!entries.get(--endIndex).hasSubmitJob());
   }
 
+  @Test
+  void aHostReportsACopyOfALaterOutput() throws IOException {
+    exportOnWorkers(true, 0, 1, 2, 3);
+    Backup backup = cluster.getConsensus().takeBackup();
+    exportOnWorkers(true, 0, 1, 2, 3);
+    for (int host = 0; host < 4; host++) {
+      Files.writeString(disks.mountHost("host-" + host).resolve("out/_INODE"), "0\n");
+    }
+
+    declareRestore(backup, 0, 1, 2, 3);
+
+    assertThat(findOutput().getGeneration()).isEqualTo(readGeneration(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeletionAfterTheBackupStays(boolean isReplacedFirst, @TempDir Path data)
+      throws IOException {
+    storeAppliedRecords(data);
+    exportOnWorkers(true, 0, 1, 2, 3);
+    Backup backup = cluster.getConsensus().takeBackup();
+    if (isReplacedFirst) {
+      exportOnWorkers(true, 0, 1, 2, 3);
+    }
+    long generation = readGeneration(0);
+    client.call(service -> service.deleteOutput(disks.getPath() + "/out", generation));
+    simulator.runFor(Duration.ofSeconds(2));
+
+    declareRestore(backup, 0, 1, 2, 3);
+
+    assertThat(findOutput().getIsDeleted()).isTrue();
+    assertThat(findOutput().getGeneration()).isEqualTo(generation);
+  }
+
+  @Test
+  void aLaterOutputReplacesTheRecordAlthoughItsHostsAreRemoved(@TempDir Path data)
+      throws IOException {
+    storeAppliedRecords(data);
+    startWorkers(0, 1, 2, 3);
+    exportOnWorkers(true, 2, 3);
+    Backup backup = cluster.getConsensus().takeBackup();
+    exportOnWorkers(true, 2, 3);
+    startWorkers(0, 1);
+
+    declareRestore(backup, 0, 1);
+    removeWorker("worker-2");
+    removeWorker("worker-3");
+
+    assertThat(findOutput().getGeneration()).isEqualTo(readGeneration(3));
+  }
+
+  @Test
+  void aRunningWorkerAppliesADeletionAlthoughTheLeadersClockIsBehind() throws IOException {
+    // The files' times are not simulated.
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+    cluster
+        .listCoordinators()
+        .forEach(node -> node.getProcess().setClockOffset(Duration.ofDays(-20 * 365)));
+    exportOnWorkers(true, 0, 1, 2, 3);
+    long generation = readGeneration(0);
+
+    client.call(service -> service.deleteOutput(disks.getPath() + "/out", generation));
+    simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(disks.mountHost("host-0").resolve("out")).doesNotExist();
+  }
+
+  private void storeAppliedRecords(Path data) throws IOException {
+    for (var worker : cluster.listWorkers()) {
+      worker.setDataDirectory(Files.createDirectory(data.resolve(worker.getHost())));
+    }
+  }
+
   private String exportOnWorkers(boolean overwrites, int... workerIndexes) {
     restartWithWorkers(workerIndexes);
     String sourceJobId = awaitEnd(submitJob(workload.createSpec())).getId();

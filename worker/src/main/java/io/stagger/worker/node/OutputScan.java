@@ -10,6 +10,7 @@ import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.OutputGenerations.Generation;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.transport.proto.PublishedOutput;
+import io.stagger.worker.export.StaleOutputs;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -18,13 +19,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads this host's outputs for a registration after a restore of the metadata. The leader takes
- * the result as complete, so the scan has no timeout, and is repeated after a read error.
+ * Reads this host's outputs, and the records that this worker has applied, for a registration after
+ * a restore of the metadata. The leader takes the result as complete, so the scan has no timeout,
+ * and is repeated after a read error.
  */
 final class OutputScan {
   private static final Logger LOG = LoggerFactory.getLogger(OutputScan.class);
@@ -33,11 +36,13 @@ final class OutputScan {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
   private final WorkerEnvironment environment;
+  private final StaleOutputs staleOutputs;
   private @Nullable List<PublishedOutput> outputs;
   private boolean isRunning;
 
-  OutputScan(WorkerEnvironment environment) {
+  OutputScan(WorkerEnvironment environment, StaleOutputs staleOutputs) {
     this.environment = environment;
+    this.staleOutputs = staleOutputs;
   }
 
   /** Does nothing if {@code locations} is empty, or a scan is running or has a result. */
@@ -50,7 +55,7 @@ final class OutputScan {
     environment
         .blockingPool()
         .submit(
-            () -> locations.stream().flatMap(location -> readOutput(location).stream()).toList(),
+            () -> locations.stream().flatMap(this::readReports).toList(),
             result -> {
               isRunning = false;
               outputs = result;
@@ -74,6 +79,29 @@ final class OutputScan {
     outputs = null;
   }
 
+  private Stream<PublishedOutput> readReports(String location) {
+    return Stream.concat(readOutput(location).stream(), findAppliedRecord(location).stream());
+  }
+
+  /** It reveals a deletion, and a generation whose directory is on another host or gone. */
+  private Optional<PublishedOutput> findAppliedRecord(String location) {
+    try {
+      long pathHash = OutputGenerations.computePathHash(location);
+      long generation = staleOutputs.getAppliedGeneration(pathHash);
+      return generation == 0
+          ? Optional.empty()
+          : Optional.of(
+              PublishedOutput.newBuilder()
+                  .setLocation(location)
+                  .setPathHash(pathHash)
+                  .setGeneration(Math.abs(generation))
+                  .setIsDeleted(generation < 0)
+                  .build());
+    } catch (IOException e) {
+      throw InputFile.createReadError(location, e);
+    }
+  }
+
   private Optional<PublishedOutput> readOutput(String location) {
     try {
       if (!environment.files().isVisible(location + "/" + StagedOutput.JOB_FILE)) {
@@ -83,17 +111,15 @@ final class OutputScan {
           OutputGenerations.findGeneration(FileAccess.resolveRealPath(location));
       String jobJson = new String(StagedOutput.readJobFile(environment.files(), location), UTF_8);
       Matcher jobId = JOB_ID.matcher(jobJson);
-      if (generation.filter(Generation::isCopy).isEmpty()) {
-        return Optional.of(
-            PublishedOutput.newBuilder()
-                .setLocation(location)
-                .setPathHash(OutputGenerations.computePathHash(location))
-                .setGeneration(generation.map(Generation::number).orElse(0L))
-                .setSubmitMillis(
-                    ExportTimes.findSubmitTime(jobJson).map(Instant::toEpochMilli).orElse(0L))
-                .setSourceJobId(jobId.find() ? jobId.group(1) : "")
-                .build());
-      }
+      return Optional.of(
+          PublishedOutput.newBuilder()
+              .setLocation(location)
+              .setPathHash(OutputGenerations.computePathHash(location))
+              .setGeneration(generation.map(Generation::number).orElse(0L))
+              .setSubmitMillis(
+                  ExportTimes.findSubmitTime(jobJson).map(Instant::toEpochMilli).orElse(0L))
+              .setSourceJobId(jobId.find() ? jobId.group(1) : "")
+              .build());
     } catch (NoSuchFileException e) {
       LOG.debug("the output {} was deleted during the scan", location);
     } catch (IOException e) {

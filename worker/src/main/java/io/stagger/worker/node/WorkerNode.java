@@ -91,7 +91,7 @@ public final class WorkerNode {
     maintenance = new BlockMaintenance(environment.loop(), environment.store(), leader);
     surplusCopies = new SurplusCopyDeleter(environment, maintenance::recordLostBlock);
     staleOutputs = new StaleOutputs(environment.files(), settings.findOutputStateFile());
-    outputScan = new OutputScan(environment);
+    outputScan = new OutputScan(environment, staleOutputs);
     attempts = new AttemptTable(environment, new Host(stageFactory));
   }
 
@@ -221,6 +221,10 @@ public final class WorkerNode {
   private void onDirective(Peer sender, Directive received) {
     if (DIRECTIVE_ORDER.compare(received, directive) < 0) {
       return;
+    }
+    if (received.getMembership() != directive.getMembership()
+        || received.getTerm() != directive.getTerm()) {
+      staleOutputs.recordRegistration(received.getStateVersion());
     }
     directive = received;
     history.recordDirective(received);
