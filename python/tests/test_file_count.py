@@ -39,6 +39,20 @@ def test_added_file_count_keeps_the_job_of_a_key(client, shards, tmp_path, file_
     assert client.run_job(request, first, key=tmp_path.name).job.id == first.job.id
 
 
+@pytest.mark.parametrize(
+    ("first_count", "second_count"), [(2, 3), (2, None), (2, "any"), ("any", None), (None, 3)]
+)
+def test_other_file_count_is_a_conflict(client, shards, tmp_path, first_count, second_count):
+    def run_job(file_count):
+        request = stagger.define_pagerank(stagger.Input(shards, file_count=file_count))
+        client.run_job(request, tmp_path / "output", key=str(tmp_path))
+
+    run_job(first_count)
+
+    with pytest.raises(stagger.StaggerError, match="CONFLICT"):
+        run_job(second_count)
+
+
 def test_removed_option_names_file_count():
     with pytest.raises(stagger.StaggerError, match=r"INVALID_INPUT.*pass file_count"):
         stagger.Input("edges", options={"accept-lost-shards": "host-3"})

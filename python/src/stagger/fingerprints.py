@@ -21,16 +21,16 @@ HOST_DIGEST_PREFIX = "hostDigest "
 HOST_DIGEST = re.compile(r" (\S+)=([0-9a-f]+)")
 
 
-def compute_argument_digest(request: JobRequest) -> str:
+def compute_argument_digest(request: JobRequest, *, includes_file_counts: bool = True) -> str:
     attachments = {
         name: hashlib.sha256(content).hexdigest()
         for name, content in request.attachments.items()
         if not (name == "init" and request.is_init_warm_start)
     }
     identity = _encode_identity(request)
-    for source in _select_inputs(identity).values():
-        # A count selects no files, so adding it must not change the identity of an earlier job.
-        source["options"].pop("file-count", None)
+    if not includes_file_counts:
+        for source in _select_inputs(identity).values():
+            source["options"].pop("file-count", None)
     document = json.dumps([identity, attachments], sort_keys=True)
     return hashlib.sha256(document.encode()).hexdigest()
 
@@ -102,9 +102,19 @@ def has_listed_all_inputs(job: JobStatus, request: JobRequest) -> bool:
 
 
 def check_arguments(job: JobStatus, request: JobRequest) -> None:
-    """Raise CONFLICT if `job`, which has fingerprints, was submitted with other arguments."""
-    if job.fingerprints[ARGUMENTS] != compute_argument_digest(request):
+    """Raise CONFLICT if `job`, which has fingerprints, was submitted with other arguments.
+
+    A count may have accepted a loss, so it must be repeated. One may be added to a job without any.
+    """
+    if job.fingerprints[ARGUMENTS] == compute_argument_digest(request):
+        return
+    if job.fingerprints[ARGUMENTS] != compute_argument_digest(request, includes_file_counts=False):
         raise _describe_conflict(job, "other arguments")
+    source = _encode_inputs(request).get("input")
+    stated_count = str(source["options"].get("file-count", "")) if source else ""
+    listed_count = job.metrics.get("inputFileCount")
+    if stated_count not in ("", "any") and listed_count and stated_count != str(int(listed_count)):
+        raise _describe_conflict(job, f"{listed_count:.0f} input files instead of {stated_count}")
 
 
 def check_fingerprints(job: JobStatus, request: JobRequest, fingerprints: dict[str, str]) -> None:
