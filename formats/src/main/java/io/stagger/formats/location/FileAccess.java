@@ -31,7 +31,7 @@ public final class FileAccess {
 
   private static final Pattern URI_SCHEME = Pattern.compile("[A-Za-z][A-Za-z0-9+.-]*://");
 
-  private final FileStore localStore;
+  private final LocalFileStore localStore;
   private final FileStore s3Store;
 
   /** Allows the directories and {@code s3://bucket/prefix} URIs in {@code allowedRoots}. */
@@ -100,6 +100,11 @@ public final class FileAccess {
     } catch (InvalidPathException e) {
       throw new IOException(e.getReason(), e);
     }
+  }
+
+  /** See {@link LocalFileStore#resolveLinksBelowRoot}. */
+  public Path resolveLinksBelowRoot(Path path) throws IOException {
+    return localStore.resolveLinksBelowRoot(path);
   }
 
   /** Rejects a URI that would otherwise name a local directory such as {@code s3a:}. */

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -182,6 +183,22 @@ public final class LocalFileStore implements FileStore {
       throw StaggerException.invalidInput(
           "%s resolves to a path outside the allowed roots %s, or in a node's own directory"
               .formatted(path, allowedRoots));
+    }
+    return realPath;
+  }
+
+  /**
+   * Resolves the links of {@code path} other than those of an allowed root that it starts with,
+   * which may lead to another disk on each machine.
+   */
+  public Path resolveLinksBelowRoot(Path path) throws IOException {
+    Path realPath = path.toRealPath();
+    for (Path root :
+        allowedRoots.stream().filter(path::startsWith).sorted(Comparator.reverseOrder()).toList()) {
+      Path realRoot = root.toRealPath();
+      if (realPath.startsWith(realRoot)) {
+        return root.resolve(realRoot.relativize(realPath));
+      }
     }
     return realPath;
   }

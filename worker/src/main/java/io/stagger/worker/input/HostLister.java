@@ -111,8 +111,9 @@ final class HostLister {
       }
       ListedInput input = InputGenerations.replaceSections(own.getInputs(index), sections);
       if (merged.getInputs(index).getNeedsRowCounts()) {
-        String host = hosts.getFirstName(hosts.getHostSet(worker));
-        input = TableRowCounts.addRowCounts(input, files, specs.get(index).getLocation(), host);
+        input =
+            TableRowCounts.addRowCounts(
+                input, files, specs.get(index).getLocation(), getHostName());
       }
       listing.setInputs(index, input);
     }
@@ -129,6 +130,9 @@ final class HostLister {
         HostOutputs outputs = new HostOutputs(spec.getLocation(), hosts, worker);
         try {
           ListedInput input = outputs.divideInput(describeInput(spec, outputs::visitDirectory));
+          if (!input.getGlob().isEmpty()) {
+            input = input.toBuilder().addGlobHosts(getHostName()).build();
+          }
           if (outputs.areUnchanged()) {
             return InputCompleteness.isHint(rules.assignment().getSpec(), spec)
                 ? WarmStartHints.describeHint(
@@ -178,6 +182,12 @@ final class HostLister {
           .putAllAliasSizes(listing.getAliasSizes());
       if (isLocalPath(spec)) {
         input.setRealRoot(Path.of(listing.getRoot()).toRealPath().toString());
+        if (!found.isEmpty()
+            || input.getManifestChecksumsCount() > 0
+            || input.getNestedManifestsCount() > 0) {
+          input.putHostsByLinkTarget(
+              files.resolveLinksBelowRoot(Path.of(listing.getRoot())).toString(), getHostName());
+        }
       }
     } else {
       Optional<Path> forbiddenRoot = files.findForbiddenRoot(spec.getLocation());
@@ -248,10 +258,14 @@ final class HostLister {
   }
 
   private void addManifest(LocationListing listing, ListedInput.Builder input) {
-    String host = hosts.getFirstName(hosts.getHostSet(worker));
     listing
         .findManifest()
-        .ifPresent(manifest -> input.setManifest(manifest.formatText()).setManifestHost(host));
+        .ifPresent(
+            manifest -> input.setManifest(manifest.formatText()).setManifestHost(getHostName()));
+  }
+
+  private String getHostName() {
+    return hosts.getFirstName(hosts.getHostSet(worker));
   }
 
   /**

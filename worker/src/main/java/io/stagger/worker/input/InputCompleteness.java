@@ -16,6 +16,7 @@ import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
+import io.stagger.worker.input.proto.ListedOutput;
 import io.stagger.worker.stage.AbsentHostsException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Decides whether the merged listing of one input has all of its files. Invariant: an import
@@ -77,6 +79,9 @@ record InputCompleteness(
           : StaggerException.invalidInput(gap.get());
     }
     Evidence result = evidence.orElseGet(this::checkWithoutEvidence);
+    if (statements.findCoveringStatement().equals(Optional.of(result))) {
+      checkSameLinkTarget();
+    }
     checkParts(result, statements);
     checkNotEmpty();
     return result;
@@ -151,6 +156,28 @@ record InputCompleteness(
             : ("%s. It does not exist on host %s: mount a shared directory there, or pass"
                     + " --upload always if the client has all files")
                 .formatted(describeMissingEvidence(), missingHosts.getFirst()));
+  }
+
+  /**
+   * Manifests and names are about one directory. A count is about the location, and the parts of an
+   * output have their generation.
+   */
+  private void checkSameLinkTarget() {
+    if (input.getHostsByLinkTargetCount() > 1
+        && input.getOutputsList().stream().noneMatch(ListedOutput::getContainsLocation)
+        && !getFileCount().isAny()) {
+      throw StaggerException.invalidInput(
+          ("%s leads to %s, so its shards may be of different runs; update the outdated link, or make"
+                  + " a link to each machine's disk an --allowed-root of the workers, or pass %s")
+              .formatted(
+                  spec.getLocation(),
+                  new TreeMap<>(input.getHostsByLinkTargetMap())
+                      .entrySet().stream()
+                          .limit(2)
+                          .map(entry -> entry.getKey() + " on host " + entry.getValue())
+                          .collect(Collectors.joining(" and to ")),
+                  formatFileCount("N")));
+    }
   }
 
   /** A manifest states which parts the user wants. A count excuses only those that are absent. */

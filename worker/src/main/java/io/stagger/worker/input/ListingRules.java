@@ -37,9 +37,31 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
           mergeSections(
               specs.get(index),
               WarmStartHints.removeEarlierDownloads(
-                  listings.stream().map(listing -> listing.getInputs(inputIndex)).toList())));
+                  removeFalseGlobs(
+                      listings.stream().map(listing -> listing.getInputs(inputIndex)).toList()))));
     }
     return merged.build();
+  }
+
+  /** A name with wildcards that exists on any host is literal, so the other hosts lack it. */
+  private static List<ListedInput> removeFalseGlobs(List<ListedInput> inputs) {
+    int globLength =
+        inputs.stream()
+            .filter(ListedInput::getVisible)
+            .mapToInt(input -> input.getGlob().length())
+            .min()
+            .orElse(0);
+    return inputs.stream()
+        .map(input ->
+            input.getGlob().length() <= globLength
+                ? input
+                : ListedInput.newBuilder()
+                    .addAllMissingHosts(input.getMissingHostsList())
+                    .addAllMissingHosts(input.getGlobHostsList())
+                    .setForbiddingHost(input.getForbiddingHost())
+                    .setForbiddenIdentity(input.getForbiddenIdentity())
+                    .build())
+        .toList();
   }
 
   /** Merges the listings of all hosts, and adds the files of each output to those of its input. */

@@ -1,0 +1,69 @@
+package io.stagger.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.formats.location.ShardManifests;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A location must name the same directory on all hosts, whatever their wildcards and links do. */
+class LocationMeaningScenarioTest extends ShardScenario {
+  @ParameterizedTest
+  @CsvSource({"0, ''", "2, ''", "0, /part-*", "2, /part-*"})
+  void aNameWithWildcardsThatOneHostHasIsLiteralOnAll(int otherHost, String suffix)
+      throws IOException {
+    for (int index = 0; index < 2; index++) {
+      int host = (otherHost + 1 + index) % 3;
+      writeShard(host, "day[1]/part-" + index);
+      ShardManifests.writeManifest(getPath(host, "day[1]"), index, 2);
+    }
+    writeShard(otherHost, "day1/part-7");
+
+    assertCompletes("/day[1]" + suffix);
+    assertCompletes("/day[1]" + suffix, 2);
+
+    for (int index = 0; index < 2; index++) {
+      Files.delete(
+          getPath((otherHost + 1 + index) % 3, "day[1]/_MANIFEST-%d-of-2".formatted(index)));
+    }
+    assertThat(runJob("/day[1]" + suffix, "any"))
+        .contains("does not exist on host host-" + otherHost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', ''", "/links, ''", "/links, /part-*"})
+  void aStaleLinkIsRefusedUntilItIsUpdated(String subdirectory, String glob) throws IOException {
+    for (int host = 0; host < 3; host++) {
+      writeNight(host, host < 2 ? "night-2" : "night-1", subdirectory);
+    }
+    String suffix = "/current" + subdirectory + glob;
+
+    assertThat(runJob(suffix)).contains("night-1" + subdirectory + " on host host-2", "night-2");
+    assertCompletes(suffix, 3);
+
+    writeNight(2, "night-2", subdirectory);
+    assertCompletes(suffix);
+  }
+
+  @Test
+  void aHostWithoutShardsNeedsNoLink() throws IOException {
+    for (int host = 0; host < 2; host++) {
+      writeNight(host, "night-2", "");
+    }
+    writeFile(0, "night-2/_MANIFEST-2-of-3", "");
+    Files.createDirectory(getPath(2, "current"));
+
+    assertCompletes("/current");
+  }
+
+  private void writeNight(int host, String night, String subdirectory) throws IOException {
+    writeShard(host, night + subdirectory + "/part-" + host);
+    ShardManifests.writeManifest(getPath(host, night + subdirectory), host, 3);
+    Files.deleteIfExists(getPath(host, "current"));
+    Files.createSymbolicLink(getPath(host, "current"), Path.of(night));
+  }
+}
