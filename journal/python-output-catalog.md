@@ -14,6 +14,6 @@ A record of a linked night, or of an earlier release, is missing from the parent
 | `file_count` in a key's identity | Omitted, since it selects no files | The upgrade step that adds it would make each repeat of an earlier night a `CONFLICT`. |
 | A search after a metadata restore | `REFUSED` until the catalog is verified | Accepting a verified previous day needs dates, but Python's names are arbitrary. |
 
-The function `stagger.find_latest_output` keeps its documented warning when it cannot reach the cluster, but raises the catalog's `CONFLICT` and `REFUSED`.
+The function `stagger.find_latest_output` first kept its warning when it could not reach the cluster, and k-means could then start from an older night. It now raises, and searches only this machine if no cluster is configured.
 
 **A lead that did not apply.** Python uploads no input, and fingerprints only the workers' listing. `test_key_follows_the_input_of_the_workers` gives the client another file at the same path.

@@ -10,7 +10,8 @@
 |---|---|
 | Before the record | The export fails, and no output has changed. |
 | After it, on one machine | A new attempt records a higher generation without that machine. |
-| The export ends after it: cancelled while it waits, a deadline, or a failure on every machine | Each worker renames its prepared directory once it runs and can write. |
+| A failure on every machine, or the deadline, after it | The export waits, and retries every 10 s. |
+| The export is cancelled after it, while it waits | Each worker renames its prepared directory once it runs and can write. |
 | A restore loses the record, and one machine has renamed | That machine reports the generation, and the others rename too. |
 
 ## Corrections to the first design
@@ -21,6 +22,12 @@
 - Adding the previous record's generation to the replaced ones in every case would let a returning machine delete its part of an archive that a user had moved away. Only a deleted or unfinished generation is added.
 - The files for unpublished attempts also revealed a lost history. Without them, two restore tests failed: an export takes less than a heartbeat interval, so no worker had stored a later position.
   A worker now stores the position of each such attempt when it gets the assignment. If the backup has that attempt too, only a declared restore makes the workers report.
+
+## A recorded export never fails
+
+At first a deadline, or a failure on every machine, ended a recorded export as `FAILED`, and the workers then renamed. That broke the promise that a failed export creates no output.
+`JobAborter` now turns each such failure into a wait. A failure can also be proposed just before the record commits, so entries of metadata version 1 ignore it.
+The cost: an export whose blocks are lost waits until it is cancelled, and so do the jobs that read its path. A restore still fails every running export, since the lost history may have replaced its output.
 
 ## Deletion
 

@@ -75,7 +75,7 @@ def test_export_refuses_a_directory_with_a_generation(client, download, points, 
     assert (tmp_path / name / "_GENERATION").exists()
 
 
-def create_catalog(location, fields):
+def create_catalog(location, fields, worker_files=()):
     """Return a catalog with one record of `fields`, such as only an earlier release leaves."""
     record = {"path": str(location), "generation": GENERATION, "state": "CURRENT"}
     record |= {"hasCentroids": True, "publishing": False} | fields
@@ -86,10 +86,12 @@ def create_catalog(location, fields):
             file = io.BytesIO()
             np.save(file, RECORDED_CENTROIDS)
             return file.getvalue()
+        if "/unrecorded" in url:
+            return []
         is_first_page = "parent" in query and "before" not in query
         return [record] if is_first_page or str(location) in query.get("path", ()) else []
 
-    return OutputCatalog(send_request)
+    return OutputCatalog(send_request, lambda location: location in worker_files)
 
 
 def create_directory(download, location, generation):
@@ -162,7 +164,15 @@ def test_record_of_an_unfinished_job_is_skipped(download, tmp_path):
 
 @pytest.mark.parametrize(
     ("generation", "is_copy", "expected_name"),
-    [(None, False, "01"), (20, False, "01"), (20, True, "02"), (21, False, "02"), (0, False, "02")],
+    [
+        (None, False, "01"),
+        (20, False, "01"),
+        (18, False, "01"),
+        (19, False, "02"),
+        (20, True, "02"),
+        (21, False, "02"),
+        (0, False, "02"),
+    ],
 )
 def test_deleted_record_hides_only_its_published_directories(
     download, tmp_path, generation, is_copy, expected_name
@@ -171,7 +181,7 @@ def test_deleted_record_hides_only_its_published_directories(
     create_directory(download, tmp_path / "02", generation)
     if generation:
         (tmp_path / "02/_INODE").write_text(f"{(tmp_path / '02').stat().st_ino + is_copy}\n")
-    catalog = create_catalog(tmp_path / "02", {"state": "DELETED"})
+    catalog = create_catalog(tmp_path / "02", {"state": "DELETED", "earlierGenerations": [18]})
 
     assert catalog.find_latest_output(str(tmp_path), None).location == str(tmp_path / expected_name)
 
@@ -185,24 +195,71 @@ def test_lookup_is_repeated_if_an_export_replaces_the_record(tmp_path):
             raise errors.pop()
         return send_request(method, url)
 
-    centroids = read_centroids(OutputCatalog(fail_first_download), tmp_path / "02")
+    centroids = read_centroids(OutputCatalog(fail_first_download, bool), tmp_path / "02")
 
     assert np.array_equal(centroids, RECORDED_CENTROIDS)
     assert not errors
 
 
-def test_search_uses_only_this_machine_unless_the_catalog_refuses(
-    client, download, tmp_path, monkeypatch
+@pytest.mark.parametrize("code", ["REFUSED", "UNAVAILABLE"])
+def test_search_raises_if_the_configured_cluster_fails(
+    client, download, tmp_path, monkeypatch, code
 ):
     create_directory(download, tmp_path / "01", 0)
-    codes = ["REFUSED", "UNAVAILABLE"]
 
     def fail_request(*_, **__):
-        raise stagger.StaggerError(codes.pop(), "injected")
+        raise stagger.StaggerError(code, "injected")
 
     monkeypatch.setattr(client._connection, "send_request", fail_request)
 
-    with pytest.warns(RuntimeWarning, match="only on this machine"):
-        assert stagger.find_latest_output(tmp_path).location == str(tmp_path / "01")
-    with pytest.raises(stagger.StaggerError, match="REFUSED"):
+    with pytest.raises(stagger.StaggerError, match=code):
         stagger.find_latest_output(tmp_path)
+
+    monkeypatch.setattr(stagger.Client, "_latest_instance", None)
+    monkeypatch.delenv("STAGGER_CLUSTER", raising=False)
+    assert stagger.find_latest_output(tmp_path).location == str(tmp_path / "01")
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_record_of_an_earlier_release_needs_a_directory(download, tmp_path, is_removed):
+    create_directory(download, tmp_path / "01", 0)
+    worker_files = [] if is_removed else [f"{tmp_path}/02/job.json"]
+    catalog = create_catalog(tmp_path / "02", {"precedesCatalog": True}, worker_files)
+
+    latest = catalog.find_latest_output(str(tmp_path), None)
+
+    assert latest.location == str(tmp_path / ("01" if is_removed else "02"))
+
+
+def test_unrecorded_night_of_an_earlier_release_is_not_skipped(download, tmp_path):
+    create_directory(download, tmp_path / "2027-01-01", 0)
+    night = tmp_path / "2027-01-02"
+
+    def send_request(_, url):
+        return [str(night)] if "/unrecorded" in url else []
+
+    catalog = OutputCatalog(send_request, lambda location: location == f"{night}/job.json")
+
+    assert catalog.find_latest_output(str(tmp_path), "2027-01-04").location == str(night)
+    with pytest.raises(stagger.StaggerError, match="NOT_FOUND"):
+        read_centroids(catalog, night)
+
+
+def test_workers_report_whether_they_have_a_file(client, download):
+    assert client._has_files(f"{download.location}/job.json")
+    assert not client._has_files(f"{download.location}-missing/job.json")
+
+
+def test_link_that_leads_back_to_an_earlier_output_is_refused(client, download, points, tmp_path):
+    link = tmp_path / "current"
+    for name in ["v1", "v2", "v1"]:
+        link.unlink(missing_ok=True)
+        link.symlink_to(name)
+        if not (tmp_path / name).exists():
+            (tmp_path / name).mkdir()
+            export_on_workers(client, download.job.id, link / "out")
+
+    with pytest.raises(stagger.StaggerError, match=r"CONFLICT.*real path"):
+        client.delete_output(link / "out")
+    with pytest.raises(stagger.StaggerError, match=r"CONFLICT.*real path"):
+        client.submit_job(stagger.define_kmeans(points, k=2, warm_start=link / "out"))

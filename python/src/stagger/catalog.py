@@ -6,7 +6,9 @@ A record decides the current output at its path. A directory on this machine is 
 import heapq
 import io
 import os
+import re
 from collections.abc import Callable, Iterator
+from datetime import date, timedelta
 from itertools import groupby
 from pathlib import PurePath
 from typing import Any
@@ -18,18 +20,26 @@ import numpy.typing as npt
 from stagger.errors import StaggerError
 from stagger.locations import S3_SCHEME
 from stagger.outputs import Output, OutputVersion, WorkerOutput, find_whole_output
-from stagger.recovery import list_output_names
+from stagger.recovery import JOB_FILE, list_output_names
 from stagger.status import OutputRecord
 from stagger.storage import translate_io_errors
 
 PAGE_SIZE = 100
+MAX_AGE_DAYS = 62
+DATE_NAME = re.compile(r"\d{4}-\d\d-\d\d")
 
 
 class OutputCatalog:
-    """`send_request` takes a method and a path. Every location must be resolved."""
+    """`send_request` takes a method and a path. Every location must be resolved.
 
-    def __init__(self, send_request: Callable[[str, str], Any]) -> None:
+    `has_files` returns whether any worker has a file at a location.
+    """
+
+    def __init__(
+        self, send_request: Callable[[str, str], Any], has_files: Callable[[str], bool]
+    ) -> None:
         self._send_request = send_request
+        self._has_files = has_files
 
     def list_records(self, parent: str | None, before: str | None = None) -> Iterator[OutputRecord]:
         """Yield the records in `parent`, or all, in descending order. `before` needs `parent`."""
@@ -61,7 +71,10 @@ class OutputCatalog:
         """Search the records in `parent` and this machine's directories."""
         local_names = sorted(list_output_names(parent, before), reverse=True)
         recorded_names = (PurePath(item.path).name for item in self.list_records(parent, before))
-        for name, _ in groupby(heapq.merge(local_names, recorded_names, reverse=True)):
+        has_other_names = local_names and not any(map(DATE_NAME.fullmatch, local_names))
+        dates = [] if before is None and has_other_names else _list_dates(before)
+        names = heapq.merge(local_names, recorded_names, dates, reverse=True)
+        for name, _ in groupby(names):
             if output := self._find_complete_output(f"{parent}/{name}"):
                 return output
         return None
@@ -112,6 +125,8 @@ class OutputCatalog:
         record = self._find_record(location)
         local = find_whole_output(location)
         version = local.read_version() if local else None
+        if record is None and local is None and self._is_unrecorded_output(location):
+            return WorkerOutput(location, None)
         if record is None or record.state == "DELETED":
             is_deleted = record and _is_deleted(record, version)
             return local if local and local.job.state == "COMPLETE" and not is_deleted else None
@@ -124,7 +139,17 @@ class OutputCatalog:
         is_current = version and version.generation in (0, record.generation)
         if local and is_current and local.job.state == "COMPLETE":
             return local
+        if record.precedes_catalog and not self._has_files(f"{location}/{JOB_FILE}"):
+            # An earlier release withdrew an output by the removal of its directories.
+            return None
         return WorkerOutput(location, record.job)
+
+    def _is_unrecorded_output(self, location: str) -> bool:
+        """Return whether the workers have an earlier release's output that has no record."""
+        aliases = _list_aliases(location)
+        query = urlencode({"path": aliases}, doseq=True)
+        paths = self._send_request("GET", f"/v1/outputs/unrecorded?{query}")
+        return any(path in aliases for path in paths) and self._has_files(f"{location}/{JOB_FILE}")
 
     def _find_record(
         self, location: str, *, allows_unverified: bool = False
@@ -132,7 +157,26 @@ class OutputCatalog:
         if location.startswith(S3_SCHEME):
             return None
         query = {"path": _list_aliases(location), "unverified": str(allows_unverified).lower()}
-        return next(iter(self._query_records(query)), None)
+        record = next(iter(self._query_records(query)), None)
+        if record and not allows_unverified:
+            self._check_link_target(record)
+        return record
+
+    def _check_link_target(self, record: OutputRecord) -> None:
+        """Raise CONFLICT if a link leads here to an output that `record` did not replace."""
+        real_path = os.path.realpath(record.path)
+        if real_path == record.path:
+            return
+        other = self._find_record(real_path, allows_unverified=True)
+        if other is None or record.has_had_generation(other.generation):
+            return
+        local = find_whole_output(real_path)
+        if local is None or local.read_version().generation != record.generation:
+            raise StaggerError(
+                "CONFLICT",
+                f"{record.path} leads to the output {real_path} on this machine, but its last "
+                "export has written another output on the workers; name one by its real path",
+            )
 
     def _query_records(self, query: dict[str, Any]) -> list[OutputRecord]:
         documents = self._send_request("GET", f"/v1/outputs?{urlencode(query, doseq=True)}")
@@ -143,7 +187,7 @@ def _is_deleted(record: OutputRecord, local_version: OutputVersion | None) -> bo
     """A copy of a deleted output, or a later directory at its path, is plain files."""
     return record.state == "DELETED" and (
         local_version is None
-        or (0 < local_version.generation <= record.generation and not local_version.is_copy)
+        or (record.has_had_generation(local_version.generation) and not local_version.is_copy)
     )
 
 
@@ -163,6 +207,19 @@ def _check_same_job(
         f"{recorded_job} (generation {record.generation}) on the workers; "
         "move this machine's directory away, or call delete_output",
     )
+
+
+def _list_dates(before: str | None) -> list[str]:
+    """Return the dates before the date `before`, or else up to tomorrow, latest first.
+
+    The catalog has only a hash of an unrecorded output's path, so a search must guess its name.
+    """
+    try:
+        end = date.fromisoformat(before) if before else date.today() + timedelta(2)
+        names = [(end - timedelta(age)).isoformat() for age in range(1, MAX_AGE_DAYS + 1)]
+    except (ValueError, OverflowError):
+        return []
+    return [name for name in names if before is None or name < before]
 
 
 def _list_aliases(location: str) -> list[str]:

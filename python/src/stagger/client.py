@@ -4,7 +4,6 @@ import os
 import re
 import time
 import uuid
-import warnings
 from collections.abc import Callable, Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import replace
@@ -79,7 +78,7 @@ class Client:
         self._connection = LeaderConnection(Path(directory))
         self._leader_timeout_seconds = leader_timeout_seconds
         self._outage_timeout_seconds = outage_timeout_seconds
-        self._catalog = OutputCatalog(self._send_request)
+        self._catalog = OutputCatalog(self._send_request, self._has_files)
         Client._latest_instance = self
 
     def run_job(
@@ -447,6 +446,12 @@ class Client:
             raise JobFailedError(job)
         return job
 
+    def _has_files(self, location: str) -> bool:
+        """Return whether a worker has a file at `location`. Only False needs every machine."""
+        body = {"location": location, "role": "absence"}
+        listing = JobStatus.model_validate(self._send_request("POST", "/v1/listings", body))
+        return self._poll_job(listing).metrics["inputFileCount"] > 0
+
     def _request_through_outage(self, method: str, path: str, body: object = None) -> JobStatus:
         document = self._connection.send_request(
             method, path, body, timeout_seconds=self._outage_timeout_seconds
@@ -462,18 +467,12 @@ class Client:
 def find_latest_output(parent: Location, *, before: str | None = None) -> Output | None:
     """Call `find_latest_output` of the latest Client, or else of the cluster in STAGGER_CLUSTER.
 
-    Without either, searches only this machine. So it does, with a warning, if no leader answers.
+    Without either, searches only this machine. Raises if that cluster is unreachable.
     """
     client = Client._latest_instance
     parent = resolve_location(parent)
     if (client or os.environ.get("STAGGER_CLUSTER")) and not parent.startswith(S3_SCHEME):
-        try:
-            return (client or Client()).find_latest_output(parent, before=before)
-        except StaggerError as error:
-            if error.code in ("CONFLICT", "REFUSED"):
-                raise
-            message = f"{parent} is searched only on this machine, since its lookup failed: {error}"
-            warnings.warn(message, RuntimeWarning, stacklevel=2)
+        return (client or Client()).find_latest_output(parent, before=before)
     return find_latest_visible_output(parent, before)
 
 

@@ -114,3 +114,11 @@ class OutputRecord(_Document):
     has_centroids: bool
     publishing: bool
     job: JobStatus | None = None
+    earlier_generations: tuple[int, ...] = ()
+    max_forgotten_generation: int = 0
+    precedes_catalog: bool = False
+
+    def has_had_generation(self, number: int) -> bool:
+        """Return False for the generation of an output that was exported to another path."""
+        known_generations = (self.generation, *self.earlier_generations)
+        return number in known_generations or 0 < number <= self.max_forgotten_generation

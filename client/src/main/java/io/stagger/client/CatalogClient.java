@@ -12,10 +12,14 @@ import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.location.ListingRoles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 record CatalogClient(LeaderConnection leader, JobWatcher watcher, @Nullable JobStatus unfinishedJob)
     implements OutputCatalog {
   private static final int PAGE_SIZE = 1_000;
+  private static final int MAX_LINK_COUNT = 40;
 
   @Override
   public Optional<OutputRecord> findEnclosingRecord(String location, boolean affectsResult) {
@@ -53,8 +58,22 @@ record CatalogClient(LeaderConnection leader, JobWatcher watcher, @Nullable JobS
         .findFirst();
   }
 
+  /** Also follows a link whose target this machine lacks, since the workers may have it. */
   static String resolveRealPath(String location) {
     try {
+      Path path = FileAccess.resolveRealPath(location);
+      for (int linkCount = 0; linkCount < MAX_LINK_COUNT; linkCount++) {
+        Optional<Path> link =
+            Stream.iterate(path, Objects::nonNull, Path::getParent)
+                .filter(Files::isSymbolicLink)
+                .findFirst();
+        if (link.isEmpty()) {
+          return path.toString();
+        }
+        Path target = link.get().resolveSibling(Files.readSymbolicLink(link.get()));
+        path = FileAccess.resolveRealPath(target.resolve(link.get().relativize(path)).toString());
+      }
+      // The links form a cycle.
       return FileAccess.resolveRealPath(location).toString();
     } catch (IOException e) {
       throw InputFile.createReadError(location, e);
@@ -63,10 +82,14 @@ record CatalogClient(LeaderConnection leader, JobWatcher watcher, @Nullable JobS
 
   private List<OutputRecord> requestRecords(ApiRequest request) {
     byte[] response = runRequest(() -> leader.sendRequest(request));
-    // Most lookups precede a job's start and find nothing; see StartupJson for the parser's cost.
-    return new String(response, UTF_8).matches("\\[\\s*]\\s*")
+    return isEmptyArray(response)
         ? List.of()
         : List.of(HttpTransport.parseResponse(response, OutputRecord[].class));
+  }
+
+  /** Most lookups precede a job's start and find nothing; see StartupJson for the parser's cost. */
+  private static boolean isEmptyArray(byte[] response) {
+    return new String(response, UTF_8).matches("\\[\\s*]\\s*");
   }
 
   @Override
@@ -82,7 +105,30 @@ record CatalogClient(LeaderConnection leader, JobWatcher watcher, @Nullable JobS
   }
 
   @Override
+  public boolean isUnrecordedOutput(String location) {
+    if (FileAccess.isS3Location(location)) {
+      return false;
+    }
+    ApiRequest request =
+        ApiRequest.of(
+            "GET",
+            "/v1/outputs/unrecorded?path=%s&path=%s",
+            JobSubmitter.resolveLocation(location),
+            resolveRealPath(location));
+    return !isEmptyArray(runRequest(() -> leader.sendRequest(request)));
+  }
+
+  @Override
   public boolean mayHaveFiles(String location) {
+    return findsFiles(location, ListingRoles.PRESENCE);
+  }
+
+  @Override
+  public boolean hasFiles(String location) {
+    return findsFiles(location, ListingRoles.ABSENCE);
+  }
+
+  private boolean findsFiles(String location, String role) {
     ApiRequest request =
         ApiRequest.of("POST", "/v1/listings")
             .withJson(
@@ -91,7 +137,7 @@ record CatalogClient(LeaderConnection leader, JobWatcher watcher, @Nullable JobS
                     /* acceptLostShards= */ null,
                     /* checksumDirectories= */ null,
                     /* uploadable= */ false,
-                    ListingRoles.PRESENCE,
+                    role,
                     /* fileCount= */ null));
     return runRequest(() -> {
       JobStatus listing = watcher.waitForLookup(leader.sendRequest(request, JobStatus.class));
@@ -147,6 +193,7 @@ record CatalogClient(LeaderConnection leader, JobWatcher watcher, @Nullable JobS
                     ErrorCode.NOT_FOUND,
                     "the cluster has no output on the workers at %s; remove any other directory yourself"
                         .formatted(location)));
+    RecordedOutput.checkLinkTarget(this, record);
     leader.sendRequest(
         ApiRequest.of(
                 "DELETE", "/v1/outputs?path=%s&generation=%s", record.path(), record.generation())

@@ -113,8 +113,7 @@ final class JobSubmitter {
           .anyMatch(input -> resolveLocation(input.location()).equals(location.get()))) {
         PartialOutputs.checkNoPartialOutput(location.get());
         // The leader compares only the workers' own files with its catalog.
-        RecordedOutput.findOutput(new CatalogClient(leader, watcher, null), location.get(), true)
-            .ifPresent(RecordedOutput::checkCurrentCopy);
+        RecordedOutput.checkCurrentCopies(new CatalogClient(leader, watcher, null), location.get());
       }
       // A job that was never accepted does not use up its key, so the next one replaces it.
       uploadedLocations.add(location.get());

@@ -25,6 +25,16 @@ public interface OutputCatalog {
         public boolean mayHaveFiles(String location) {
           return FileAccess.createUnrestricted().isForbidden(location);
         }
+
+        @Override
+        public boolean hasFiles(String location) {
+          return mayHaveFiles(location);
+        }
+
+        @Override
+        public boolean isUnrecordedOutput(String location) {
+          return false;
+        }
       };
 
   /**
@@ -45,4 +55,16 @@ public interface OutputCatalog {
    * Returns false only if the workers that are up see no file at the path or glob {@code location}.
    */
   boolean mayHaveFiles(String location);
+
+  /**
+   * Like {@link #mayHaveFiles}, but waits for absent machines, and fails, instead of returning
+   * false.
+   */
+  boolean hasFiles(String location);
+
+  /**
+   * Returns whether an earlier release has exported an output that is or contains {@code location},
+   * and left no record.
+   */
+  boolean isUnrecordedOutput(String location);
 }

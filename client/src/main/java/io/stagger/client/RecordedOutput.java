@@ -14,8 +14,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +43,49 @@ public record RecordedOutput(
       OutputCatalog catalog, String location, boolean affectsResult) {
     return catalog
         .findEnclosingRecord(location, affectsResult && !isPlainInput(location))
-        .map(record -> compareDirectory(record, location))
+        .map(record -> {
+          if (affectsResult) {
+            checkLinkTarget(catalog, record);
+          }
+          return compareDirectory(record, location);
+        })
         .filter(output -> !output.isDeleted() || output.hasDeletedDirectory());
+  }
+
+  /**
+   * Throws if a link in the path of {@code record} leads this machine to another recorded output,
+   * which {@code record} has not replaced. The link has changed, or differs between the machines.
+   */
+  static void checkLinkTarget(OutputCatalog catalog, OutputRecord record) {
+    String realPath = CatalogClient.resolveRealPath(record.path());
+    if (realPath.equals(record.path()) || compareDirectory(record, realPath).hasCurrentCopy()) {
+      return;
+    }
+    if (catalog
+        .findEnclosingRecord(realPath, false)
+        .filter(
+            other -> other.path().equals(realPath) && !record.hasHadGeneration(other.generation()))
+        .isPresent()) {
+      throw StaggerException.invalidInput(
+          "%s leads to the output %s on this machine, but its last export has written another output on the workers; name one by its real path"
+              .formatted(record.path(), realPath));
+    }
+  }
+
+  /** Throws unless each output that the local {@code location} reaches is a current copy. */
+  public static void checkCurrentCopies(OutputCatalog catalog, String location) {
+    Set<String> locations = new LinkedHashSet<>(List.of(location));
+    try {
+      for (InputFile file : FileAccess.createUnrestricted().listFiles(location)) {
+        OutputGenerations.findEnclosingOutput(file.name())
+            .map(Path::toString)
+            .ifPresent(locations::add);
+      }
+    } catch (IOException e) {
+      throw InputFile.createReadError(location, e);
+    }
+    locations.forEach(
+        path -> findOutput(catalog, path, true).ifPresent(RecordedOutput::checkCurrentCopy));
   }
 
   /** Returns whether this machine has the output of a job at or above the local {@code path}. */
@@ -84,7 +128,7 @@ public record RecordedOutput(
   private boolean hasDeletedDirectory() {
     return ownGeneration != null
         && !ownGeneration.isCopy()
-        && ownGeneration.number() <= record.generation();
+        && record.hasHadGeneration(ownGeneration.number());
   }
 
   /** Returns whether this machine's directory has the record's generation, or else its job. */
@@ -102,7 +146,7 @@ public record RecordedOutput(
   public void checkUnambiguous() {
     if (isDeleted()) {
       throw StaggerException.invalidInput(
-          "the output %s on the workers was deleted, and this machine's directory is stale; remove it, or start this machine's workers"
+          "the output %s on the workers was deleted, and this machine's directory is stale; move it to another path to read it, or start this machine's workers to remove it"
               .formatted(record.path()));
     }
     if (record.state() == OutputRecord.State.REPLACED) {

@@ -10,6 +10,7 @@ import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.store.TargetState;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -39,13 +40,19 @@ record NightSearch(
           RecordedOutput.findOutput(catalog, location, affectsResult)
               // An output that contains all nights is none of them.
               .filter(found -> !found.relativeName().contains(night));
+      if (affectsResult && output.isEmpty()) {
+        checkNoDanglingLink(location);
+      }
       if (output.isPresent() ? isUsable(output.get()) : tryOwnLocation(location)) {
         latest = location;
       } else if (output.isEmpty()) {
         unrecordedDates.add(night);
       }
     }
-    checkNoHiddenNight(unrecordedDates);
+    if (affectsResult && !FileAccess.isS3Location(template)) {
+      checkNoHiddenNight(unrecordedDates);
+      checkNoUnrecordedNight(unrecordedDates);
+    }
     return Optional.ofNullable(latest);
   }
 
@@ -53,31 +60,66 @@ record NightSearch(
     if (output.isDeleted()) {
       return false;
     }
+    String jobFile = JobFile.resolveName(output.record().path(), StagedOutput.JOB_FILE);
     if (affectsResult) {
       output.checkUnambiguous();
-      return true;
+      return !output.record().precedesCatalog()
+          || output.hasCurrentCopy()
+          || catalog.hasFiles(jobFile);
     }
     // An older night serves such a job too, if this one's machines are down or have lost it.
-    return output.hasCurrentCopy()
-        || catalog.mayHaveFiles(JobFile.resolveName(output.record().path(), StagedOutput.JOB_FILE));
+    return output.hasCurrentCopy() || catalog.mayHaveFiles(jobFile);
+  }
+
+  /** The target may be on a disk that is not mounted, unless the catalog has deleted it. */
+  private void checkNoDanglingLink(String location) {
+    if (Files.isSymbolicLink(Path.of(location))
+        && Files.notExists(Path.of(location))
+        && catalog.findEnclosingRecord(location, true).isEmpty()) {
+      throw InputFile.createReadError(
+          location,
+          new IOException(
+              "the target of this link is missing, and the warm start depends on it; restore the target, or remove the link"));
+    }
   }
 
   /** Without its parent, this machine's view does not show that a night is absent. */
   private void checkNoHiddenNight(List<String> skippedDates) {
-    if (!affectsResult
-        || skippedDates.isEmpty()
-        || FileAccess.isS3Location(template)
-        || files.isVisible(getParent())) {
+    if (skippedDates.isEmpty() || files.isVisible(getParent())) {
       return;
     }
-    String glob = template.replace(PREVIOUS_DATE, "{" + String.join(",", skippedDates) + "}");
-    if (catalog.mayHaveFiles(glob)) {
+    String glob = formatGlob(skippedDates);
+    // Every first night has a missing parent, and must not need all machines.
+    if (files.isForbidden(getParent()) ? catalog.hasFiles(glob) : catalog.mayHaveFiles(glob)) {
       throw InputFile.createReadError(
           Path.of(getParent()).resolveSibling("").toString(),
           new IOException(
               "it may have a result from %s or later that is no recorded output on the workers, and the warm start depends on it; run the command where that directory is readable"
                   .formatted(skippedDates.getLast())));
     }
+  }
+
+  /**
+   * The catalog knows the paths of earlier releases' outputs, so no other night needs a listing.
+   */
+  private void checkNoUnrecordedNight(List<String> skippedDates) {
+    List<String> candidateDates =
+        skippedDates.stream()
+            .filter(night -> {
+              String location = template.replace(PREVIOUS_DATE, night);
+              return catalog.isUnrecordedOutput(location)
+                  && JobFile.findJob(files, location).isEmpty();
+            })
+            .toList();
+    if (!candidateDates.isEmpty() && catalog.hasFiles(formatGlob(candidateDates))) {
+      throw StaggerException.invalidInput(
+          "other machines have a result at %s that an earlier release has exported without a record, and the warm start depends on it; copy it to this machine, or remove it"
+              .formatted(formatGlob(candidateDates)));
+    }
+  }
+
+  private String formatGlob(List<String> dates) {
+    return template.replace(PREVIOUS_DATE, "{" + String.join(",", dates) + "}");
   }
 
   private String getParent() {

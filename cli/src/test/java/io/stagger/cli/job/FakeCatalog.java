@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,12 @@ import java.util.Optional;
 final class FakeCatalog implements OutputCatalog {
   final List<Path> workerFiles = new ArrayList<>();
   boolean isVerified = true;
+  final List<Path> unrecordedOutputs = new ArrayList<>();
+  boolean hasAbsentHost;
+
+  /** Applies to the records that are put from then on. */
+  boolean precedesCatalog;
+
   Runnable beforeDownload = () -> {};
 
   private final Map<Path, OutputRecord> recordsByPath = new HashMap<>();
@@ -38,7 +45,17 @@ final class FakeCatalog implements OutputCatalog {
       recordsByPath.put(
           path,
           new OutputRecord(
-              path.toString(), generation, state, job.id(), null, hasCentroids, false, job));
+              path.toString(),
+              generation,
+              state,
+              job.id(),
+              null,
+              hasCentroids,
+              false,
+              job,
+              List.of(),
+              0,
+              precedesCatalog));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -72,8 +89,8 @@ final class FakeCatalog implements OutputCatalog {
     try {
       Path realPath = FileAccess.resolveRealPath(location);
       return recordsByPath.values().stream()
-          .filter(record -> realPath.startsWith(record.path()))
-          .findAny();
+          .filter(record -> realPath.startsWith(record.path()) || location.equals(record.path()))
+          .max(Comparator.comparingLong(OutputRecord::generation));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -92,5 +109,18 @@ final class FakeCatalog implements OutputCatalog {
   public boolean mayHaveFiles(String location) {
     var filter = new NameFilter(location, _ -> {});
     return workerFiles.stream().anyMatch(filter::acceptsFile);
+  }
+
+  @Override
+  public boolean hasFiles(String location) {
+    if (hasAbsentHost && !mayHaveFiles(location)) {
+      throw new StaggerException(ErrorCode.REFUSED, "no worker answers in host-2");
+    }
+    return mayHaveFiles(location);
+  }
+
+  @Override
+  public boolean isUnrecordedOutput(String location) {
+    return unrecordedOutputs.contains(Path.of(location));
   }
 }

@@ -184,6 +184,72 @@ class NightSearchTest {
         .hasMessageContaining("cannot read " + parent);
   }
 
+  @Test
+  void anUnrecordedNightOfAnEarlierReleaseIsSkippedOnlyIfNoMachineHasIt() throws IOException {
+    writeDownload(getNight(1), 1);
+    catalog.hasAbsentHost = true;
+    assertThat(findLatestResult(true)).hasValue(getNight(1));
+
+    catalog.unrecordedOutputs.add(getNight(2));
+    assertThatThrownBy(() -> findLatestResult(true)).hasMessageContaining("host-2");
+    assertThat(findLatestResult(false)).hasValue(getNight(1));
+
+    catalog.hasAbsentHost = false;
+    assertThat(findLatestResult(true)).hasValue(getNight(1));
+
+    catalog.workerFiles.add(getNight(2).resolve("job.json"));
+    assertThatThrownBy(() -> findLatestResult(true))
+        .hasMessageContainingAll("2027-01-02", "without a record");
+  }
+
+  @Test
+  void skippingANightBelowAnUnreadableParentNeedsEveryMachine() throws IOException {
+    catalog.hasAbsentHost = true;
+    assertThat(findLatestResult(true)).isEmpty();
+
+    makeUnreadable(parent);
+    assertThatThrownBy(() -> findLatestResult(true)).hasMessageContaining("host-2");
+
+    catalog.putRecord(getNight(3), 7);
+    assertThat(findLatestResult(true)).hasValue(getNight(3));
+  }
+
+  @Test
+  void skipsANightThatWasRemovedBeforeTheUpgrade() throws IOException {
+    catalog.precedesCatalog = true;
+    catalog.putRecord(writeGeneration(getNight(1), 5), 5);
+    catalog.putRecord(getNight(2), 7);
+    assertThat(findLatestResult(true)).hasValue(getNight(1));
+
+    catalog.workerFiles.add(getNight(2).resolve("job.json"));
+    assertThat(findLatestResult(true)).hasValue(getNight(2));
+  }
+
+  @Test
+  void takesAnOlderOutputThatWasRenamedToADeletedNight() throws IOException {
+    catalog.putRecord(writeGeneration(getNight(2), 5), 7, State.DELETED, false);
+
+    assertThat(findLatestResult(true)).hasValue(getNight(2));
+  }
+
+  @Test
+  void aDanglingLinkIsSkippedOnlyIfItCannotAffectTheResult() throws IOException {
+    writeDownload(getNight(1), 1);
+    Files.createSymbolicLink(getNight(2), parent.resolveSibling("unmounted"));
+
+    assertThatThrownBy(() -> findLatestResult(true)).hasMessageContaining("target of this link");
+    assertThat(findLatestResult(false)).hasValue(getNight(1));
+  }
+
+  @Test
+  void failsIfALinkNowLeadsToAnotherRecordedOutput() throws IOException {
+    Path target = writeGeneration(parent.resolve("first"), 5);
+    catalog.putRecord(target, 5);
+    catalog.putRecord(Files.createSymbolicLink(getNight(3), target), 7);
+
+    assertThatThrownBy(() -> findLatestResult(true)).hasMessageContaining("by its real path");
+  }
+
   /** Unlike missing permissions, a link to itself also fails for root. */
   private static void makeUnreadable(Path path) throws IOException {
     Files.createSymbolicLink(path, path);

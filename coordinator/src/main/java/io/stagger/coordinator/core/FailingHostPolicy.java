@@ -25,7 +25,7 @@ final class FailingHostPolicy {
     this.state = state;
   }
 
-  /** Returns false if the failure of the running attempt of {@code stage} on a host is final. */
+  /** Returns false if no attempt without {@code host} can avoid the failure of {@code stage}. */
   boolean tryExcludeHost(JobStage stage, String host, AttemptReport report) {
     FailureKind kind = report.getFailure().getKind();
     // The host has a later output, which the other hosts must not supersede.
@@ -38,8 +38,13 @@ final class FailingHostPolicy {
     Set<String> failingHosts =
         failingHostsByJob.computeIfAbsent(stage.job().getId(), _ -> new HashSet<>());
     failingHosts.add(host);
-    return stage.listLiveWorkers().stream()
-        .anyMatch(worker -> !failingHosts.contains(worker.getHost()));
+    if (stage.listLiveWorkers().stream()
+        .allMatch(worker -> failingHosts.contains(worker.getHost()))) {
+      // The export waits, and any of the hosts may recover in that time.
+      failingHosts.clear();
+      return false;
+    }
+    return true;
   }
 
   /** Returns the {@code candidates} that the next attempt of {@code stage} leaves out. */

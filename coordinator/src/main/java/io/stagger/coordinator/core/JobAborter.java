@@ -10,9 +10,21 @@ import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.Manifest;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Aborts attempts and fails jobs that cannot continue. */
 final class JobAborter {
+  private static final Duration EXPORT_RETRY_DELAY = Duration.ofSeconds(10);
+
+  private record Retry(String waitReason, long startNanos) {}
+
+  /** The recorded exports that wait instead of failing. A new leader retries them at once. */
+  private final Map<String, Retry> retriesByJob = new HashMap<>();
+
   private final Term term;
   private final BlockTable blocks;
   private final WorkerSessions sessions;
@@ -53,7 +65,12 @@ final class JobAborter {
     failJob(job, Failure.newBuilder().setKind(kind).setMessage(message).build());
   }
 
+  /** A recorded export waits instead, since a failed export must have changed no output. */
   void failJob(JobRecord job, Failure failure) {
+    if (term.getState().getOutputs().isRecordedExport(job)) {
+      postponeExport(job, failure.getMessage());
+      return;
+    }
     EndJob.Builder end =
         monitor.createEndCommand(job, JobState.JOB_STATE_FAILED).setFailure(failure);
     if (job.getAccepted() && failure.getKind() == FailureKind.FAILURE_KIND_REFUSED) {
@@ -63,6 +80,31 @@ final class JobAborter {
     term.proposeDecision(
         "failing " + job.getId() + " with " + failure.getKind(),
         LogEntry.newBuilder().setEndJob(end));
+  }
+
+  private void postponeExport(JobRecord job, String message) {
+    String reason =
+        "the output is recorded, so the export retries until it is cancelled: " + message;
+    retriesByJob.putIfAbsent(
+        job.getId(), new Retry(reason, term.getLoop().nanoTime() + EXPORT_RETRY_DELAY.toNanos()));
+    monitor.setWaitReason(job.getId(), reason);
+    JobStage.listStages(job).stream()
+        .filter(JobStage::isRunning)
+        .forEach(stage -> abortAttempt(stage, message));
+  }
+
+  /** Returns null, and forgets the failure of a recorded export, once it may start again. */
+  @Nullable String updateWaitReason(String jobId) {
+    Retry retry = retriesByJob.get(jobId);
+    if (retry != null && term.getLoop().nanoTime() - retry.startNanos() < 0) {
+      return retry.waitReason();
+    }
+    retriesByJob.remove(jobId);
+    return null;
+  }
+
+  void retainJobs(Collection<String> jobIds) {
+    retriesByJob.keySet().retainAll(jobIds);
   }
 
   /** Fails the job if a block is gone for good, and makes it wait if the holders may return. */

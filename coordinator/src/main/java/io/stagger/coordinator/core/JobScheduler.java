@@ -95,6 +95,7 @@ final class JobScheduler {
     List<String> activeIds = activeJobs.stream().map(JobRecord::getId).toList();
     timersByJob.keySet().retainAll(activeIds);
     deadlines.retainJobs(activeIds);
+    aborter.retainJobs(activeIds);
     deferredFailures.retainJobs(activeIds);
     confirmer.retainJobs(activeIds);
     admission.retainJobs(activeIds);
@@ -136,7 +137,7 @@ final class JobScheduler {
       timers.lastEnoughDomainsNanos = nowNanos;
     }
     long deadlineMillis = job.getSpec().getDeadlineMillis();
-    if (deadlines.hasExpired(job)) {
+    if (deadlines.hasExpired(job) && !term.getState().getOutputs().isRecordedExport(job)) {
       aborter.failJob(
           job,
           FailureKind.FAILURE_KIND_DEADLINE_EXCEEDED,
@@ -231,7 +232,8 @@ final class JobScheduler {
         stage.getSource().hasEstimate()
             ? stage.getSource().getEstimate()
             : admission.getReservation(job);
-    if (!monitor.proceedUnlessBlocked(job, deferredFailures.updateWaitReason(job.getId()))
+    if (!monitor.proceedUnlessBlocked(job, aborter.updateWaitReason(job.getId()))
+        || !monitor.proceedUnlessBlocked(job, deferredFailures.updateWaitReason(job.getId()))
         || !monitor.proceedUnlessBlocked(
             job, ExportOrder.findWaitReason(job, jobs.listActiveJobs()))
         || !monitor.proceedUnlessBlocked(job, outOfMemory.updateWaitReason(stage, responsive))

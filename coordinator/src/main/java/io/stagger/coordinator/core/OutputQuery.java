@@ -43,6 +43,14 @@ public sealed interface OutputQuery {
     }
   }
 
+  /** The outputs of earlier releases that have no record, and are or enclose {@code paths}. */
+  record Unrecorded(List<String> paths) implements OutputQuery {
+    @Override
+    public List<Match> selectOutputs(ClusterState state) {
+      return state.getOutputs().listUnrecordedOutputs(paths);
+    }
+  }
+
   /** Every record. */
   record All(@Nullable String before, int limit) implements OutputQuery {
     @Override

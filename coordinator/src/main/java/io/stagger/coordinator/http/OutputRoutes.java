@@ -39,6 +39,7 @@ final class OutputRoutes {
 
   void addTo(Router router) {
     router.addRoute("GET /v1/outputs", this::listOutputs);
+    router.addRoute("GET /v1/outputs/unrecorded", this::listUnrecordedOutputs);
     router.addRoute("GET " + CENTROIDS_PATH, this::readCentroids);
     router.addRoute("DELETE /v1/outputs", this::deleteOutput);
   }
@@ -48,6 +49,13 @@ final class OutputRoutes {
         ServiceCalls.awaitReply(service.listOutputs(parseQuery(request))).stream()
             .map(OutputRoutes::convertOutput)
             .toList());
+  }
+
+  private Response listUnrecordedOutputs(Request request) {
+    request.checkQueryNames(Set.of("path"));
+    var query = new OutputQuery.Unrecorded(parsePaths(request, "path"));
+    return Response.ofJson(
+        ServiceCalls.awaitReply(service.listOutputs(query)).stream().map(Match::path).toList());
   }
 
   private static OutputQuery parseQuery(Request request) {
@@ -109,7 +117,10 @@ final class OutputRoutes {
             : Instant.ofEpochMilli(output.getSubmitMillis()).toString(),
         output.hasCentroids(),
         OutputCatalog.isPublishing(output),
-        parseJob(output.getJobJson()));
+        parseJob(output.getJobJson()),
+        OutputCatalog.listEarlierGenerations(output),
+        output.getMaxForgottenGeneration(),
+        output.getRealPath().isEmpty() && !output.getIsReported());
   }
 
   /** An earlier release has recorded no status, or any text that its client sent as job.json. */

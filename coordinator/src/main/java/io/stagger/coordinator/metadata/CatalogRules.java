@@ -161,16 +161,22 @@ public final class CatalogRules {
   private static boolean isOutdated(ImportedOutput imported, PublishedOutput output) {
     long generation = imported.getGeneration();
     if (output.getIsDeleted()) {
-      return generation > 0 && generation <= output.getGeneration() && !imported.getIsCopy();
+      return generation > 0
+          && OutputCatalog.hasHadGeneration(output, generation)
+          && !imported.getIsCopy();
     }
-    return generation < output.getGeneration()
-        || (generation == output.getGeneration() && output.getIsReplaced());
+    // A higher one is from another path or cluster, so it need not be the later export.
+    return generation != output.getGeneration() || output.getIsReplaced();
   }
 
   private static String describeOutdated(ImportedOutput imported, Match match) {
     if (match.output().getIsDeleted()) {
       return "the output %s was deleted, but a host still has its _GENERATION %d"
           .formatted(match.path(), imported.getGeneration());
+    }
+    if (imported.getGeneration() > match.output().getGeneration()) {
+      return "%s is an output on the workers with generation %d, but a host has the _GENERATION %d there, as from --local or another path; move that directory, export the result again, or delete the record with 'stagger output delete'"
+          .formatted(match.path(), match.output().getGeneration(), imported.getGeneration());
     }
     String cause =
         match.output().getIsReplaced()

@@ -50,7 +50,17 @@ public final class JobTermination {
     return summary.build();
   }
 
+  /** Ignores the failure of an export that has committed its record in the meantime. */
   void endJob(EndJob command) {
+    if (state.getMetadataVersion() == 0
+        || command.getState() != JobState.JOB_STATE_FAILED
+        || !state.getOutputs().isRecordedExport(jobs.getJob(command.getJobId()))) {
+      forceEnd(command);
+    }
+  }
+
+  /** Also fails a recorded export, whose record a restore may have outdated. */
+  void forceEnd(EndJob command) {
     JobRecord job = jobs.getJob(command.getJobId());
     boolean complete = command.getState() == JobState.JOB_STATE_COMPLETE;
     if (!JobTable.isActive(job) || (complete && !hasDurableResult(JobStage.getLastStage(job)))) {

@@ -1,7 +1,9 @@
 package io.stagger.coordinator.metadata;
 
 import io.stagger.formats.output.OutputGenerations;
+import io.stagger.transport.proto.PublicationAttempt;
 import io.stagger.transport.proto.PublishedOutput;
+import io.stagger.transport.proto.ReplacedGeneration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -64,6 +66,26 @@ public final class OutputCatalog {
         .anyMatch(attempt -> attempt.getIsConfirmed() && !attempt.getHasEnded());
   }
 
+  /** Lists the known generations that the path of {@code output} has had before its own. */
+  public static List<Long> listEarlierGenerations(PublishedOutput output) {
+    return Stream.of(
+            output.getEarlierGenerationsList().stream(),
+            output.getReplacedGenerationsList().stream().map(ReplacedGeneration::getGeneration),
+            output.getAttemptsList().stream().map(PublicationAttempt::getGeneration))
+        .flatMap(generations -> generations)
+        .filter(generation -> generation < output.getGeneration())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns false for the generation of an output that was exported to another path. */
+  static boolean hasHadGeneration(PublishedOutput output, long generation) {
+    return generation == output.getGeneration()
+        || generation <= output.getMaxForgottenGeneration()
+        || listEarlierGenerations(output).contains(generation);
+  }
+
   /** Finds the record of the one directory that has the names {@code paths}. */
   public Optional<Match> findOutput(List<String> paths) {
     return paths.stream().flatMap(this::streamMatches).max(GENERATION_ORDER);
@@ -71,12 +93,17 @@ public final class OutputCatalog {
 
   /** Like {@link #findOutput}, for a location that may also be a table or a part of the output. */
   public Optional<Match> findEnclosingOutput(List<String> paths) {
-    return findOutput(
-        paths.stream()
-            .flatMap(path ->
-                Stream.iterate(normalizePath(path), name -> name.replaceFirst("/[^/]*$", ""))
-                    .limit(OutputGenerations.PART_DEPTH + 1))
-            .toList());
+    return findOutput(listEnclosingPaths(paths));
+  }
+
+  /** Lists {@code paths}, and the ancestors of which they may be a table or a part. */
+  static List<String> listEnclosingPaths(List<String> paths) {
+    return paths.stream()
+        .flatMap(path ->
+            Stream.iterate(normalizePath(path), name -> name.replaceFirst("/[^/]*$", ""))
+                .limit(OutputGenerations.PART_DEPTH + 1))
+        .distinct()
+        .toList();
   }
 
   private Stream<Match> streamMatches(String path) {
@@ -150,6 +177,7 @@ public final class OutputCatalog {
           output.toBuilder()
               .clearAbsentHosts()
               .clearJobJson()
+              .clearEarlierGenerations()
               .clearCentroids()
               .setIsReceiverAbsent(output.getAbsentHostsList().contains(host))
               .build());

@@ -3,10 +3,12 @@ package io.stagger.coordinator.metadata;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.coordinator.proto.DeleteOutput;
+import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.RecordDownload;
 import io.stagger.coordinator.proto.Snapshot;
 import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.formats.output.ExportOptions;
+import io.stagger.formats.output.OutputGenerations;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
 import io.stagger.transport.proto.ExportSpec;
@@ -60,6 +62,18 @@ public final class OutputTable {
 
   public OutputCatalog getCatalog() {
     return catalog;
+  }
+
+  /**
+   * Lists the directories among or above {@code paths} to which an earlier release has exported on
+   * the workers, and that have no record.
+   */
+  public List<OutputCatalog.Match> listUnrecordedOutputs(List<String> paths) {
+    return OutputCatalog.listEnclosingPaths(paths).stream()
+        .filter(path -> pathHashes.contains(OutputGenerations.hashRealPath(path)))
+        .filter(path -> catalog.findOutput(List.of(path)).isEmpty())
+        .map(path -> new OutputCatalog.Match(path, PublishedOutput.getDefaultInstance()))
+        .toList();
   }
 
   StoredReports getReports() {
@@ -117,6 +131,13 @@ public final class OutputTable {
   /** Returns whether the running export {@code jobId} has committed a record. */
   public boolean hasRecordedAttempt(String jobId) {
     return streamRunningAttempts(jobId).anyMatch(PublicationAttempt::getIsConfirmed);
+  }
+
+  /** Returns whether the active {@code job} has changed a record, so that it must not fail. */
+  public boolean isRecordedExport(JobRecord job) {
+    return job.getSpec().hasExport()
+        && (hasRecordedAttempt(job.getId())
+            || JobStage.getLastStage(job).getRecord().getResult().getHasOutputGeneration());
   }
 
   private Stream<PublicationAttempt> streamRunningAttempts(String jobId) {
@@ -193,6 +214,10 @@ public final class OutputTable {
       reports.removeReplacedOutputs(catalog.getOutput(pathHash));
     } else if (manifest.getChecksOutputOrder()) {
       List<PublicationAttempt> attempts = new ArrayList<>(output.getAttemptsList());
+      if (state.getMetadataVersion() > 0 && attempts.size() >= MAX_HISTORY_LENGTH) {
+        // The retries of a recorded export must not evict the attempt of its record.
+        attempts.remove(attempts.getFirst().getGeneration() == output.getGeneration() ? 1 : 0);
+      }
       attempts.add(
           PublicationAttempt.newBuilder()
               .setJobId(stage.job().getId())
@@ -284,6 +309,7 @@ public final class OutputTable {
         PublishedOutput.Builder output =
             clearGeneration(recorded.toBuilder())
                 .setIsReported(true)
+                .setMaxForgottenGeneration(report.getGeneration())
                 .setIsReplaced(isOutdated)
                 .setLocation(report.getLocation())
                 .setGeneration(report.getGeneration())
@@ -398,7 +424,19 @@ public final class OutputTable {
       output.clearLastOverwrite();
     } else if (replacesAnyOutput(earlier.getOptionsMap())) {
       output.setLastOverwrite(
-          clearGeneration(earlier.toBuilder()).clearReplacedGenerations().clearAttempts());
+          clearGeneration(earlier.toBuilder())
+              .clearReplacedGenerations()
+              .clearAttempts()
+              .clearEarlierGenerations());
+    }
+    if (state.getMetadataVersion() > 0 && earlier.getGeneration() > 0) {
+      if (earlier.getEarlierGenerationsCount() >= MAX_HISTORY_LENGTH) {
+        output.setMaxForgottenGeneration(
+            Math.max(earlier.getMaxForgottenGeneration(), earlier.getEarlierGenerations(0)));
+      }
+      List<Long> generations = new ArrayList<>(earlier.getEarlierGenerationsList());
+      generations.add(earlier.getGeneration());
+      output.clearEarlierGenerations().addAllEarlierGenerations(truncateHistory(generations));
     }
     clearGeneration(output)
         .setJobJson(selectJobJson(stage.job().getSpec()))

@@ -58,6 +58,6 @@ final class RestoreTransition {
             .setSeparatesAuxiliaryRecords(true)
             .setOmitsUploadedFiles(true);
     job.getStagesList().forEach(stage -> end.addStatistics(stage.getView().getStatistics()));
-    termination.endJob(end.build());
+    termination.forceEnd(end.build());
   }
 }

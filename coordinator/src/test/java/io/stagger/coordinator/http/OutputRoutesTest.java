@@ -108,7 +108,17 @@ class OutputRoutesTest {
     assertThat(listOutputs())
         .containsExactly(
             new OutputRecord(
-                "/out", 7, OutputRecord.State.CURRENT, null, null, false, false, null));
+                "/out",
+                7,
+                OutputRecord.State.CURRENT,
+                null,
+                null,
+                false,
+                false,
+                null,
+                List.of(),
+                0,
+                true));
   }
 
   private OutputRecord[] listOutputs() throws IOException {

@@ -24,9 +24,9 @@ class CatalogRulesTest {
   private final long generation = log.exportResult(jobId, "/out");
 
   @Test
-  void anImportCommitsOnlyTheRecordedGenerationOrAHigherOne() {
+  void anImportCommitsOnlyTheRecordedGeneration() {
     assertThat(commitListing(generation, false)).isEmpty();
-    assertThat(commitListing(generation + 1, false)).isEmpty();
+    assertThat(commitListing(generation + 1, false)).contains(Remedy.NONE);
     assertThat(commitListing(oldGeneration, false)).contains(Remedy.NONE);
     assertThat(commitListing(oldGeneration, true)).contains(Remedy.NONE);
     assertThat(commitListing(0, false)).contains(Remedy.NONE);
@@ -43,6 +43,26 @@ class CatalogRulesTest {
     assertThat(commitListing(oldGeneration, false)).contains(Remedy.NONE);
     assertThat(commitListing(generation, true)).isEmpty();
     assertThat(commitListing(0, false)).isEmpty();
+  }
+
+  @Test
+  void aDeletedOutputAdmitsTheGenerationOfAnotherPath() {
+    long otherGeneration = log.exportResult(jobId, "/other");
+    log.deleteOutput("/out", log.exportResult(jobId, "/out"));
+
+    assertThat(commitListing(otherGeneration, false)).isEmpty();
+  }
+
+  @Test
+  void aDeletedOutputRefusesAGenerationBeyondItsHistory() {
+    long lastGeneration = 0;
+    for (int index = 0; index < 102; index++) {
+      lastGeneration = log.exportResult(jobId, "/out");
+    }
+    log.deleteOutput("/out", lastGeneration);
+
+    assertThat(log.getOutput("/out").getEarlierGenerationsCount()).isEqualTo(100);
+    assertThat(commitListing(oldGeneration, false)).contains(Remedy.NONE);
   }
 
   @Test

@@ -178,6 +178,11 @@ final class OutputLog {
   }
 
   void endJob(String jobId, JobState jobState) {
+    assertThat(requestJobEnd(jobId, jobState)).isEqualTo(jobState);
+  }
+
+  /** Returns the state of the job after the entry. */
+  JobState requestJobEnd(String jobId, JobState jobState) {
     EndJob.Builder end = EndJob.newBuilder().setJobId(jobId).setState(jobState);
     state
         .getJobs()
@@ -185,7 +190,7 @@ final class OutputLog {
         .getStagesList()
         .forEach(_ -> end.addStatistics(StageStatistics.getDefaultInstance()));
     applyEntry(LogEntry.newBuilder().setEndJob(end));
-    assertThat(state.getJobs().getJob(jobId).getState()).isEqualTo(jobState);
+    return state.getJobs().getJob(jobId).getState();
   }
 
   void deleteJob(String jobId) {

@@ -9,6 +9,9 @@ public final class ListingRoles {
   /** The role of a listing that only counts files: it may find none, and waits for no host. */
   public static final String PRESENCE = "presence";
 
+  /** Like {@link #PRESENCE}, but it needs every host to find that there is no file. */
+  public static final String ABSENCE = "absence";
+
   private static final String OPTION = "listing-role";
   private static final String VERTEX_VALUES = "vertex-values";
   private static final String PAGERANK_WARM_START = "pagerank-warm-start";
@@ -17,10 +20,10 @@ public final class ListingRoles {
 
   /** Returns the input options in which a listing job stores {@code role}. */
   public static Map<String, String> formatOptions(String role) {
-    if (!List.of(VERTEX_VALUES, PAGERANK_WARM_START, PRESENCE).contains(role)) {
+    if (!List.of(VERTEX_VALUES, PAGERANK_WARM_START, PRESENCE, ABSENCE).contains(role)) {
       throw StaggerException.invalidInput(
-          "role must be %s, %s or %s, but is '%.100s'"
-              .formatted(VERTEX_VALUES, PAGERANK_WARM_START, PRESENCE, role));
+          "role must be %s, %s, %s or %s, but is '%.100s'"
+              .formatted(VERTEX_VALUES, PAGERANK_WARM_START, PRESENCE, ABSENCE, role));
     }
     return Map.of(OPTION, role);
   }
@@ -31,7 +34,11 @@ public final class ListingRoles {
   }
 
   public static boolean isPresence(Map<String, String> options) {
-    return PRESENCE.equals(options.get(OPTION));
+    return PRESENCE.equals(options.get(OPTION)) || isAbsence(options);
+  }
+
+  public static boolean isAbsence(Map<String, String> options) {
+    return ABSENCE.equals(options.get(OPTION));
   }
 
   public static boolean isPageRankWarmStart(Map<String, String> options) {

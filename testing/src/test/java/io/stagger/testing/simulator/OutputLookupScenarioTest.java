@@ -13,6 +13,7 @@ import io.stagger.transport.proto.PublishedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -196,6 +197,24 @@ class OutputLookupScenarioTest extends OutputScenario {
         .contains("unreadable", "host-1");
   }
 
+  @Test
+  void anAbsenceListingNeedsEveryHostOnlyToFindNoFile() throws IOException {
+    startHosts(4, 4, root);
+    Files.write(Files.createDirectories(getPath(3, "nights/2")).resolve("job.json"), new byte[1]);
+    assertThat(listFiles("nights/{1}", ListingRoles.ABSENCE).hasFailure()).isFalse();
+    stopWorkers(0);
+    assertThat(listFiles("nights/{1,2}", ListingRoles.ABSENCE).getSummary().getMetricsMap())
+        .containsEntry("inputFileCount", 1.0);
+    assertThat(listFiles("nights/2/job.json", ListingRoles.ABSENCE).getSummary().getMetricsMap())
+        .containsEntry("inputFileCount", 1.0);
+
+    stopWorkers(3);
+    simulator.runFor(Duration.ofMinutes(2));
+
+    assertThat(listFiles("nights/{1,2}", ListingRoles.ABSENCE).getFailure().getMessage())
+        .contains("host-3");
+  }
+
   private double countFiles(String name) {
     JobView listing = listPresence(name);
     assertThat(listing.getFailure().getMessage()).isEmpty();
@@ -203,10 +222,14 @@ class OutputLookupScenarioTest extends OutputScenario {
   }
 
   private JobView listPresence(String name) {
+    return listFiles(name, ListingRoles.PRESENCE);
+  }
+
+  private JobView listFiles(String name, String role) {
     InputSpec.Builder input =
         InputSpec.newBuilder()
             .setLocation(getLocation(name))
-            .putAllOptions(ListingRoles.formatOptions(ListingRoles.PRESENCE));
+            .putAllOptions(ListingRoles.formatOptions(role));
     return awaitEnd(submitJob(JobSpec.newBuilder().setListingOnly(true).setInput(input)));
   }
 

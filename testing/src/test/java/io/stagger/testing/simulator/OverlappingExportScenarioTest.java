@@ -41,6 +41,7 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   @TempDir Path root;
   private MachineLocalDirectory disks;
   private JobView job;
+  private long deadlineMillis;
 
   @BeforeEach
   void completeJob() throws IOException {
@@ -388,7 +389,7 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  void anExportThatFailsOnEveryRunningMachineEnds() throws IOException {
+  void anExportThatFailsOnEveryRunningMachineWaitsUntilItIsCancelled() throws IOException {
     String exportId = overwriteUntilRecord();
     for (int host = 0; host < 3; host++) {
       Files.delete(mountHost(host).resolve("out/job.json"));
@@ -396,7 +397,8 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     simulator.runUntil(() -> hasNewOutput(3), Duration.ofSeconds(5));
     cluster.listWorkers().get(3).losePower();
 
-    assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("has no job.json");
+    awaitWaitReason(exportId, "has no job.json");
+    client.call(service -> service.cancelJob(exportId));
 
     restartStoppedWorkers();
     assertJobRefusesOutput();
@@ -405,6 +407,51 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     }
     simulator.runFor(Duration.ofSeconds(5));
     assertOnlyOutput("second");
+  }
+
+  @Test
+  void anExportThatFailsOnEveryRunningMachineWaitsAndCompletes() throws IOException {
+    String exportId = overwriteUntilRecord();
+    for (int host = 0; host < 3; host++) {
+      Files.delete(mountHost(host).resolve("out/job.json"));
+    }
+    simulator.runUntil(() -> hasNewOutput(3), Duration.ofSeconds(5));
+    cluster.listWorkers().get(3).losePower();
+
+    awaitWaitReason(exportId, "has no job.json");
+    for (int host = 0; host < 3; host++) {
+      Files.writeString(mountHost(host).resolve("out/job.json"), "{\"globalRounds\": 1}");
+    }
+    restartStoppedWorkers();
+    assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    simulator.runFor(Duration.ofSeconds(5));
+    // A host whose failure was reported last may be left out of the retry.
+    assertHighestGenerationIsWhole();
+    assertThat(hasNewOutput(3)).isTrue();
+  }
+
+  @Test
+  void aRecordedExportOutlastsItsDeadline() throws IOException {
+    deadlineMillis = 20_000;
+    String exportId = overwriteUntilRecord();
+    cluster.listWorkers().forEach(WorkerSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(40));
+
+    restartStoppedWorkers();
+
+    assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    assertHighestGenerationIsWhole();
+  }
+
+  private void awaitWaitReason(String exportId, String expectedText) {
+    for (int second = 0; second < 60 && !getWaitReason(exportId).contains(expectedText); second++) {
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(getWaitReason(exportId)).contains(expectedText);
+  }
+
+  private String getWaitReason(String exportId) {
+    return client.call(service -> service.getJob(exportId)).getWaitReason();
   }
 
   @Test
@@ -600,7 +647,11 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
     cluster.listWorkers().subList(0, isHostDown ? 3 : 4).forEach(WorkerSlot::startIfStopped);
 
-    assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("newer than this export");
+    awaitWaitReason(exportId, "newer than this export");
+    client.call(service -> service.cancelJob(exportId));
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(ExportTimes.findSubmitTime(Files.readString(mountHost(1).resolve("out/job.json"))))
+        .hasValue(laterTime);
   }
 
   @Test
@@ -808,6 +859,7 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   private String submitExport(String name, boolean overwrite, String label) {
     return submitJob(
         JobSpec.newBuilder()
+            .setDeadlineMillis(deadlineMillis)
             .setExport(
                 ExportSpec.newBuilder()
                     .setSourceJobId(job.getId())

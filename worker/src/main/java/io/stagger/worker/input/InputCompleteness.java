@@ -46,6 +46,12 @@ record InputCompleteness(
       if (!input.getForbiddingHost().isEmpty()) {
         throw StaggerException.invalidInput(describeForbiddenLocation());
       }
+      if (ListingRoles.isAbsence(spec.getOptionsMap())
+          && input.getFilesCount() == 0
+          && assignment.getAbsentHostsCount() > 0) {
+        throw new AbsentHostsException(
+            "a machine that is down may have " + spec.getLocation(), assignment);
+      }
       return Evidence.EXEMPT;
     }
     if (!input.getVisible() && !(isHint() && mayBeOnlyOnAbsentHosts())) {
