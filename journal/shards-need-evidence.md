@@ -47,7 +47,7 @@ Nothing was timed. An input without evidence pays one more pass over the worker 
 
 ## Not covered
 
-Each has an expected-to-fail test in `ShardEvidenceScenarioTest`.
+Each had an expected-to-fail test in `ShardEvidenceScenarioTest`. [absent-host-mounts](absent-host-mounts.md) closes the third, and proves the second a limit.
 
 - In a reused directory, a producer that did not run leaves its earlier shard with a valid manifest.
 - Names whose count covers only one machine are a false statement. They are refused while two such machines answer, but not if only one does.
