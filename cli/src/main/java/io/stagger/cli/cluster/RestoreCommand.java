@@ -60,6 +60,16 @@ final class RestoreCommand extends ClusterCommand {
           "backup %s belongs to '%s', but the cluster's coordinators are %s"
               .formatted(backupPath, backup.getNodeId(), String.join(", ", nodeIds)));
     }
+    List<String> ownIds =
+        cluster.listNodes().stream()
+            .filter(own -> own.role() == Node.Role.COORDINATOR)
+            .map(Node::id)
+            .toList();
+    if (dataDirectory == null && !ownIds.isEmpty() && !ownIds.contains(backup.getNodeId())) {
+      throw StaggerException.invalidInput(
+          "backup %s belongs to '%s', but this machine runs %s; restore each coordinator from its own backup"
+              .formatted(backupPath, backup.getNodeId(), String.join(", ", ownIds)));
+    }
     Node node = cluster.getNode(backup.getNodeId(), Node.Role.COORDINATOR, 0);
     Path target =
         dataDirectory == null

@@ -157,6 +157,7 @@ public final class NodeLauncher {
             return;
           }
         }
+        startExitedWorkers(missingIds);
         state =
             "%d of %d required failure domains answer; nodes that are not up: %s"
                 .formatted(
@@ -174,6 +175,18 @@ public final class NodeLauncher {
         ErrorCode.UNAVAILABLE,
         "the cluster in %s is not ready after %d s: %s"
             .formatted(cluster.path(), timeout.toSeconds(), state));
+  }
+
+  /** A worker that an earlier command has started exits if it finds the metadata restored. */
+  private void startExitedWorkers(Set<String> missingIds) throws IOException {
+    Set<String> candidateIds = new TreeSet<>(missingIds);
+    startedProcesses.keySet().forEach(node -> candidateIds.remove(node.id()));
+    if (!candidateIds.isEmpty()) {
+      startNodes(
+          cluster.listNodes().stream()
+              .filter(node -> node.role() == Node.Role.WORKER && candidateIds.contains(node.id()))
+              .toList());
+    }
   }
 
   /**
