@@ -22,6 +22,9 @@ and the unfinished exports, and marks every worker down and unreported. A worker
 | The scan of a host's outputs | No timeout, and repeated after a read error. | After 10 s a partial list passed as complete. My first version still skipped an unreadable output, and a test then showed the lookup take the replaced one. |
 | An export before every host has reported | It runs. If a host later reports a higher generation, readers fail until the next export. | Making it wait is simpler, but one dead machine would stop every export on the workers. |
 | Retained blocks | A drain is refused, and the worker never becomes `DRAINED`. | The refusal alone misses a worker that was drained while down, or in the backup. |
+| What a worker reports | Its host's directories, including copies, and the last record that it applied to each path. | Only original directories: an independent tester (model) got replaced centroids after `cp -a` to a new disk, and deleted ones after `output delete`. Withdrawing each record that no host confirms would lose the centroids of an output whose machines are gone. |
+| A reported deletion | It marks the record, and no worker deletes a directory for it. | Its time is lost, so a worker cannot tell whether the directory was [moved back](background-deletion.md) since. |
+| Another coordinator's backup | Refused on a machine that runs a different coordinator. | It was restored into a directory that no process used, with success, and the newer metadata won. |
 
 ## Costs
 

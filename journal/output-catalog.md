@@ -46,6 +46,7 @@ The coordinator's event loop encodes a snapshot every 512 entries, which is the 
 - **An upgrade entry is not enough.** A lookup can precede every entry of the new release, and would see no pins. The first entry of metadata version 1 upgrades the state, whatever its command, and a lookup proposes one if there is none yet.
 - **The table of downloads cannot go.** One coordinator may replay a download while another has it in a snapshot. Marking the record at once in the first case, and from the list in the second, could pin different blocks on them. Both keep the list until the upgrade.
 - **The records of 83cadd4 get no centroids**, even if their jobs are stored. Its snapshots lack the exported job, so a pin from replayed entries alone would differ between coordinators.
+- **The directories cannot decide alone whether an export needs `--overwrite`.** With their machines down, another job replaced the record without it. The leader now applies the export's policy to the record's job, unless a member has found that generation (`RecordReplacementTest`).
 - **The refusal after a restore is the server's**, so that no client can forget it. It is `REFUSED`, since clients retry `UNAVAILABLE` as a missing leader.
 
 ## What failed
@@ -55,6 +56,6 @@ Adding the previous record's generation to the replaced ones at every export mad
 
 ## Limits
 
-- A restore loses a later `output delete`. The record returns, and its centroids are either still stored or `DATA_LOST`.
+- A restore loses a later `output delete` if no worker that [applied it](declared-restore.md) still has its data directory. The record returns, and its centroids are either still stored or `DATA_LOST`.
 - A client that names an output only by a link that no export has used, and that its own machine lacks, finds no record.
 - The records of outputs that were removed with `rm` before the upgrade are current until they are deleted.
