@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 public record ClusterDirectory(Path path) {
   private static final String CLUSTER_FILE = "cluster.properties";
   private static final String MACHINE_FILE = "machine.properties";
+  private static final String NODE_FILE = "node.properties";
   private static final String FORMAT_VERSION = "1";
   private static final String LOOPBACK_HOST = "127.0.0.1";
   private static final Pattern NODE_ID = Pattern.compile("(coordinator|.*worker)-(\\d{1,9})");
@@ -202,7 +203,14 @@ public record ClusterDirectory(Path path) {
 
   public Settings readSettings(Node node) throws IOException {
     return readSettings()
-        .withOverrides(Settings.readFile(node.directory().resolve("node.properties")).values());
+        .withOverrides(Settings.readFile(node.directory().resolve(NODE_FILE)).values());
+  }
+
+  void writeNodeSettings(Node node, Map<String, String> settings) throws IOException {
+    if (!settings.isEmpty()) {
+      new Settings(settings)
+          .writeFile(Files.createDirectories(node.directory()).resolve(NODE_FILE));
+    }
   }
 
   /** Validates and stores {@code overrides}, which apply to the nodes that start from now on. */

@@ -103,7 +103,7 @@ public record Settings(Map<String, String> values) {
   }
 
   /** Returns the CPUs to which workers are pinned, or an empty list. */
-  List<Integer> getWorkerCpus() {
+  public List<Integer> getWorkerCpus() {
     String text = values.get("worker-cpus");
     List<Integer> cpus = new ArrayList<>();
     for (String range : text == null ? new String[0] : text.split(",", -1)) {
@@ -128,7 +128,7 @@ public record Settings(Map<String, String> values) {
     return (int) getNumber("workers", defaultCount, minCount, 4096);
   }
 
-  int getWorkerThreadCount() {
+  public int getWorkerThreadCount() {
     return (int) getNumber("worker-threads", 1, 1, 1024);
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster whose processes and files are removed on close, or when this process ends. */
@@ -40,10 +41,18 @@ public final class TemporaryCluster implements AutoCloseable {
   /** Returns once the cluster accepts jobs. A sole coordinator runs inside this process. */
   public static TemporaryCluster start(int coordinatorCount, Map<String, String> settings)
       throws IOException, InterruptedException {
+    return start(coordinatorCount, settings, _ -> Map.of());
+  }
 
+  /** {@code workerSettings} returns the additional settings of the worker at an index. */
+  public static TemporaryCluster start(
+      int coordinatorCount,
+      Map<String, String> settings,
+      IntFunction<Map<String, String>> workerSettings)
+      throws IOException, InterruptedException {
     TemporaryCluster cluster = new TemporaryCluster(coordinatorCount);
     try {
-      cluster.startNodes(coordinatorCount == 1, settings);
+      cluster.startNodes(coordinatorCount == 1, settings, workerSettings);
       return cluster;
     } catch (IOException | InterruptedException | RuntimeException e) {
       cluster.close();
@@ -59,18 +68,36 @@ public final class TemporaryCluster implements AutoCloseable {
     return Objects.requireNonNull(client);
   }
 
+  /** Launches an empty worker with the next index and additional {@code settings}. */
+  public Node addWorker(Map<String, String> settings) throws IOException {
+    int index = directory.readSettings().getWorkerCount();
+    directory.updateMachineSettings(Map.of("workers", Integer.toString(index + 1)));
+    Node worker = directory.getWorker(directory.readSettings(), index);
+    directory.writeNodeSettings(worker, settings);
+    launcher.startNodes(List.of(worker));
+    return worker;
+  }
+
   @Override
   public void close() {
     files.close();
   }
 
-  private void startNodes(boolean embedCoordinator, Map<String, String> settings)
+  private void startNodes(
+      boolean embedCoordinator,
+      Map<String, String> settings,
+      IntFunction<Map<String, String>> workerSettings)
       throws IOException, InterruptedException {
 
     // Jobs follow the start at once, which leaves no idle time for a warm-up.
     directory.updateMachineSettings(
         new Settings(Map.of("warm-up", "false")).withOverrides(settings).values());
     List<Node> nodes = directory.listNodes();
+    for (Node node : nodes) {
+      if (node.role() == Node.Role.WORKER) {
+        directory.writeNodeSettings(node, workerSettings.apply(node.index()));
+      }
+    }
     List<CoordinatorAddress> addresses = directory.readSettings().getCoordinators();
     List<Node> launched =
         launcher.launchNodes(nodes.subList(embedCoordinator ? 1 : 0, nodes.size()));

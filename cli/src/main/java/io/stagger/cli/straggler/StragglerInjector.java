@@ -23,12 +23,24 @@ public final class StragglerInjector implements AutoCloseable {
   private final StragglerSchedule schedule;
   private final long seed;
   private final int workersPerCore;
+  private final Duration drawInterval;
   private final List<String> workerIds;
   private final Map<Node, ProcessHandle> processes = new HashMap<>();
   private final Thread thread =
       Thread.ofPlatform().daemon().name("stragglers").unstarted(this::runSchedule);
   private final ShutdownHook hook = new ShutdownHook(this::stopSchedule);
   private volatile boolean closed;
+
+  /** Starts the schedule, with the default draw interval. */
+  public StragglerInjector(
+      ClusterDirectory cluster,
+      List<String> workerIds,
+      StragglerSchedule schedule,
+      long seed,
+      int workersPerCore)
+      throws IOException {
+    this(cluster, workerIds, schedule, seed, workersPerCore, StragglerSchedule.DRAW_INTERVAL);
+  }
 
   /**
    * Starts the schedule.
@@ -42,8 +54,10 @@ public final class StragglerInjector implements AutoCloseable {
       List<String> workerIds,
       StragglerSchedule schedule,
       long seed,
-      int workersPerCore)
+      int workersPerCore,
+      Duration drawInterval)
       throws IOException {
+    this.drawInterval = drawInterval;
     this.schedule = schedule;
     this.seed = seed;
     this.workersPerCore = workersPerCore;
@@ -86,11 +100,10 @@ public final class StragglerInjector implements AutoCloseable {
     while (!closed) {
       long nowMillis = System.currentTimeMillis();
       long drawEndMillis =
-          Math.ceilDiv(nowMillis + 1, StragglerSchedule.DRAW_INTERVAL_MILLIS)
-              * StragglerSchedule.DRAW_INTERVAL_MILLIS;
+          Math.ceilDiv(nowMillis + 1, drawInterval.toMillis()) * drawInterval.toMillis();
       processes.values().removeIf(process -> !process.isAlive());
       List<Transition> transitions =
-          planPeriod(schedule.drawSlowWorkers(workerIds, seed, nowMillis));
+          planPeriod(schedule.drawSlowWorkers(workerIds, seed, nowMillis, drawInterval));
       while (!closed && System.currentTimeMillis() < drawEndMillis) {
         long startNanos = System.nanoTime();
         for (Transition transition : transitions) {

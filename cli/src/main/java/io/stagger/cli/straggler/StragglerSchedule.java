@@ -1,5 +1,6 @@
 package io.stagger.cli.straggler;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,9 +22,11 @@ public enum StragglerSchedule {
   ONE_10X(0, 1, 10, false),
   FIFTH_SLOW(0.2, 1, 3, true),
   /** The benchmark stops a worker for 10 s halfway through the iterations. */
-  PAUSE(0, 0, 1, false);
+  PAUSE(0, 0, 1, false),
+  /** {@link #ROTATING}, and the benchmark destroys and replaces workers by a timetable. */
+  PREEMPTION(0.01, 2, 3, true);
 
-  static final long DRAW_INTERVAL_MILLIS = 5000;
+  public static final Duration DRAW_INTERVAL = Duration.ofSeconds(5);
 
   final int slowdown;
   private final double slowFraction;
@@ -38,9 +41,10 @@ public enum StragglerSchedule {
   }
 
   /** Depends only on its arguments, so that machines with synchronized clocks agree. */
-  Set<String> drawSlowWorkers(Collection<String> workerIds, long seed, long epochMillis) {
+  Set<String> drawSlowWorkers(
+      Collection<String> workerIds, long seed, long epochMillis, Duration drawInterval) {
     List<String> ids = new ArrayList<>(new TreeSet<>(workerIds));
-    long draw = rotates ? epochMillis / DRAW_INTERVAL_MILLIS : 0;
+    long draw = rotates ? epochMillis / drawInterval.toMillis() : 0;
     Collections.shuffle(ids, new SplittableRandom(new SplittableRandom(seed).nextLong() + draw));
     int slowCount = (int) Math.max(minSlowCount, Math.round(slowFraction * ids.size()));
     return Set.copyOf(ids.subList(0, Math.min(slowCount, ids.size())));
