@@ -10,6 +10,7 @@ import io.stagger.benchmarks.machines.MachinesCommand;
 import io.stagger.benchmarks.nightly.NightlyCommand;
 import io.stagger.benchmarks.peers.PeersCommand;
 import io.stagger.benchmarks.peers.ShapesCommand;
+import io.stagger.benchmarks.preemption.TimetableCommand;
 import io.stagger.benchmarks.scale.ScaleCommand;
 import io.stagger.benchmarks.scale.SoakCommand;
 import io.stagger.benchmarks.sweep.SweepRooflineCommand;
@@ -28,6 +29,7 @@ public final class BenchmarkMain {
     CommandLine parser =
         new CommandLine(new NightlyCommand())
             .addSubcommand(new MachinesCommand())
+            .addSubcommand(new TimetableCommand())
             .addSubcommand(new CheckRanksCommand())
             .addSubcommand(new MergeRankReportsCommand())
             .addSubcommand(new CheckLabelsCommand())

@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 
@@ -23,25 +25,36 @@ final class BarrierClient implements StepBarrier {
 
   private final Socket socket;
   private final BufferedReader reader;
+  private final Deque<Reply> missedReplies;
+  private final CatchUpListener listener;
   private Set<String> liveHosts = Set.of();
+  private int changeCount;
 
-  BarrierClient(InetSocketAddress address, String host, Duration heartbeatInterval)
+  /** Runs when a replacement has passed the steps that ended before it joined. */
+  interface CatchUpListener {
+    void finishCatchUp() throws IOException, InterruptedException;
+  }
+
+  BarrierClient(
+      InetSocketAddress address, String host, Duration heartbeatInterval, CatchUpListener listener)
       throws IOException, InterruptedException {
+    this.listener = listener;
     socket = connectWithRetries(address);
     socket.setTcpNoDelay(true);
     reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
     writeLine(host);
+    missedReplies = new ArrayDeque<>(List.of(readValue(Reply[].class)));
     Thread.ofPlatform().daemon().name("heartbeats").start(() -> sendHeartbeats(heartbeatInterval));
   }
 
   @Override
-  public <T> List<T> gatherValues(T value, Class<T> type) throws IOException {
+  public <T> List<T> gatherValues(T value, Class<T> type) throws IOException, InterruptedException {
     endStep(value);
     return List.of(value);
   }
 
   @Override
-  public boolean broadcastDecision(boolean decision) throws IOException {
+  public boolean broadcastDecision(boolean decision) throws IOException, InterruptedException {
     return endStep(decision).decision();
   }
 
@@ -51,21 +64,40 @@ final class BarrierClient implements StepBarrier {
   }
 
   @Override
+  public int getChangeCount() {
+    return changeCount;
+  }
+
+  boolean hasMissedSteps() {
+    return !missedReplies.isEmpty();
+  }
+
+  @Override
   public void close() throws IOException {
     socket.close();
   }
 
-  private Reply endStep(Object value) throws IOException {
-    writeLine(Json.format(value));
+  private Reply endStep(Object value) throws IOException, InterruptedException {
+    Reply reply = missedReplies.poll();
+    if (reply == null) {
+      writeLine(Json.format(value));
+      reply = readValue(Reply.class);
+    } else if (missedReplies.isEmpty()) {
+      listener.finishCatchUp();
+    }
+    if (!reply.liveHosts().isEmpty()) {
+      liveHosts = Set.copyOf(reply.liveHosts());
+    }
+    changeCount = reply.changeCount();
+    return reply;
+  }
+
+  private <T> T readValue(Class<T> type) throws IOException {
     String line = reader.readLine();
     if (line == null) {
       throw new IOException("the first machine has ended its plan, or continues without this one");
     }
-    Reply reply = Json.parse(line.getBytes(UTF_8), Reply.class);
-    if (!reply.liveHosts().isEmpty()) {
-      liveHosts = Set.copyOf(reply.liveHosts());
-    }
-    return reply;
+    return Json.parse(line.getBytes(UTF_8), type);
   }
 
   private void sendHeartbeats(Duration interval) {

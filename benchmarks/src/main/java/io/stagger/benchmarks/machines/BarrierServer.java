@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class BarrierServer implements StepBarrier {
   // Timeouts, in heartbeat intervals. The first two count from the median machine, so that a stall
   // of this machine or a long step drops no other.
   private static final int SILENCE_INTERVALS = 4;
-  private static final int LATE_STEP_INTERVALS = 20;
+  private static final int LATE_JOIN_INTERVALS = 20;
   private static final int TOTAL_SILENCE_INTERVALS = 60;
 
   private static final class Session {
@@ -39,18 +40,30 @@ final class BarrierServer implements StepBarrier {
 
   private final String ownHost;
   private final long intervalNanos;
+  private final Duration stepTimeout;
+  private final Set<String> otherHosts;
+  private final List<Reply> replies = new ArrayList<>();
+  private final AtomicInteger changeCount = new AtomicInteger();
   private final PlanClock clock;
   private final ServerSocket server;
   private final Map<String, Session> sessions = new ConcurrentHashMap<>();
   private volatile long lastJoinNanos = System.nanoTime();
-  private Set<String> liveHosts = Set.of();
+  private volatile Set<String> liveHosts = Set.of();
 
-  BarrierServer(int port, List<String> hosts, Duration heartbeatInterval, PlanClock clock)
+  /** {@code stepTimeout} is how long after the median machine another may end a step. */
+  BarrierServer(
+      int port,
+      List<String> hosts,
+      Duration heartbeatInterval,
+      Duration stepTimeout,
+      PlanClock clock)
       throws IOException {
+    this.stepTimeout = stepTimeout;
+    otherHosts = Set.copyOf(hosts.subList(1, hosts.size()));
     this.clock = clock;
     ownHost = hosts.getFirst();
     intervalNanos = heartbeatInterval.toNanos();
-    hosts.stream().skip(1).forEach(host -> sessions.put(host, new Session()));
+    otherHosts.forEach(host -> sessions.put(host, new Session()));
     server = new ServerSocket(port, hosts.size());
     Thread.ofPlatform().daemon().name("barrier").start(this::acceptConnections);
   }
@@ -76,6 +89,11 @@ final class BarrierServer implements StepBarrier {
   }
 
   @Override
+  public synchronized int getChangeCount() {
+    return replies.isEmpty() ? 0 : replies.getLast().changeCount();
+  }
+
+  @Override
   public void close() throws IOException {
     server.close();
     for (Session session : sessions.values()) {
@@ -84,12 +102,27 @@ final class BarrierServer implements StepBarrier {
   }
 
   private List<String> endStep(boolean decision) throws IOException, InterruptedException {
-    waitForValues();
+    while (true) {
+      waitForValues();
+      synchronized (this) {
+        // A replacement may have joined since the wait.
+        if (sessions.values().stream().allMatch(session -> session.stepValue != null)) {
+          return sendReplies(decision);
+        }
+      }
+    }
+  }
+
+  private List<String> sendReplies(boolean decision) {
     Set<String> previousHosts = liveHosts;
     liveHosts =
         Stream.concat(Stream.of(ownHost), sessions.keySet().stream()).collect(Collectors.toSet());
     var reply =
-        new Reply(liveHosts.equals(previousHosts) ? List.of() : List.copyOf(liveHosts), decision);
+        new Reply(
+            liveHosts.equals(previousHosts) ? List.of() : List.copyOf(liveHosts),
+            changeCount.get(),
+            decision);
+    replies.add(reply);
     byte[] replyLine = (Json.format(reply) + "\n").getBytes(UTF_8);
     List<String> values = new ArrayList<>();
     for (Session session : sessions.values()) {
@@ -120,10 +153,10 @@ final class BarrierServer implements StepBarrier {
       for (Map.Entry<String, Session> entry : pending) {
         Session session = entry.getValue();
         String reason = findLossReason(session, lineNanos[lineNanos.length / 2], medianEndNanos);
-        if (reason != null) {
+        if (reason != null && sessions.remove(entry.getKey(), session)) {
           clock.logEvent(
               "LOST machine %s: %s. %s".formatted(entry.getKey(), reason, session.lastHeartbeat));
-          sessions.remove(entry.getKey());
+          changeCount.incrementAndGet();
           closeSocket(session);
         }
       }
@@ -139,7 +172,7 @@ final class BarrierServer implements StepBarrier {
     if (session.isClosed) {
       return "its connection has closed";
     }
-    if (!hasJoined && medianLineNanos - lastJoinNanos > LATE_STEP_INTERVALS * intervalNanos) {
+    if (!hasJoined && medianLineNanos - lastJoinNanos > LATE_JOIN_INTERVALS * intervalNanos) {
       return "it has not joined";
     }
     if (silenceNanos > TOTAL_SILENCE_INTERVALS * intervalNanos
@@ -147,9 +180,7 @@ final class BarrierServer implements StepBarrier {
             && medianLineNanos - session.lastLineNanos > SILENCE_INTERVALS * intervalNanos)) {
       return "it has been silent for %.0f s".formatted(silenceNanos / 1e9);
     }
-    return nowNanos - medianEndNanos > LATE_STEP_INTERVALS * intervalNanos
-        ? "it has not ended the step"
-        : null;
+    return nowNanos - medianEndNanos > stepTimeout.toNanos() ? "it has not ended the step" : null;
   }
 
   private void acceptConnections() {
@@ -168,14 +199,12 @@ final class BarrierServer implements StepBarrier {
     try (socket) {
       socket.setTcpNoDelay(true);
       var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-      Session expected = sessions.get(Objects.toString(reader.readLine()));
-      if (expected == null || expected.socket != null) {
+      String host = Objects.toString(reader.readLine());
+      if (!otherHosts.contains(host)) {
         return;
       }
-      session = expected;
-      lastJoinNanos = System.nanoTime();
-      session.lastLineNanos = lastJoinNanos;
       session.socket = socket;
+      addSession(host, session, socket);
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         session.lastLineNanos = System.nanoTime();
         if (line.startsWith(HEARTBEAT_PREFIX)) {
@@ -188,6 +217,22 @@ final class BarrierServer implements StepBarrier {
       // The step that waits for this machine reports its loss.
     }
     session.isClosed = true;
+  }
+
+  /** Supersedes the host's earlier session, whose loss may not have been noticed yet. */
+  private synchronized void addSession(String host, Session session, Socket socket)
+      throws IOException {
+    socket.getOutputStream().write((Json.format(replies) + "\n").getBytes(UTF_8));
+    lastJoinNanos = System.nanoTime();
+    session.lastLineNanos = lastJoinNanos;
+    Session earlier = sessions.put(host, session);
+    if (earlier == null || earlier.socket != null) {
+      changeCount.incrementAndGet();
+      clock.logEvent("JOINED machine " + host);
+    }
+    if (earlier != null) {
+      closeSocket(earlier);
+    }
   }
 
   private static void closeSocket(Session session) throws IOException {

@@ -1,11 +1,12 @@
 package io.stagger.benchmarks.machines;
 
+import io.stagger.benchmarks.page.PageWorkload;
+import io.stagger.files.FileOperations;
 import io.stagger.formats.location.InputManifest;
+import io.stagger.formats.location.ShardManifests;
 import io.stagger.generator.PartFiles;
 import io.stagger.generator.graph.GraphGenerator;
-import io.stagger.generator.graph.GraphShape;
 import io.stagger.generator.points.PointGenerator;
-import io.stagger.generator.points.PointShape;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -15,11 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -37,7 +38,7 @@ final class InputShards {
 
   private final Plan plan;
   private final Machine machine;
-  private final Map<PlannedJob, List<Integer>> storedParts = new HashMap<>();
+  private final Map<PlannedJob, List<Integer>> storedParts = new ConcurrentHashMap<>();
 
   InputShards(Plan plan, Machine machine) {
     this.plan = plan;
@@ -55,7 +56,8 @@ final class InputShards {
                 hashGenerator(job))
             .toString()
             .hashCode();
-    return plan.directory.resolve("inputs", "%s-%08x".formatted(job.getLabel(), key));
+    return plan.directory.resolve(
+        "inputs", "%s%s-%08x".formatted(plan.isPage() ? "page-" : "", job.getLabel(), key));
   }
 
   long getRowCount(PlannedJob job) {
@@ -67,6 +69,9 @@ final class InputShards {
    * Makes the directory hold exactly this machine's files, given that {@code liveWorkers} remain.
    */
   void updateFiles(PlannedJob job, BitSet liveWorkers) throws IOException {
+    if (machine.isCatchingUp()) {
+      return;
+    }
     List<Integer> parts = listParts(liveWorkers, plan.copyCount);
     Path directory = Files.createDirectories(getDirectory(job));
     if (!parts.equals(storedParts.put(job, parts)) && !parts.isEmpty()) {
@@ -76,9 +81,25 @@ final class InputShards {
     }
   }
 
+  /** Deletes this plan's inputs, as the loss of the disk would. */
+  void deleteFiles() throws IOException {
+    for (PlannedJob job : storedParts.keySet()) {
+      FileOperations.deleteTree(getDirectory(job));
+    }
+    storedParts.clear();
+  }
+
+  /** Returns the workers that hold each shard of {@code page}. */
+  List<List<Integer>> listShardHolders(BitSet liveWorkers) {
+    return PageWorkload.listShardHolders(machine.getWorkerCount(), liveWorkers, plan.copyCount);
+  }
+
   /** Reads the first copies into the page cache, from which other inputs may have evicted them. */
   void cacheFiles(PlannedJob job, BitSet liveWorkers) throws IOException {
-    for (int part : listParts(liveWorkers, 1)) {
+    List<Integer> parts = new ArrayList<>(listParts(liveWorkers, 1));
+    // A machine that has just joined has none.
+    parts.retainAll(storedParts.getOrDefault(job, List.of()));
+    for (int part : parts) {
       try (DirectoryStream<Path> files =
           Files.newDirectoryStream(getDirectory(job), "part-%05d.*".formatted(part))) {
         Files.copy(files.iterator().next(), OutputStream.nullOutputStream());
@@ -89,10 +110,15 @@ final class InputShards {
   private List<Integer> listParts(BitSet liveWorkers, int copyCount) {
     int workerCount = machine.getWorkerCount();
     int worker = machine.getWorkerIndex();
+    List<List<Integer>> shardHolders = plan.isPage() ? listShardHolders(liveWorkers) : List.of();
     return IntStream.range(0, PARTS_PER_SHARD * workerCount)
         .filter(part ->
-            streamHolders(part, workerCount, liveWorkers, copyCount)
-                .anyMatch(holder -> holder == worker))
+            plan.isPage()
+                ? shardHolders.get(part / PARTS_PER_SHARD).stream()
+                    .limit(copyCount)
+                    .anyMatch(holder -> holder == worker)
+                : streamHolders(part, workerCount, liveWorkers, copyCount)
+                    .anyMatch(holder -> holder == worker))
         .boxed()
         .toList();
   }
@@ -135,17 +161,30 @@ final class InputShards {
         channel.force(true);
       }
     }
-    Files.write(directory.resolve(InputManifest.FILE_NAME), names);
+    if (!plan.isPage()) {
+      Files.write(directory.resolve(InputManifest.FILE_NAME), names);
+      return;
+    }
+    for (int start = 0; start < parts.size(); start += PARTS_PER_SHARD) {
+      ShardManifests.writeManifest(
+          directory,
+          parts.get(start) / PARTS_PER_SHARD,
+          machine.getWorkerCount(),
+          parts.subList(start, start + PARTS_PER_SHARD).stream()
+              .map(part -> directory.resolve(names.get(part)))
+              .toList());
+    }
   }
 
   private PartFiles createPartFiles(PlannedJob job) {
-    String shape = job.shape().toUpperCase(Locale.ROOT);
-    return job.readsGraph()
-        ? new GraphGenerator(GraphShape.valueOf(shape), getRowCount(job), plan.seed)
-            .createPartFiles()
-        : new PointGenerator(
-                PointShape.valueOf(shape), getRowCount(job), plan.dimensionCount, plan.seed)
-            .createPartFiles();
+    long rowCount = getRowCount(job);
+    if (!job.readsGraph()) {
+      return new PointGenerator(job.getPointShape(), rowCount, plan.dimensionCount, plan.seed)
+          .createPartFiles();
+    }
+    return plan.isPage()
+        ? PageWorkload.createGraphFiles(job.getGraphShape(), rowCount, plan.seed)
+        : new GraphGenerator(job.getGraphShape(), rowCount, plan.seed).createPartFiles();
   }
 
   private static long hashGenerator(PlannedJob job) throws IOException {

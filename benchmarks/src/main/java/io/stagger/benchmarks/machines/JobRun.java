@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param night the night's label, after "first" or "warm"
  * @param status null if the command has failed
  * @param rowCount the edges or points of the input
+ * @param digest null if the result was checked part by part
+ * @param problem why the command has failed, or the check of its parts
  */
 record JobRun(
     String build,
@@ -25,7 +27,8 @@ record JobRun(
     double seconds,
     @Nullable JobStatus status,
     long rowCount,
-    ResultDigest digest,
+    @Nullable ResultDigest digest,
+    @Nullable String problem,
     List<NodeUsage> nodes) {
 
   String getName() {
@@ -59,11 +62,16 @@ record JobRun(
   }
 
   String formatDetails() {
-    return "%s%n    mean CPU seconds of a worker: %s%n    of the busiest coordinator: %s"
+    return "%s%n    seconds of the stages: %s%n    mean CPU seconds of a worker: %s%n    of the busiest coordinator: %s"
         .formatted(
             listFigures().entrySet().stream()
                 .map(figure -> figure.getKey() + " " + formatFigure(figure.getValue()))
                 .collect(Collectors.joining(", ")),
+            status == null
+                ? ""
+                : status.stages().stream()
+                    .map(stage -> "%s %.2f".formatted(stage.name(), stage.seconds()))
+                    .collect(Collectors.joining(", ")),
             formatThreads(averageCpuSeconds()),
             nodes.stream()
                 .filter(node -> !node.isWorker())

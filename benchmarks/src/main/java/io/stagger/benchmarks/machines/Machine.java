@@ -16,8 +16,11 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** This machine's part of the cluster under test. */
 final class Machine {
@@ -25,6 +28,12 @@ final class Machine {
   private final String host;
   private final Path logDirectory;
   private final List<String> workerHosts;
+
+  /** Includes the workers that preemptions have removed. */
+  private int startedWorkerCount = 1;
+
+  private boolean isCatchingUp;
+  private @Nullable Build deferredBuild;
 
   Machine(Plan plan, int index, Path logDirectory) throws IOException {
     if (index < 0 || index >= plan.hosts.size()) {
@@ -66,12 +75,48 @@ final class Machine {
     return workers;
   }
 
-  List<String> listWorkerIds(BitSet workers) {
-    return workers.stream().mapToObj(worker -> workerHosts.get(worker) + "-worker-0").toList();
+  /**
+   * Returns an id for each worker index, which is empty unless {@code liveWorkers} has it. Another
+   * machine's id may be that of a replaced worker, which sorts the same.
+   */
+  List<String> listWorkerIds(BitSet liveWorkers) {
+    return IntStream.range(0, workerHosts.size())
+        .mapToObj(worker ->
+            liveWorkers.get(worker)
+                ? workerHosts.get(worker)
+                    + "-worker-"
+                    + (worker == getWorkerIndex() ? startedWorkerCount - 1 : 0)
+                : "")
+        .toList();
   }
 
   ClusterDirectory getCluster() {
-    return new ClusterDirectory(plan.directory.resolve("cluster-" + host));
+    return new ClusterDirectory(
+        Objects.requireNonNullElse(plan.nodeDirectory, plan.directory).resolve("cluster-" + host));
+  }
+
+  /** Until {@link #finishCatchUp}, this replacement only passes steps that have already ended. */
+  void startCatchUp() {
+    isCatchingUp = true;
+  }
+
+  boolean isCatchingUp() {
+    return isCatchingUp;
+  }
+
+  /** Joins the cluster that is running now, if there is one. */
+  void finishCatchUp() throws IOException, InterruptedException {
+    isCatchingUp = false;
+    if (deferredBuild != null) {
+      startNodes(deferredBuild);
+    }
+  }
+
+  /** Starts an empty worker with a new id. The previous one must have been removed. */
+  synchronized Node addWorker(Build build) throws IOException, InterruptedException {
+    startedWorkerCount++;
+    startNodes(build);
+    return findWorker().orElseThrow();
   }
 
   Path getOutputDirectory() {
@@ -98,7 +143,11 @@ final class Machine {
   }
 
   /** Starts the nodes that are down, in a new copy of the template after {@link #deleteNodes}. */
-  void startNodes(Build build) throws IOException, InterruptedException {
+  synchronized void startNodes(Build build) throws IOException, InterruptedException {
+    if (isCatchingUp) {
+      deferredBuild = build;
+      return;
+    }
     Path path = getCluster().path();
     if (!Files.exists(path)) {
       Files.createDirectories(getOutputDirectory());
@@ -113,15 +162,20 @@ final class Machine {
                 "--no-wait",
                 "--cluster=" + path,
                 "--host=" + host,
-                "--workers=" + (getWorkerIndex() < 0 ? 0 : 1)),
-            build.startOptions()));
+                "--workers=" + (getWorkerIndex() < 0 ? 0 : startedWorkerCount)),
+            Build.mergeOptions(plan.listStartOptions(getWorkerIndex()), build.startOptions())));
   }
 
   /** Stops the nodes and deletes their data. Their logs are kept. */
   synchronized void deleteNodes() {
+    deferredBuild = null;
     try {
-      List<Node> nodes = getCluster().listNodes();
+      List<Node> nodes = new ArrayList<>(getCluster().listNodes());
       new NodeLauncher(getCluster(), false).stopNodes(nodes);
+      for (int index = 0; index < startedWorkerCount - 1; index++) {
+        nodes.add(getCluster().getWorker(getCluster().readSettings(), index));
+      }
+      startedWorkerCount = 1;
       for (Node node : nodes) {
         if (Files.exists(node.getLogFile())) {
           Files.write(

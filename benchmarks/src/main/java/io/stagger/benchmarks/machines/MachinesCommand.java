@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code benchmark machines}. */
 @Command(
@@ -18,7 +20,8 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = {
       "Run and verify nightlies on separate machines, with one worker on each.",
-      "Start it once on every machine, with the same options except --index."
+      "Start it once on every machine, with the same options except --index.",
+      "The same command joins a running plan from an empty machine that replaces a lost one."
     },
     footer = {
       "%nExample:",
@@ -37,27 +40,38 @@ public final class MachinesCommand implements Callable<Integer> {
   Path results = Path.of("");
 
   @Mixin Plan plan = new Plan();
+  @Spec CommandSpec commandSpec = CommandSpec.create();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    plan.applyDefaults(commandSpec.commandLine().getParseResult());
     plan.directory = Files.createDirectories(plan.directory).toRealPath();
+    if (plan.nodeDirectory != null) {
+      plan.nodeDirectory = Files.createDirectories(plan.nodeDirectory).toRealPath();
+    }
     var machine = new Machine(plan, index, Files.createDirectories(results));
     var clock = new PlanClock(plan.timeLimit);
     var client = new TimedClient(plan, machine, clock, results);
     var report = new PlanReport();
-    var address = InetSocketAddress.createUnresolved(plan.hosts.getFirst(), plan.port);
     try (var _ = new ShutdownHook(machine::deleteNodes);
-        StepBarrier barrier =
-            machine.runsClient()
-                ? new BarrierServer(plan.port, plan.hosts, StepBarrier.HEARTBEAT_INTERVAL, clock)
-                : new BarrierClient(address, machine.getHost(), StepBarrier.HEARTBEAT_INTERVAL)) {
+        StepBarrier barrier = createBarrier(machine, clock)) {
+      Duration timeLimit = plan.timeLimit;
+      if (timeLimit != null) {
+        Thread.ofPlatform()
+            .daemon()
+            .name("time-limit")
+            .start(() -> exitAfter(timeLimit.plus(plan.stepTimeout), machine, barrier, report));
+      }
       var inputs = new InputShards(plan, machine);
       var verifier = new ResultVerifier(plan, inputs, barrier, client, report);
       try {
-        new PlanRunner(plan, machine, inputs, barrier, clock, client, verifier, report).runPlan();
+        var partVerifier = new PartVerifier(plan, machine, inputs, barrier, client);
+        new PlanRunner(
+                plan, machine, inputs, barrier, clock, client, verifier, partVerifier, report)
+            .runPlan();
       } finally {
         if (machine.runsClient()) {
-          writeReport(machine, barrier.getLiveHosts(), report);
+          writeReport(machine, barrier, report);
         }
       }
     } finally {
@@ -67,17 +81,54 @@ public final class MachinesCommand implements Callable<Integer> {
     return report.listProblems().isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILED;
   }
 
-  private void writeReport(Machine machine, Set<String> liveHosts, PlanReport report)
+  private StepBarrier createBarrier(Machine machine, PlanClock clock)
+      throws IOException, InterruptedException {
+    if (machine.runsClient()) {
+      return new BarrierServer(
+          plan.port, plan.hosts, StepBarrier.HEARTBEAT_INTERVAL, plan.stepTimeout, clock);
+    }
+    var barrier =
+        new BarrierClient(
+            InetSocketAddress.createUnresolved(plan.hosts.getFirst(), plan.port),
+            machine.getHost(),
+            StepBarrier.HEARTBEAT_INTERVAL,
+            machine::finishCatchUp);
+    if (barrier.hasMissedSteps()) {
+      machine.startCatchUp();
+    }
+    return barrier;
+  }
+
+  /** Bounds the plan even if a step hangs, as when the first machine has vanished. */
+  private void exitAfter(Duration delay, Machine machine, StepBarrier barrier, PlanReport report) {
+    try {
+      Thread.sleep(delay);
+      if (machine.runsClient()) {
+        writeReport(machine, barrier, report);
+      }
+      System.err.printf(
+          "The plan is incomplete after %d s, its --time-limit plus --step-timeout%n",
+          delay.toSeconds());
+    } catch (IOException | InterruptedException e) {
+      System.err.println("Cannot write the report: " + e);
+    } finally {
+      System.exit(ExitCodes.FAILED);
+    }
+  }
+
+  private void writeReport(Machine machine, StepBarrier barrier, PlanReport report)
       throws IOException {
     String text =
-        "%d workers, seed %d, %d s idle before each first night, lost machines %s%n%s%n"
+        "%d workers, seed %d, %d s idle before each first night, %d losses and joins, lost machines %s%n%s%n"
             .formatted(
                 machine.getWorkerCount(),
                 plan.seed,
                 plan.idleDuration.toSeconds(),
-                plan.hosts.stream().filter(host -> !liveHosts.contains(host)).toList(),
+                barrier.getChangeCount(),
+                plan.hosts.stream().filter(host -> !barrier.getLiveHosts().contains(host)).toList(),
                 report.formatText());
     Files.writeString(results.resolve("report.txt"), text);
+    Files.writeString(results.resolve("disks.txt"), report.formatDiskUsages());
     System.out.print(text);
   }
 }

@@ -47,6 +47,10 @@ record Night(
         text, schedule, List.copyOf(options), List.copyOf(jobs), items.contains("destroy"));
   }
 
+  boolean preemptsMachines() {
+    return schedule == StragglerSchedule.PREEMPTION;
+  }
+
   boolean usesBarrier() {
     return jobOptions.contains(BARRIER_OPTION);
   }

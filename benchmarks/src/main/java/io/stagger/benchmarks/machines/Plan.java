@@ -1,6 +1,10 @@
 package io.stagger.benchmarks.machines;
 
+import io.stagger.api.StaggerException;
+import io.stagger.benchmarks.page.PageWorkload;
+import io.stagger.benchmarks.preemption.Timetable;
 import io.stagger.cli.console.CountConverter;
+import io.stagger.cli.straggler.StragglerSchedule;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,10 +14,25 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 
 /** The options that all machines share. They determine every step of the benchmark. */
 final class Plan {
   static final String BASELINE_LABEL = "baseline";
+
+  private static final Duration PAGE_DRAW_INTERVAL = Duration.ofSeconds(30);
+
+  /** The share of each machine. */
+  enum Workload {
+    SPREAD,
+    PAGE
+  }
+
+  @Option(
+      names = "--workload",
+      description =
+          "spread, for one-core machines, or page, for 4 cores and 16 GiB. Default: spread.")
+  Workload workload = Workload.SPREAD;
 
   @Option(
       names = "--hosts",
@@ -38,6 +57,20 @@ final class Plan {
       description = "Holds inputs, outputs and nodes. An allowed root of the template.")
   Path directory = Path.of("");
 
+  @Option(
+      names = "--node-directory",
+      paramLabel = "DIR",
+      description = "Holds the nodes instead, such as on a second disk.")
+  @Nullable Path nodeDirectory;
+
+  @Option(
+      names = "--worker-option",
+      paramLabel = "NAME[=VALUE]",
+      mapFallbackValue = "",
+      description =
+          "An option of 'cluster start', without its dashes. Repeatable. It may differ between machines.")
+  Map<String, String> workerOptions = new LinkedHashMap<>();
+
   @Option(names = "--port", description = "Where the first machine listens. Default: 7399.")
   int port = 7399;
 
@@ -45,9 +78,10 @@ final class Plan {
       names = "--jobs",
       split = ",",
       paramLabel = "ALGORITHM[:SHAPE]",
-      defaultValue = "pagerank:hashed,kmeans:topics",
+      defaultValue = "pagerank,kmeans",
       converter = JobConverter.class,
-      description = "The jobs of a night. Default: ${DEFAULT-VALUE}.")
+      description =
+          "The jobs of a night. Default: pagerank:hashed,kmeans:topics, or pagerank:web,kmeans:embeddings on page.")
   List<PlannedJob> jobs = new ArrayList<>();
 
   @Option(
@@ -83,25 +117,27 @@ final class Plan {
   @Option(
       names = "--edges-per-worker",
       converter = CountConverter.class,
-      description = "Default: 3750k.")
+      description = "Default: 3750k, or 512m on page.")
   long edgesPerWorker = 3_750_000;
 
   @Option(
       names = "--points-per-worker",
       converter = CountConverter.class,
-      description = "Default: 625k.")
+      description = "Default: 625k, or 400k on page.")
   long pointsPerWorker = 625_000;
 
-  @Option(names = "--copies", description = "Machines that hold each input file. Default: 1.")
+  @Option(
+      names = "--copies",
+      description = "Machines that hold each input file. Default: 1, or 2 on page.")
   int copyCount = 1;
 
-  @Option(names = "--dimensions", description = "Default: 128.")
+  @Option(names = "--dimensions", description = "Default: 128, or 768 on page.")
   int dimensionCount = 128;
 
-  @Option(names = "--k", description = "Default: 2000.")
+  @Option(names = "--k", description = "Default: 2000, or 50000 on page.")
   int clusterCount = 2000;
 
-  @Option(names = "--max-rounds", description = "Of k-means. Default: 30.")
+  @Option(names = "--max-rounds", description = "Of k-means. Default: 30, or 20 on page.")
   int maxRounds = 30;
 
   @Option(names = "--seed", description = "Of the inputs and the schedules. Default: 1.")
@@ -119,20 +155,89 @@ final class Plan {
       description = "The stage's progress at which crash, pause and destroy hit. Default: 0.5.")
   double faultFraction = 0.5;
 
-  @Option(names = "--job-timeout", paramLabel = "DURATION", description = "Default: 5m.")
+  @Option(
+      names = "--job-timeout",
+      paramLabel = "DURATION",
+      description = "Default: 5m, or 10m on page.")
   Duration jobTimeout = Duration.ofMinutes(5);
 
   @Option(
       names = "--time-limit",
       paramLabel = "DURATION",
-      description = "No job runs later than this after the plan's start. Default: none.")
+      description =
+          "No job runs later than this after the plan's start, and every machine exits one --step-timeout after that. Default: none, or 40m on page.")
   @Nullable Duration timeLimit;
+
+  @Option(
+      names = "--step-timeout",
+      paramLabel = "DURATION",
+      description =
+          "A machine that ends a step this long after the median one is lost. Default: 1m, or 5m on page.")
+  Duration stepTimeout = Duration.ofMinutes(1);
+
+  @Option(
+      names = "--time-scale",
+      description = "Multiplies the times of the schedules. Default: 1.")
+  double timeScale = 1;
 
   @Option(names = "--new-references", description = "Ignore the stored digests of reference runs.")
   boolean ignoresStoredReferences;
 
+  boolean isPage() {
+    return workload == Workload.PAGE;
+  }
+
+  /** Gives the options that {@code arguments} lack the defaults of the workload. */
+  void applyDefaults(ParseResult arguments) {
+    Timetable.checkTimeScale(timeScale);
+    if (isPage()) {
+      edgesPerWorker = arguments.matchedOptionValue("--edges-per-worker", 512_000_000L);
+      pointsPerWorker = arguments.matchedOptionValue("--points-per-worker", 400_000L);
+      copyCount = arguments.matchedOptionValue("--copies", 2);
+      dimensionCount = arguments.matchedOptionValue("--dimensions", PageWorkload.DIMENSION_COUNT);
+      clusterCount = arguments.matchedOptionValue("--k", PageWorkload.CLUSTER_COUNT);
+      maxRounds = arguments.matchedOptionValue("--max-rounds", PageWorkload.MAX_ROUNDS);
+      jobTimeout = arguments.matchedOptionValue("--job-timeout", Duration.ofMinutes(10));
+      timeLimit = arguments.matchedOptionValue("--time-limit", Duration.ofMinutes(40));
+      stepTimeout = arguments.matchedOptionValue("--step-timeout", Duration.ofMinutes(5));
+    } else if (nights.stream().anyMatch(Night::preemptsMachines)) {
+      throw StaggerException.invalidInput("--nights preemption needs --workload page");
+    }
+  }
+
+  Duration getDrawInterval() {
+    return Timetable.scaleDuration(
+        isPage() ? PAGE_DRAW_INTERVAL : StragglerSchedule.DRAW_INTERVAL, timeScale);
+  }
+
+  /** Lists the options of {@code cluster start} for the worker at an index, or -1 for none. */
+  List<String> listStartOptions(int workerIndex) {
+    // The rest of 16 GiB is for the checks, the kernel and the page cache.
+    List<String> defaults =
+        isPage() && workerIndex >= 0
+            ? List.of(
+                "--worker-threads=4",
+                "--worker-memory=13g",
+                "--failure-domain=" + PageWorkload.getPoolName(workerIndex))
+            : List.of();
+    return Build.mergeOptions(
+        defaults,
+        workerOptions.entrySet().stream()
+            .map(option ->
+                "--"
+                    + option.getKey()
+                    + (option.getValue().isEmpty() ? "" : "=" + option.getValue()))
+            .toList());
+  }
+
   List<PlannedJob> listJobs(Night night) {
-    return night.jobs().isEmpty() ? jobs : night.jobs();
+    return (night.jobs().isEmpty() ? jobs : night.jobs())
+        .stream()
+            .map(job ->
+                isPage()
+                    ? job.applyDefaultShape("web", "embeddings")
+                    : job.applyDefaultShape("hashed", "topics"))
+            .toList();
   }
 
   List<PlannedJob> listJobs(List<Night> selected) {

@@ -19,7 +19,19 @@ final class PlanReport {
   private record Timing(String row, int repeat, int nightIndex, String build, double seconds) {}
 
   private final List<JobRun> runs = new ArrayList<>();
+  private final Map<String, DiskMonitor.Usage> diskUsages = new TreeMap<>();
   private final Map<PlannedJob, ResultDigest> references = new HashMap<>();
+
+  /** Keeps the peaks of each machine over all nights. */
+  void addDiskUsage(DiskMonitor.Usage usage) {
+    diskUsages.merge(usage.host(), usage, DiskMonitor.Usage::mergePeaks);
+  }
+
+  String formatDiskUsages() {
+    return diskUsages.values().stream()
+        .map(usage -> usage.host() + ": " + usage.formatText() + "\n")
+        .collect(Collectors.joining());
+  }
 
   void addRun(JobRun run) {
     runs.add(run);
@@ -39,6 +51,7 @@ final class PlanReport {
         .filter(run ->
             run.status() != null
                 && run.status().sync() == Sync.BARRIER
+                && run.digest() != null
                 && run.digest().hasAllRows(run.status()))
         .map(JobRun::digest)
         .findFirst();
@@ -72,7 +85,13 @@ final class PlanReport {
             List.copyOf(rows.entrySet()),
             row -> formatRow(row.getKey(), row.getValue(), columns));
     return Stream.of(
-            table.strip(), computeRatios(timings).formatLines("", ""), formatVerification())
+            table.strip(),
+            computeRatios(timings).formatLines("", ""),
+            diskUsages.values().stream()
+                .reduce(DiskMonitor.Usage::mergePeaks)
+                .map(usage -> "Disk peaks of a machine: " + usage.formatText())
+                .orElse(""),
+            formatVerification())
         .filter(text -> !text.isEmpty())
         .collect(Collectors.joining("\n"));
   }
@@ -85,8 +104,8 @@ final class PlanReport {
 
   private Optional<String> findProblem(JobRun run) {
     ResultDigest expected = references.get(run.job());
-    if (run.status() == null) {
-      return Optional.of("FAILED");
+    if (run.status() == null || run.digest() == null) {
+      return Optional.ofNullable(run.problem());
     }
     double rowCount = run.status().findMetric("inputRowCount").orElse((double) run.rowCount());
     if (rowCount != (double) run.rowCount()) {

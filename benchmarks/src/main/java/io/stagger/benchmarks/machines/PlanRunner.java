@@ -1,10 +1,11 @@
 package io.stagger.benchmarks.machines;
 
 import io.stagger.benchmarks.machines.TimedClient.Outcome;
+import io.stagger.benchmarks.preemption.ScheduleExecutor;
 import io.stagger.cli.launcher.Node;
-import io.stagger.cli.straggler.StragglerInjector;
 import io.stagger.cli.straggler.StragglerSchedule;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,9 +24,14 @@ record PlanRunner(
     PlanClock clock,
     TimedClient client,
     ResultVerifier verifier,
+    PartVerifier partVerifier,
     PlanReport report) {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(15);
+
+  /** The lists have one element for each job of a night. */
+  private record Measurements(
+      List<Outcome> outcomes, List<NodeUsage> usages, boolean missedFault) {}
 
   void runPlan() throws IOException, InterruptedException {
     machine.deleteNodes();
@@ -65,32 +71,34 @@ record PlanRunner(
         index < nights.size() && barrier.broadcastDecision(hasTimeLeft());
         index++) {
       repairCluster(build);
-      Set<String> initialHosts = barrier.getLiveHosts();
+      int initialChangeCount = barrier.getChangeCount();
       boolean isComplete = runNight(build, repeat, index, nights.get(index));
       if (barrier.broadcastDecision(!isComplete)
-          && !initialHosts.equals(barrier.getLiveHosts())
+          && initialChangeCount != barrier.getChangeCount()
           && index < plan.nights.size()) {
         nights.add(nights.get(index));
       }
       List<Night> ended = nights.subList(0, index + 1);
-      if (ended.size() == nights.size() || ended.stream().anyMatch(Night::usesBarrier)) {
+      if (!plan.isPage()
+          && (ended.size() == nights.size() || ended.stream().anyMatch(Night::usesBarrier))) {
         repairCluster(build);
         for (PlannedJob job : plan.listJobs(ended)) {
           verifier.loadReference(JobRun.formatName("reference", repeat, index, job), build, job);
         }
-        if (machine.runsClient()) {
-          clock.logEvent(report.formatVerification());
-        }
+      }
+      if (machine.runsClient()
+          && (plan.isPage() || plan.listJobs(ended).stream().allMatch(report::hasReference))) {
+        clock.logEvent(report.formatVerification());
       }
     }
   }
 
   /** Replaces the input files of lost machines, and restarts the workers that have exited. */
   private void repairCluster(Build build) throws IOException, InterruptedException {
-    Set<String> hosts;
+    int changeCount;
     do {
-      hosts = barrier.getLiveHosts();
-      updateInputs(hosts);
+      changeCount = barrier.getChangeCount();
+      updateInputs(barrier.getLiveHosts());
       String restartedHost = "";
       if (machine.getWorkerIndex() >= 0
           && machine.findWorker().flatMap(Node::findProcess).isEmpty()) {
@@ -101,11 +109,11 @@ record PlanRunner(
           barrier.gatherValues(restartedHost, String.class).stream()
               .filter(host -> !host.isEmpty())
               .toList();
-      if (!restarted.isEmpty()) {
+      if (!restarted.isEmpty() && machine.runsClient()) {
         clock.logEvent("Restarted the exited workers of " + restarted);
-        client.waitForWorkers(getLiveWorkers().cardinality(), RESTART_TIMEOUT);
       }
-    } while (!hosts.equals(barrier.getLiveHosts()));
+      client.waitForWorkers(getLiveWorkers().cardinality(), RESTART_TIMEOUT);
+    } while (changeCount != barrier.getChangeCount());
   }
 
   /** Returns, on the first machine, whether all jobs have completed. */
@@ -116,58 +124,51 @@ record PlanRunner(
         jobs.stream()
             .map(job -> JobRun.formatName(build.label(), repeat, nightIndex, job))
             .toList();
-    Set<String> initialHosts = barrier.getLiveHosts();
-    for (PlannedJob job : jobs) {
-      inputs.cacheFiles(job, getLiveWorkers());
+    int initialChangeCount = barrier.getChangeCount();
+    Measurements measurements = timeJobs(build, repeat, night, names);
+    String label =
+        (nightIndex == 0 ? "first " : "warm ")
+            + night.label()
+            + (measurements.missedFault() ? " (fault missed)" : "");
+    if (night.preemptsMachines()) {
+      repairCluster(build);
     }
-    List<Outcome> outcomes = new ArrayList<>();
-    List<NodeUsage> usages = new ArrayList<>();
-    var fault = new WorkerFault(plan, machine, build, night, names, getLiveWorkers());
-    try (var _ =
-        new StragglerInjector(
-            machine.getCluster(),
-            machine.listWorkerIds(getLiveWorkers()),
-            fault.destroysThisMachine() ? StragglerSchedule.NONE : night.schedule(),
-            plan.seed,
-            1)) {
-      // Loads the sampler's classes outside the timed span.
-      machine.readUsage();
-      barrier.awaitMachines();
-      usages.add(machine.readUsage());
-      for (PlannedJob job : jobs) {
-        String name = names.get(outcomes.size());
-        outcomes.add(client.runJob(name, build, job, inputs.getDirectory(job), night.jobOptions()));
-        barrier.awaitMachines();
-        usages.add(machine.readUsage());
-      }
-    }
-    String label = (nightIndex == 0 ? "first " : "warm ") + night.label();
-    if (!barrier.gatherValues(fault.finishFault(), Boolean.class).contains(true)
-        && fault.isPlanned()) {
-      label += " (fault missed)";
-    }
-    if (fault.destroysThisMachine()) {
-      throw new IOException(
-          "this machine leaves the plan, because night %d has destroyed it"
-              .formatted(nightIndex + 1));
-    }
-    // The other machines digest the first result meanwhile.
+    // The other machines check the first result meanwhile.
     client.saveTraces();
     for (int index = 0; index < jobs.size(); index++) {
-      Outcome outcome = outcomes.get(index);
-      NodeUsage usage = usages.get(index + 1).subtractUsage(usages.get(index));
+      PlannedJob job = jobs.get(index);
+      Outcome outcome = measurements.outcomes().get(index);
+      ResultDigest digest = null;
+      String problem = null;
+      if (plan.isPage()) {
+        boolean mayHaveLostParts =
+            night.preemptsMachines() || initialChangeCount != barrier.getChangeCount();
+        problem =
+            partVerifier.findProblem(
+                names.get(index),
+                build,
+                job,
+                night.jobOptions(),
+                outcome.status(),
+                mayHaveLostParts,
+                () -> repairCluster(build));
+      } else {
+        digest =
+            verifier.gatherDigest(names.get(index), build, outcome.status(), initialChangeCount);
+      }
       var run =
           new JobRun(
               build.label(),
               repeat,
               nightIndex,
               label,
-              jobs.get(index),
+              job,
               outcome.seconds(),
               outcome.status(),
-              inputs.getRowCount(jobs.get(index)),
-              verifier.gatherDigest(names.get(index), build, outcome.status(), initialHosts),
-              barrier.gatherValues(usage, NodeUsage.class).stream()
+              inputs.getRowCount(job),
+              digest,
+              outcome.status() == null ? outcome.problem() : problem,
+              barrier.gatherValues(measurements.usages().get(index), NodeUsage.class).stream()
                   .filter(node -> node.peakMib() > 0)
                   .toList());
       if (machine.runsClient()) {
@@ -179,7 +180,69 @@ record PlanRunner(
     if (plan.timeLimit == null) {
       client.summarizeTraces();
     }
-    return outcomes.stream().allMatch(outcome -> outcome.status() != null);
+    return measurements.outcomes().stream().allMatch(outcome -> outcome.status() != null);
+  }
+
+  /** Runs the night's jobs, whose idempotency keys are {@code names}, under its schedule. */
+  private Measurements timeJobs(Build build, int repeat, Night night, List<String> names)
+      throws IOException, InterruptedException {
+    List<PlannedJob> jobs = plan.listJobs(night);
+    List<Path> directories = new ArrayList<>();
+    for (PlannedJob job : jobs) {
+      inputs.cacheFiles(job, getLiveWorkers());
+      directories.add(inputs.getDirectory(job));
+    }
+    List<Outcome> outcomes = new ArrayList<>();
+    List<NodeUsage> usages = new ArrayList<>();
+    var fault = new WorkerFault(plan, machine, build, night, names, getLiveWorkers());
+    ScheduleExecutor schedule =
+        new MachineProvider(plan, machine, inputs, build)
+            .createExecutor(
+                fault.destroysThisMachine() ? StragglerSchedule.NONE : night.schedule(),
+                getLiveWorkers(),
+                repeat,
+                jobs.size());
+    DiskMonitor.Usage diskUsage;
+    try (schedule;
+        var disk = new DiskMonitor(machine, directories)) {
+      // Loads the sampler's classes outside the timed span.
+      machine.readUsage();
+      barrier.awaitMachines();
+      schedule.startTimetable();
+      NodeUsage earlier = machine.readUsage();
+      for (int index = 0; index < jobs.size(); index++) {
+        outcomes.add(
+            client.runJob(
+                names.get(index),
+                build,
+                jobs.get(index),
+                directories.get(index),
+                night.jobOptions()));
+        barrier.awaitMachines();
+        NodeUsage later = machine.readUsage();
+        usages.add(later.subtractUsage(earlier));
+        earlier = later;
+      }
+      diskUsage = disk.updatePeaks();
+    }
+    schedule.finishPreemptions();
+    int lossCount =
+        barrier
+            .gatherValues(schedule.getLossCount() + (fault.finishFault() ? 1 : 0), Integer.class)
+            .stream()
+            .mapToInt(count -> count)
+            .sum();
+    if (fault.destroysThisMachine()) {
+      throw new IOException(
+          "this machine leaves the plan, because the night '%s' has destroyed it"
+              .formatted(night.label()));
+    }
+    barrier.gatherValues(diskUsage, DiskMonitor.Usage.class).forEach(report::addDiskUsage);
+    if (night.preemptsMachines() && machine.runsClient()) {
+      clock.logEvent("%d machines were preempted".formatted(lossCount));
+    }
+    return new Measurements(
+        outcomes, usages, lossCount == 0 && (fault.isPlanned() || night.preemptsMachines()));
   }
 
   private void updateInputs(Set<String> liveHosts) throws IOException {

@@ -2,13 +2,11 @@ package io.stagger.benchmarks.machines;
 
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
-import io.stagger.files.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the digests of results and references. All machines call each method together. */
@@ -17,15 +15,15 @@ record ResultVerifier(
 
   /**
    * Digests and deletes the output of the job {@code name}. If parts of it are missing and a
-   * machine was lost since {@code initialHosts}, the job's durable result is exported again.
+   * machine was lost since {@code initialChangeCount}, the job's durable result is exported again.
    */
   ResultDigest gatherDigest(
-      String name, Build build, @Nullable JobStatus status, Set<String> initialHosts)
+      String name, Build build, @Nullable JobStatus status, int initialChangeCount)
       throws IOException, InterruptedException {
-    Set<String> exportHosts = initialHosts;
+    int changeCount = initialChangeCount;
     ResultDigest digest = digestOutput(name);
-    for (int exportCount = 2; needsExport(status, digest, exportHosts); exportCount++) {
-      exportHosts = barrier.getLiveHosts();
+    for (int exportCount = 2; needsExport(status, digest, changeCount); exportCount++) {
+      changeCount = barrier.getChangeCount();
       String exportName = name + "-export" + exportCount;
       if (status != null) {
         client.exportResult(exportName, build, status.id());
@@ -39,24 +37,17 @@ record ResultVerifier(
     return digest;
   }
 
-  private boolean needsExport(
-      @Nullable JobStatus status, ResultDigest digest, Set<String> exportHosts)
+  private boolean needsExport(@Nullable JobStatus status, ResultDigest digest, int changeCount)
       throws IOException, InterruptedException {
     return barrier.broadcastDecision(
-        status != null
-            && !digest.hasAllRows(status)
-            && !exportHosts.equals(barrier.getLiveHosts()));
+        status != null && !digest.hasAllRows(status) && changeCount != barrier.getChangeCount());
   }
 
   private ResultDigest digestOutput(String name) throws IOException, InterruptedException {
     Path output = client.getOutput(name);
     ResultDigest digest =
         Files.exists(output) ? ResultDigest.readDirectory(output) : ResultDigest.EMPTY;
-    if (name.contains("-pagerank-") && Files.exists(output)) {
-      FileOperations.deleteTree(client.getLastRanks());
-      Files.move(output, client.getLastRanks());
-    }
-    FileOperations.deleteTree(output);
+    client.discardOutput(name);
     return ResultDigest.mergeDigests(barrier.gatherValues(digest, ResultDigest.class)).sumParts();
   }
 
@@ -78,7 +69,7 @@ record ResultVerifier(
       Files.writeString(file, Json.format(barrierDigest.get()));
     }
     if (barrier.broadcastDecision(!Files.exists(file))) {
-      Set<String> initialHosts = barrier.getLiveHosts();
+      int initialChangeCount = barrier.getChangeCount();
       List<String> options =
           job.readsGraph()
               ? List.of(Night.BARRIER_OPTION, "--tolerance=1e-8")
@@ -86,7 +77,7 @@ record ResultVerifier(
       JobStatus status =
           client.runJob(name, build, job, inputs.getDirectory(job), options).status();
       barrier.awaitMachines();
-      ResultDigest digest = gatherDigest(name, build, status, initialHosts);
+      ResultDigest digest = gatherDigest(name, build, status, initialChangeCount);
       if (status != null && digest.hasAllRows(status)) {
         Files.writeString(file, Json.format(digest));
       }

@@ -8,10 +8,11 @@ import java.util.Set;
 
 /**
  * Keeps the machines at the same step of their plan. Each sends one line of JSON to the first
- * machine, which answers once all have. A machine that is silent or far behind is left out.
+ * machine, which answers once all have. A machine that is silent or far behind is left out. A
+ * replacement joins at any time: it gets all earlier answers, and so reaches the current step.
  */
 interface StepBarrier extends Closeable {
-  /** Every timeout is a multiple of this interval. */
+  /** Every timeout of silence is a multiple of this interval. */
   Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(3);
 
   /** Starts a heartbeat's line, which no JSON value does. */
@@ -22,7 +23,7 @@ interface StepBarrier extends Closeable {
    *
    * @param liveHosts empty if they are the same as in the previous answer
    */
-  record Reply(List<String> liveHosts, boolean decision) {}
+  record Reply(List<String> liveHosts, int changeCount, boolean decision) {}
 
   /** Waits for all machines. Returns their values on the first, and only its own on another. */
   <T> List<T> gatherValues(T value, Class<T> type) throws IOException, InterruptedException;
@@ -32,6 +33,9 @@ interface StepBarrier extends Closeable {
 
   /** Returns the machines that have ended the previous step. All of them get the same set. */
   Set<String> getLiveHosts();
+
+  /** Returns how many machines were lost or replaced up to the previous step. */
+  int getChangeCount();
 
   default void awaitMachines() throws IOException, InterruptedException {
     broadcastDecision(false);

@@ -2,9 +2,11 @@ package io.stagger.benchmarks.machines;
 
 import io.stagger.api.StaggerException;
 import io.stagger.benchmarks.timeline.TraceSummary;
+import io.stagger.cli.console.ExitCodes;
 import io.stagger.client.StaggerClient;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
+import io.stagger.files.FileOperations;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -20,9 +22,14 @@ import org.jspecify.annotations.Nullable;
  * its methods do nothing.
  */
 record TimedClient(Plan plan, Machine machine, PlanClock clock, Path directory) {
-  /** The {@code status} is null if the command has failed or did not run on this machine. */
-  record Outcome(double seconds, @Nullable JobStatus status) {
-    static final Outcome NONE = new Outcome(0, null);
+  /**
+   * The end of a command.
+   *
+   * @param status null if the command has failed or did not run on this machine
+   * @param problem starts with REFUSED or FAILED; null if there is a status
+   */
+  record Outcome(double seconds, @Nullable JobStatus status, @Nullable String problem) {
+    static final Outcome NONE = new Outcome(0, null, "FAILED: the --time-limit had passed");
   }
 
   /** Each command has its own output, because replacing one may need the lost machines. */
@@ -34,22 +41,31 @@ record TimedClient(Plan plan, Machine machine, PlanClock clock, Path directory) 
     return getOutput("last-ranks");
   }
 
+  /** Deletes the output of {@code name}, or keeps it for a warm start if it has ranks. */
+  void discardOutput(String name) throws IOException {
+    Path output = getOutput(name);
+    if (name.contains("-pagerank-") && Files.exists(output)) {
+      FileOperations.deleteTree(getLastRanks());
+      Files.move(output, getLastRanks());
+    }
+    FileOperations.deleteTree(output);
+  }
+
   /** Runs a job whose idempotency key and file names are {@code name}. */
   Outcome runJob(String name, Build build, PlannedJob job, Path input, List<String> options)
       throws IOException, InterruptedException {
     List<String> arguments =
         new ArrayList<>(List.of(job.algorithm(), "--input=" + input, "--idempotency-key=" + name));
-    arguments.addAll(plan.listParameters(job));
-    for (String option : options) {
+    for (String option : Build.mergeOptions(plan.listParameters(job), options)) {
       arguments.add(option.equals(Night.WARM_START_OPTION) ? option + getLastRanks() : option);
     }
     return runCommand(name, build, arguments);
   }
 
   /** Exports the result of a complete job to the output of {@code name}. */
-  void exportResult(String name, Build build, String jobId)
+  Outcome exportResult(String name, Build build, String jobId)
       throws IOException, InterruptedException {
-    runCommand(name, build, List.of("job", "result", jobId));
+    return runCommand(name, build, List.of("job", "result", jobId));
   }
 
   private Outcome runCommand(String name, Build build, List<String> arguments)
@@ -73,22 +89,28 @@ record TimedClient(Plan plan, Machine machine, PlanClock clock, Path directory) 
             .redirectOutput(statusFile.toFile())
             .redirectError(errorFile.toFile())
             .start();
-    if (!process.waitFor(timeout)) {
+    boolean hasEnded = process.waitFor(timeout);
+    if (!hasEnded) {
       process.destroyForcibly().waitFor();
     }
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     if (process.exitValue() == 0) {
       clock.logEvent("%s: %.2f s".formatted(name, seconds));
-      return new Outcome(seconds, Json.parse(Files.readAllBytes(statusFile), JobStatus.class));
+      return new Outcome(
+          seconds, Json.parse(Files.readAllBytes(statusFile), JobStatus.class), null);
     }
     List<String> lines = Files.readAllLines(errorFile);
-    clock.logEvent(
-        "%s: FAILED with exit code %d after %.2f s: %s"
+    boolean isRefused =
+        process.exitValue() == ExitCodes.NOT_ACCEPTED
+            || process.exitValue() == ExitCodes.INVALID_INPUT;
+    String problem =
+        "%s with %s after %.2f s: %s"
             .formatted(
-                name,
-                process.exitValue(),
+                isRefused ? "REFUSED" : "FAILED",
+                hasEnded ? "exit code " + process.exitValue() : "a timeout",
                 seconds,
-                lines.subList(Math.max(0, lines.size() - 3), lines.size())));
+                lines.subList(Math.max(0, lines.size() - 3), lines.size()));
+    clock.logEvent(name + ": " + problem);
     visitJobs(
         "cancel",
         (client, job) -> {
@@ -97,7 +119,7 @@ record TimedClient(Plan plan, Machine machine, PlanClock clock, Path directory) 
             client.cancelJob(job.id());
           }
         });
-    return new Outcome(seconds, null);
+    return new Outcome(seconds, null, problem);
   }
 
   /** Returns false if fewer than {@code workerCount} workers are up after {@code timeout}. */

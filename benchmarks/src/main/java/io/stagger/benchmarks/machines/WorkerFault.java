@@ -46,6 +46,7 @@ final class WorkerFault {
     int[] workers = liveWorkers.stream().toArray();
     isTarget =
         isPlanned()
+            && !machine.isCatchingUp()
             && workers[new SplittableRandom(plan.seed).nextInt(workers.length)]
                 == machine.getWorkerIndex();
     injected =

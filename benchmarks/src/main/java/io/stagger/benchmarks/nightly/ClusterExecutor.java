@@ -1,13 +1,12 @@
 package io.stagger.benchmarks.nightly;
 
-import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.benchmarks.preemption.ScheduleExecutor;
+import io.stagger.benchmarks.preemption.Timetable;
 import io.stagger.cli.launcher.Node;
 import io.stagger.cli.launcher.TemporaryCluster;
-import io.stagger.cli.straggler.StragglerInjector;
-import io.stagger.client.JobOutput;
+import io.stagger.cli.straggler.StragglerSchedule;
 import io.stagger.client.JobRequest;
-import io.stagger.client.StaggerClient;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,33 +23,40 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs nightlies on a cluster of separate processes, which it replaces after a crash. */
 final class ClusterExecutor implements JobExecutor {
+  /**
+   * How clusters start and jobs run.
+   *
+   * @param slotSettings returns the additional settings of the worker at an index
+   * @param warmupCount untimed nightlies on each new cluster; with 0, every run gets a new cluster
+   */
+  record Options(
+      Map<String, String> settings,
+      IntFunction<Map<String, String>> slotSettings,
+      int warmupCount,
+      double timeScale,
+      Duration jobTimeout,
+      @Nullable Path traceDirectory) {}
+
   private final Workload workload;
-  private final Map<String, String> settings;
-  private final int warmupCount;
-  private final @Nullable Path traceDirectory;
+  private final Options options;
+  private final BiConsumer<String, String> onFailure;
   private final SplittableRandom random;
   private final Map<String, Integer> runCountByLabel = new HashMap<>();
   private @Nullable TemporaryCluster currentCluster;
 
-  /**
-   * Creates an executor.
-   *
-   * @param warmupCount untimed nightlies on each new cluster; with 0, every run gets a new cluster
-   */
-  ClusterExecutor(
-      Workload workload,
-      Map<String, String> settings,
-      int warmupCount,
-      @Nullable Path traceDirectory) {
+  /** {@code onFailure} gets the label and the problem of each job that ends without a result. */
+  ClusterExecutor(Workload workload, Options options, BiConsumer<String, String> onFailure) {
     this.workload = workload;
-    this.settings = settings;
-    this.warmupCount = warmupCount;
-    this.traceDirectory = traceDirectory;
+    this.options = options;
+    this.onFailure = onFailure;
     random = new SplittableRandom(workload.seed);
   }
 
@@ -59,10 +66,10 @@ final class ClusterExecutor implements JobExecutor {
       throws Exception {
     TemporaryCluster cluster = currentCluster;
     if (cluster == null) {
-      cluster = TemporaryCluster.start(3, settings);
+      cluster = startCluster();
       currentCluster = cluster;
       System.err.println("Largest idle worker: " + readLargestMemory(listProcesses(cluster)));
-      for (int warmup = 0; warmup < warmupCount; warmup++) {
+      for (int warmup = 0; warmup < options.warmupCount(); warmup++) {
         System.err.println("Warming up");
         deleteJobs(cluster, runJobs(cluster, inputs, Configuration.DEFAULT, outputDirectory));
       }
@@ -72,16 +79,58 @@ final class ClusterExecutor implements JobExecutor {
       saveTrace(cluster, job.status(), configuration);
     }
     deleteJobs(cluster, jobs);
-    if (warmupCount == 0 || IterationFault.findFault(configuration.schedule()).isPresent()) {
+    if (options.warmupCount() == 0
+        || jobs.size() < inputs.size()
+        || configuration.schedule() == StragglerSchedule.PREEMPTION
+        || IterationFault.findFault(configuration.schedule()).isPresent()) {
       close();
     }
     return jobs;
+  }
+
+  /** Runs {@code request} on a new cluster, so that it warms up no timed run. */
+  JobStatus runUntimedJob(JobRequest request, Path output)
+      throws IOException, InterruptedException {
+    close();
+    try (TemporaryCluster cluster = startCluster()) {
+      return new BoundedJob(cluster.getClient(), options.jobTimeout())
+          .runJob(request, output, _ -> {});
+    }
+  }
+
+  private TemporaryCluster startCluster() throws IOException, InterruptedException {
+    return TemporaryCluster.start(3, options.settings(), options.slotSettings());
+  }
+
+  private ScheduleExecutor startSchedule(
+      TemporaryCluster cluster, StragglerSchedule schedule, int jobCount) throws IOException {
+    List<Node> workers = listWorkers(cluster);
+    long seed = random.nextLong();
+    List<Timetable.Event> events =
+        schedule == StragglerSchedule.PREEMPTION
+            ? Timetable.forOneMachine(workers.size(), seed, options.timeScale())
+                .listEvents(options.jobTimeout().multipliedBy(jobCount))
+            : List.of();
+    var executor =
+        new ScheduleExecutor(
+            cluster.getDirectory(),
+            workers.stream().map(Node::id).toList(),
+            workers.stream().collect(Collectors.toMap(Node::index, worker -> worker)),
+            new ScheduleExecutor.Stragglers(
+                schedule,
+                seed,
+                Timetable.scaleDuration(StragglerSchedule.DRAW_INTERVAL, options.timeScale())),
+            events,
+            slot -> cluster.addWorker(options.slotSettings().apply(slot)));
+    executor.startTimetable();
+    return executor;
   }
 
   @Override
   public void close() {
     try (TemporaryCluster cluster = currentCluster) {
       currentCluster = null;
+      Path traceDirectory = options.traceDirectory();
       if (cluster != null && traceDirectory != null) {
         for (Node node : cluster.getDirectory().listNodes()) {
           Files.copy(
@@ -101,7 +150,6 @@ final class ClusterExecutor implements JobExecutor {
       Configuration configuration,
       Path outputDirectory)
       throws Exception {
-    StaggerClient client = cluster.getClient();
     SequencedMap<String, TimedJob> jobs = new LinkedHashMap<>();
     List<ProcessHandle> processes = listProcesses(cluster);
     List<Node> workers = listWorkers(cluster);
@@ -127,34 +175,43 @@ final class ClusterExecutor implements JobExecutor {
             faultThread.start();
           }
         };
-    try (var _ =
-        new StragglerInjector(
-            cluster.getDirectory(),
-            client.getCluster().listWorkerIds(),
-            configuration.schedule(),
-            random.nextLong(),
-            1)) {
+    try (var schedule = startSchedule(cluster, configuration.schedule(), inputs.size())) {
       for (Map.Entry<String, Path> input : inputs.entrySet()) {
+        var boundedJob = new BoundedJob(cluster.getClient(), options.jobTimeout());
         long startNanos = System.nanoTime();
-        JobStatus job =
-            client.runJob(
-                createRequest(input.getKey(), input.getValue(), configuration), onProgress);
-        if (job.error() != null) {
-          throw new StaggerException(ErrorCode.JOB_FAILED, job.error().toString());
+        JobStatus job;
+        try {
+          job =
+              boundedJob.runJob(
+                  createRequest(input.getKey(), input.getValue(), configuration),
+                  outputDirectory.resolve(input.getKey()),
+                  onProgress);
+        } catch (StaggerException e) {
+          onFailure.accept(
+              input.getKey() + " " + configuration.getLabel(),
+              "%s after %.2f s: %s"
+                  .formatted(
+                      boundedJob.isRefusal(e) ? "REFUSED" : "FAILED",
+                      (System.nanoTime() - startNanos) / 1e9,
+                      e.getMessage()));
+          continue;
         }
-        job =
-            client.exportResult(
-                job.id(),
-                new JobOutput(outputDirectory.resolve(input.getKey()).toString(), Map.of(), true));
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         ProcessMemory memory = memoryByJobId.getOrDefault(job.id(), ProcessMemory.ZERO);
         jobs.put(input.getKey(), new TimedJob(job, seconds, memory.residentMib()));
-        if (warmupCount == 0) {
+        if (options.warmupCount() == 0) {
           System.err.println("Largest iterating worker: " + memory);
         }
       }
+      if (configuration.schedule() == StragglerSchedule.PREEMPTION
+          && jobs.size() == inputs.size()
+          && schedule.getLossCount() == 0) {
+        throw StaggerException.invalidInput(
+            "the night ended before the first loss; lower --time-scale from "
+                + options.timeScale());
+      }
     }
-    if (fault.isPresent()) {
+    if (fault.isPresent() && jobs.size() == inputs.size()) {
       if (faultThread.getState() == Thread.State.NEW) {
         throw StaggerException.invalidInput(
             "the iterations ended before the fault could be injected; use a larger workload");
@@ -166,6 +223,7 @@ final class ClusterExecutor implements JobExecutor {
 
   private void saveTrace(TemporaryCluster cluster, JobStatus job, Configuration configuration)
       throws IOException {
+    Path traceDirectory = options.traceDirectory();
     if (traceDirectory != null) {
       String label = (job.algorithm() + " " + configuration.getLabel()).replaceAll("\\W", "-");
       String name = label + "-" + runCountByLabel.merge(label, 1, Integer::sum);

@@ -24,7 +24,7 @@ public record LocalExecutor(List<String> launcher, Workload workload, List<Strin
       SequencedMap<String, Path> inputs, Configuration configuration, Path outputDirectory)
       throws IOException, InterruptedException {
     if (configuration.schedule() != StragglerSchedule.NONE) {
-      throw StaggerException.invalidInput("--stragglers needs --workload box or graph");
+      throw StaggerException.invalidInput("--stragglers needs --workload box, graph or page-32");
     }
     SequencedMap<String, TimedJob> jobs = new LinkedHashMap<>();
     for (Map.Entry<String, Path> input : inputs.entrySet()) {

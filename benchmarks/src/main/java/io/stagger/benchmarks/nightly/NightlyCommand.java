@@ -1,7 +1,9 @@
 package io.stagger.benchmarks.nightly;
 
 import io.stagger.api.StaggerException;
+import io.stagger.benchmarks.preemption.Timetable;
 import io.stagger.cli.console.BaseCommand;
+import io.stagger.cli.console.ExitCodes;
 import io.stagger.cli.console.NamedOptions;
 import io.stagger.cli.launcher.TemporaryDirectory;
 import io.stagger.cli.straggler.StragglerSchedule;
@@ -9,18 +11,23 @@ import io.stagger.client.model.Sync;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.Spec;
 
 /** Times every combination of sync mode, straggler schedule and tuning in turn. */
 @Command(
@@ -30,6 +37,7 @@ import picocli.CommandLine.ScopeType;
     footer = {
       "%nExamples:",
       "  taskset -c 0-15 bin/benchmark --workload peer",
+      "  taskset -c 0-3 bin/benchmark --workload page-32 --scale 0.125 --stragglers rotating,preemption",
       "  bin/benchmark --workload box --sync partial,barrier --stragglers none,rotating",
       "  bin/benchmark --workload graph --edges 100m --worker-cpus 12-19 --stragglers persistent \\",
       "      --tuning default --tuning group-rounds=4 --tuning reassignment=false"
@@ -63,6 +71,25 @@ public final class NightlyCommand extends BaseCommand {
 
   @Mixin Workload workload = new Workload();
   @Mixin ClusterOptions clusterOptions = new ClusterOptions();
+  @Spec CommandSpec commandSpec = CommandSpec.create();
+
+  @Option(
+      names = "--worker-option",
+      paramLabel = "NAME[=VALUE]",
+      mapFallbackValue = "true",
+      description = "Another option of 'cluster start', without its dashes. Repeatable.")
+  Map<String, String> workerOptions = new LinkedHashMap<>();
+
+  @Option(
+      names = "--time-scale",
+      description = "Multiplies the times of the schedules on page-32. Default: 1.")
+  double timeScale = 1;
+
+  @Option(
+      names = "--job-timeout",
+      paramLabel = "DURATION",
+      description = "Of a job on a cluster, with its export. Default: 30m.")
+  Duration jobTimeout = Duration.ofMinutes(30);
 
   @Option(
       names = "--sync",
@@ -103,8 +130,8 @@ public final class NightlyCommand extends BaseCommand {
   @Option(
       names = "--warmups",
       description =
-          "Untimed nightlies on each new cluster. With 0, each run gets a new cluster. Default: 1.")
-  int warmupCount = 1;
+          "Untimed nightlies on each new cluster. With 0, each run gets a new cluster. Default: 1, or 0 on page-32.")
+  @Nullable Integer warmupCount;
 
   @Option(
       names = "--traces",
@@ -114,10 +141,20 @@ public final class NightlyCommand extends BaseCommand {
 
   @Override
   public Integer call() throws Exception {
-    SequencedMap<String, Path> inputs = workload.prepareInputs();
-    ResultChecker checker = new ResultChecker(workload, workload.verifyMode);
+    if (workload.isPage()) {
+      workload.applyPageDefaults(commandSpec.commandLine().getParseResult());
+      Timetable.checkTimeScale(timeScale);
+    } else if (schedules.contains(StragglerSchedule.PREEMPTION) || timeScale != 1) {
+      throw StaggerException.invalidInput(
+          "--stragglers preemption and --time-scale need --workload page-32");
+    }
     NightlyReport report = new NightlyReport();
-    try (JobExecutor executor = createExecutor()) {
+    try (JobExecutor executor = createExecutor(report)) {
+      SequencedMap<String, Path> inputs = workload.prepareInputs();
+      NightChecker checker =
+          workload.isPage()
+              ? new PageResultChecker(workload, (ClusterExecutor) executor)
+              : new ResultChecker(workload, workload.verifyMode);
       for (int repeat = 0; repeat < repeatCount; repeat++) {
         for (Configuration configuration : listConfigurations()) {
           if (configuration.sync() == Sync.BARRIER
@@ -133,19 +170,24 @@ public final class NightlyCommand extends BaseCommand {
                 System.err.printf(
                     "%s %s: %s; verified%n",
                     algorithm, configuration.getLabel(), job.formatDetails()));
-            report.addRun(configuration, jobs);
+            report.addRun(configuration, jobs, jobs.size() == inputs.size());
           }
         }
       }
     }
-    return printResult(
+    String method =
+        workload.isPage()
+            ? "part by part"
+            : "--verify " + workload.verifyMode.name().toLowerCase(Locale.ROOT);
+    printResult(
         report.toJson(),
-        "Every result was verified (--verify %s).\n%s"
-            .formatted(workload.verifyMode.name().toLowerCase(Locale.ROOT), report.formatText()));
+        "Every result was verified (%s).\n%s".formatted(method, report.formatText()));
+    return report.hasFailures() ? ExitCodes.FAILED : ExitCodes.SUCCESS;
   }
 
-  private JobExecutor createExecutor() throws IOException {
+  private JobExecutor createExecutor(NightlyReport report) throws IOException {
     Map<String, String> settings = clusterOptions.toMap();
+    settings.putAll(workerOptions);
     if (workload.name == Workload.Name.PEER) {
       List<String> arguments = new ArrayList<>();
       settings.forEach((name, values) ->
@@ -154,16 +196,26 @@ public final class NightlyCommand extends BaseCommand {
           List.of(System.getProperty("stagger.home") + "/bin/stagger"), workload, arguments);
     }
     int cpuCount = Runtime.getRuntime().availableProcessors();
-    if (clusterOptions.workerCount == null) {
+    IntFunction<Map<String, String>> slotSettings = _ -> Map.of();
+    if (workload.isPage()) {
+      PageLayout layout = PageLayout.createLayout(workload.scale, settings);
+      settings.putAll(layout.settings().values());
+      slotSettings = layout::getSlotSettings;
+    } else if (clusterOptions.workerCount == null) {
       settings.putIfAbsent("worker-cpus", Math.max(0, cpuCount - 24) + "-" + (cpuCount - 1));
       settings.putIfAbsent(
           "worker-memory", 4 * Objects.requireNonNullElse(clusterOptions.threadCount, 1) + "g");
     }
     return new ClusterExecutor(
         workload,
-        settings,
-        warmupCount,
-        traceDirectory == null ? null : Files.createDirectories(traceDirectory));
+        new ClusterExecutor.Options(
+            settings,
+            slotSettings,
+            Objects.requireNonNullElse(warmupCount, workload.isPage() ? 0 : 1),
+            timeScale,
+            jobTimeout,
+            traceDirectory == null ? null : Files.createDirectories(traceDirectory)),
+        report::addFailure);
   }
 
   private List<Configuration> listConfigurations() {

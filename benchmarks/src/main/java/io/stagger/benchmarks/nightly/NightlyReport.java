@@ -4,6 +4,7 @@ import io.stagger.cli.console.TextFormat;
 import io.stagger.cli.straggler.StragglerSchedule;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Sync;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The figures of all timed runs, and the ratios between configurations. */
@@ -19,15 +21,30 @@ final class NightlyReport {
       List.of("total", "import", "iterate", "export", "waitFraction");
 
   private final Map<String, Samples> jobRows = new TreeMap<>();
+  private final Samples stages = new Samples();
+  private final List<String> failures = new ArrayList<>();
   private final Samples totals = new Samples();
   private final Set<Configuration> configurations = new LinkedHashSet<>();
   private final Set<String> algorithms = new LinkedHashSet<>();
 
-  void addRun(Configuration configuration, Map<String, TimedJob> jobs) {
-    configurations.add(configuration);
+  /** Records a job without a result. {@code problem} starts with REFUSED or FAILED. */
+  void addFailure(String label, String problem) {
+    failures.add(label + ": " + problem);
+    System.err.println(failures.getLast());
+  }
+
+  boolean hasFailures() {
+    return !failures.isEmpty();
+  }
+
+  /** Records verified {@code jobs}. Only all jobs of a night give its total. */
+  void addRun(Configuration configuration, Map<String, TimedJob> jobs, boolean isWholeNight) {
     algorithms.addAll(jobs.keySet());
-    totals.addValue(
-        configuration.getLabel(), jobs.values().stream().mapToDouble(TimedJob::seconds).sum());
+    if (isWholeNight) {
+      configurations.add(configuration);
+      totals.addValue(
+          configuration.getLabel(), jobs.values().stream().mapToDouble(TimedJob::seconds).sum());
+    }
     jobs.forEach((algorithm, job) -> {
       JobStatus status = job.status();
       Samples row =
@@ -38,11 +55,28 @@ final class NightlyReport {
       row.addValue("export", status.seconds().exportSeconds());
       row.addValue("waitFraction", status.waitFraction());
       row.addValue("memoryMib", job.memoryMib());
+      for (JobStatus.Stage stage : status.stages()) {
+        if (!COLUMNS.contains(stage.name())) {
+          stages.addValue(
+              "%s %s, stage %s".formatted(algorithm, configuration.getLabel(), stage.name()),
+              stage.seconds());
+        }
+      }
     });
   }
 
   Map<String, Object> toJson() {
-    return Map.of("jobs", jobRows, "nightly", totals, "ratios", computeRatios());
+    return Map.of(
+        "jobs",
+        jobRows,
+        "nightly",
+        totals,
+        "ratios",
+        computeRatios(),
+        "stages",
+        stages,
+        "failures",
+        failures);
   }
 
   String formatText() {
@@ -55,9 +89,14 @@ final class NightlyReport {
                         Stream.of(row.getKey()),
                         COLUMNS.stream().map(row.getValue()::formatSummary))
                     .toList());
-    return String.join(
-            "\n", table, totals.formatLines("nightly ", " s"), computeRatios().formatLines("", ""))
-        .strip();
+    return Stream.of(
+            stages.formatLines("", " s"),
+            jobRows.isEmpty() ? "" : table.strip(),
+            totals.formatLines("nightly ", " s"),
+            computeRatios().formatLines("", ""),
+            String.join("\n", failures))
+        .filter(text -> !text.isEmpty())
+        .collect(Collectors.joining("\n"));
   }
 
   private Samples computeRatios() {
@@ -77,7 +116,7 @@ final class NightlyReport {
       String baseLabel =
           switch (configuration.schedule()) {
             case NONE -> barrierLabel;
-            case CRASH ->
+            case CRASH, PREEMPTION ->
                 new Configuration(Sync.PARTIAL, StragglerSchedule.ROTATING, configuration.tuning())
                     .getLabel();
             default -> fastestHealthyLabel.orElse(barrierLabel);

@@ -24,7 +24,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies outputs, and computes each reference answer only once. */
-public final class ResultChecker {
+public final class ResultChecker implements NightChecker {
   /** How k-means results are verified. */
   public enum Mode {
     /** The reference repeats every round. */
@@ -39,17 +39,21 @@ public final class ResultChecker {
   private @Nullable String clusteringDigest;
 
   public ResultChecker(Workload workload, Mode mode) {
+    if (workload.isPage()) {
+      throw StaggerException.invalidInput("--workload page-32 does not apply to this subcommand");
+    }
     this.workload = workload;
     this.mode = mode;
   }
 
-  /** Throws unless {@code outputDirectory} holds the right answer for each input. */
+  @Override
   public void checkResults(
       Map<String, Path> inputs, Path outputDirectory, Map<String, TimedJob> jobs)
       throws IOException, NoSuchAlgorithmException {
-    for (Map.Entry<String, Path> input : inputs.entrySet()) {
-      JobStatus job = Objects.requireNonNull(jobs.get(input.getKey())).status();
-      checkResult(input.getKey(), input.getValue(), outputDirectory.resolve(input.getKey()), job);
+    for (Map.Entry<String, TimedJob> job : jobs.entrySet()) {
+      Path input = Objects.requireNonNull(inputs.get(job.getKey()));
+      checkResult(
+          job.getKey(), input, outputDirectory.resolve(job.getKey()), job.getValue().status());
     }
   }
 
@@ -100,7 +104,7 @@ public final class ResultChecker {
     clusteringDigest = digest;
   }
 
-  private static void requireMatch(boolean match, Object report) {
+  static void requireMatch(boolean match, Object report) {
     if (!match) {
       throw new StaggerException(ErrorCode.JOB_FAILED, "wrong answer: " + report);
     }

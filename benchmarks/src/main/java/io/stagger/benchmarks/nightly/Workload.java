@@ -1,6 +1,7 @@
 package io.stagger.benchmarks.nightly;
 
 import io.stagger.api.StaggerException;
+import io.stagger.benchmarks.page.PageWorkload;
 import io.stagger.cli.console.CountConverter;
 import io.stagger.client.JobInput;
 import io.stagger.client.JobRequest;
@@ -23,14 +24,19 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 
 /** The inputs and parameters of a nightly run. Generated inputs are kept in the cache directory. */
 public final class Workload {
+  private static final long EDGES_PER_PAGE_PART = 32_000_000;
+  private static final long POINTS_PER_PAGE_PART = 25_000;
+
   /** The named sizes. */
   enum Name {
     PEER(100_000_000, 2_000_000),
     BOX(90_000_000, 15_000_000),
-    GRAPH(600_000_000, 0);
+    GRAPH(600_000_000, 0),
+    PAGE_32(4_000_000_000L, 3_125_000);
 
     private final long edgeCount;
     private final long pointCount;
@@ -39,6 +45,11 @@ public final class Workload {
       this.edgeCount = edgeCount;
       this.pointCount = pointCount;
     }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
   }
 
   private interface InputWriter {
@@ -46,8 +57,17 @@ public final class Workload {
         throws IOException;
   }
 
-  @Option(names = "--workload", description = "peer (with --local), box or graph. Default: peer.")
+  @Option(
+      names = "--workload",
+      description = "peer (with --local), box, graph or page-32. Default: peer.")
   Name name = Name.PEER;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "FRACTION",
+      description =
+          "Multiplies the workload's edges and points, and the cores of page-32. Default: 1.")
+  double scale = 1;
 
   @Option(
       names = "--edges",
@@ -66,7 +86,8 @@ public final class Workload {
 
   @Option(
       names = "--point-shape",
-      description = "topics, unstructured, duplicates or far_from_origin. Default: topics.")
+      description =
+          "topics, unstructured, duplicates or far_from_origin. Default: topics, or embeddings on page-32.")
   public PointShape pointShape = PointShape.TOPICS;
 
   @Option(
@@ -77,13 +98,13 @@ public final class Workload {
   @Option(names = "--point-input", description = "Existing points, instead of generated ones.")
   @Nullable Path pointInput;
 
-  @Option(names = "--dimensions", description = "Default: 128.")
+  @Option(names = "--dimensions", description = "Default: 128, or 768 on page-32.")
   public int dimensionCount = 128;
 
-  @Option(names = "--k", description = "Default: 2000.")
+  @Option(names = "--k", description = "Default: 2000, or 50000 on page-32.")
   public int clusterCount = 2000;
 
-  @Option(names = "--max-rounds", description = "Default: 30.")
+  @Option(names = "--max-rounds", description = "Default: 30, or 20 on page-32.")
   public int maxRounds = 30;
 
   @Option(
@@ -102,6 +123,22 @@ public final class Workload {
       description = "Keeps inputs and verified answers. Default: target/benchmark.")
   public Path cacheDirectory = Path.of(System.getProperty("stagger.home"), "target", "benchmark");
 
+  boolean isPage() {
+    return name == Name.PAGE_32;
+  }
+
+  /** Gives the options that {@code arguments} lack the defaults of {@code page-32}. */
+  void applyPageDefaults(ParseResult arguments) {
+    if (graphInput != null || pointInput != null || arguments.hasMatchedOption("--verify")) {
+      throw StaggerException.invalidInput(
+          "--graph-input, --point-input and --verify do not apply to --workload page-32, whose checks need the generators");
+    }
+    pointShape = arguments.matchedOptionValue("--point-shape", PointShape.EMBEDDINGS);
+    dimensionCount = arguments.matchedOptionValue("--dimensions", PageWorkload.DIMENSION_COUNT);
+    clusterCount = arguments.matchedOptionValue("--k", PageWorkload.CLUSTER_COUNT);
+    maxRounds = arguments.matchedOptionValue("--max-rounds", PageWorkload.MAX_ROUNDS);
+  }
+
   /**
    * Generates what the cache lacks. Returns the input of each algorithm, in the order of the run.
    */
@@ -111,6 +148,15 @@ public final class Workload {
     long points = getPointCount();
     if (graphInput != null) {
       inputs.put("pagerank", graphInput.toAbsolutePath());
+    } else if (edges > 0 && isPage()) {
+      inputs.put(
+          "pagerank",
+          generateInput(
+              "lift-%s-%d".formatted(graphShape, edges),
+              countParts(edges, EDGES_PER_PAGE_PART),
+              (directory, partCount, shardIndex, shardCount) ->
+                  PageWorkload.createGraphFiles(graphShape, edges, seed)
+                      .writeShard(directory, partCount, shardIndex, shardCount)));
     } else if (edges > 0) {
       inputs.put(
           "pagerank",
@@ -126,7 +172,7 @@ public final class Workload {
           "kmeans",
           generateInput(
               "points-%s-%dx%d".formatted(pointShape, points, dimensionCount),
-              16,
+              isPage() ? countParts(points, POINTS_PER_PAGE_PART) : 16,
               new PointGenerator(pointShape, points, dimensionCount, seed)::writeShard));
     }
     if (inputs.isEmpty()) {
@@ -136,11 +182,23 @@ public final class Workload {
   }
 
   public long getEdgeCount() {
-    return Objects.requireNonNullElse(edgeCount, name.edgeCount);
+    return Objects.requireNonNullElse(edgeCount, scaleCount(name.edgeCount));
   }
 
   public long getPointCount() {
-    return Objects.requireNonNullElse(pointCount, name.pointCount);
+    return Objects.requireNonNullElse(pointCount, scaleCount(name.pointCount));
+  }
+
+  private long scaleCount(long count) {
+    if (!(scale > 0 && scale <= 32)) {
+      throw StaggerException.invalidInput(
+          "--scale must be above 0 and at most 32, but is " + scale);
+    }
+    return Math.round(count * scale);
+  }
+
+  private static int countParts(long rowCount, long rowsPerPart) {
+    return (int) Math.max(16, Math.ceilDiv(rowCount, rowsPerPart));
   }
 
   static List<InputFile> listFiles(Path location) {

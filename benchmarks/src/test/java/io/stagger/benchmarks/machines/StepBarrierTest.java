@@ -30,16 +30,22 @@ class StepBarrierTest {
     List<String> hosts = new ArrayList<>(healthy);
     hosts.addAll(List.of("closed", "silent", "stuck", "absent"));
     try (var executor = Executors.newCachedThreadPool();
-        var server = new BarrierServer(address.getPort(), hosts, INTERVAL, new PlanClock(null));
+        var server =
+            new BarrierServer(
+                address.getPort(),
+                hosts,
+                INTERVAL,
+                INTERVAL.multipliedBy(20),
+                new PlanClock(null));
         var silent = new Socket(address.getAddress(), address.getPort());
-        var _ = new BarrierClient(address, "stuck", INTERVAL)) {
+        var _ = new BarrierClient(address, "stuck", INTERVAL, () -> {})) {
       silent.getOutputStream().write("silent\n".getBytes(UTF_8));
-      new BarrierClient(address, "closed", INTERVAL).close();
+      new BarrierClient(address, "closed", INTERVAL, () -> {}).close();
       List<Future<List<Object>>> views = new ArrayList<>();
       for (String host : healthy.subList(1, healthy.size())) {
         views.add(
             executor.submit(() -> {
-              try (var barrier = new BarrierClient(address, host, INTERVAL)) {
+              try (var barrier = new BarrierClient(address, host, INTERVAL, () -> {})) {
                 barrier.gatherValues(host, String.class);
                 return List.of(barrier.broadcastDecision(false), barrier.getLiveHosts());
               }
