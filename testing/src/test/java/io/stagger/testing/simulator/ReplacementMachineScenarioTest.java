@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Host 0 has one worker at first, and a second one that starts later. */
 class ReplacementMachineScenarioTest extends ShardScenario {
@@ -68,6 +69,45 @@ class ReplacementMachineScenarioTest extends ShardScenario {
     simulator.runFor(Duration.ofSeconds(11));
 
     assertRefusesLoss("", 2, 3);
+  }
+
+  /** The replacement has only a new node id, so no registration retires the old worker. */
+  @Test
+  void aReplacedMachineThatStillRunsChangesNoResultAndHidesNoLoss() throws IOException {
+    String earlierJobId = submitJob(workload.createSpec());
+    assertCompletesCorrectly(earlierJobId);
+    Files.delete(getPath(0, "part-0"));
+    replaceRunningMachine();
+
+    assertRefusesLoss("", 2, 3);
+    assertCompletesCorrectly(submitJob(workload.createSpec()));
+
+    stopReplacedAndSecondMachine();
+    assertCompletesCorrectly(earlierJobId);
+  }
+
+  @Test
+  @ExpectedToFail("Only a known node id with a new disk makes the leader probe the old workers.")
+  void aReplacedMachineThatStillRunsHoldsNoRequiredCopyOfALaterResult() {
+    replaceRunningMachine();
+    String jobId = submitJob(workload.createSpec());
+    assertCompletesCorrectly(jobId);
+
+    stopReplacedAndSecondMachine();
+
+    assertCompletesCorrectly(jobId);
+  }
+
+  private void replaceRunningMachine() {
+    cluster.getNetwork().reassignHost(oldWorker.getHost());
+    newWorker.startIfStopped();
+    simulator.runFor(Duration.ofMinutes(1));
+  }
+
+  private void stopReplacedAndSecondMachine() {
+    oldWorker.losePower();
+    cluster.listWorkers().get(1).losePower();
+    simulator.runFor(Duration.ofSeconds(15));
   }
 
   @Test

@@ -155,6 +155,16 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   @Test
   @ExpectedToFail("A move relieves the fullest holder, even if that gains too little for the job.")
   void movesFromADiskThatCanBarelyLeaveItsReserveDoNotFillTheTarget() {
+    assertJobCompletesAfterMoves(/* targetPercent= */ 90);
+  }
+
+  @Test
+  void movesFromSuchADiskLeaveRoomOnATargetOfTheDatasetsSize() {
+    assertJobCompletesAfterMoves(/* targetPercent= */ 100);
+  }
+
+  /** The target's free space is {@code targetPercent} of the dataset's size. */
+  private void assertJobCompletesAfterMoves(int targetPercent) {
     WorkerSlot target = cluster.listWorkers().getLast();
     target.losePower();
     simulator.runFor(Duration.ofSeconds(20));
@@ -163,7 +173,7 @@ class SurplusCopyScenarioTest extends ShortageScenario {
     cluster.listWorkers().getFirst().getDisk().setReservedBytes(datasetBytes * 95 / 100);
 
     target.replaceDisk(new SimulatedDisk());
-    setFreeBytes(target, datasetBytes * 90 / 100);
+    setFreeBytes(target, datasetBytes * targetPercent / 100);
     target.startIfStopped();
     simulator.runFor(Duration.ofSeconds(60));
     cluster.listWorkers().get(1).getDisk().setCapacityBytes(LARGE_DISK_BYTES);
