@@ -2,15 +2,15 @@ package io.stagger.algorithms.graph;
 
 import io.stagger.api.ArgumentNames;
 import io.stagger.api.JobParameters;
-import io.stagger.api.fixedpoint.FixedPointAlgorithm;
-import io.stagger.api.fixedpoint.FixedPointJob;
-import io.stagger.api.fixedpoint.GraphSummary;
+import io.stagger.api.fixedpoint.LargeGraphAlgorithm;
+import io.stagger.api.fixedpoint.LargeGraphJob;
+import io.stagger.api.fixedpoint.LargeGraphSummary;
 import io.stagger.api.result.ResultValues;
 import java.util.Arrays;
 import java.util.Optional;
 
 /** Hop counts from the parameter {@code source}. An unreachable vertex gets 2^63 - 1. */
-public final class BreadthFirstSearch implements FixedPointAlgorithm {
+public final class BreadthFirstSearch implements LargeGraphAlgorithm {
   @Override
   public String getName() {
     return "bfs";
@@ -22,7 +22,7 @@ public final class BreadthFirstSearch implements FixedPointAlgorithm {
   }
 
   @Override
-  public FixedPointJob createJob(JobParameters parameters, GraphSummary graph) {
+  public LargeGraphJob createJob(JobParameters parameters, LargeGraphSummary graph) {
     return new DistanceJob(parameters, /* weighted= */ false) {
       @Override
       public String getResultName() {

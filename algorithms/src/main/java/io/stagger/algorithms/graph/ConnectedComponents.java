@@ -3,11 +3,11 @@ package io.stagger.algorithms.graph;
 import io.stagger.api.ArgumentNames;
 import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
-import io.stagger.api.fixedpoint.FixedPointAlgorithm;
-import io.stagger.api.fixedpoint.FixedPointJob;
-import io.stagger.api.fixedpoint.GraphSummary;
+import io.stagger.api.fixedpoint.LargeGraphAlgorithm;
+import io.stagger.api.fixedpoint.LargeGraphJob;
+import io.stagger.api.fixedpoint.LargeGraphSummary;
 import io.stagger.api.fixedpoint.VertexProgram;
-import io.stagger.api.graph.GraphPartition;
+import io.stagger.api.graph.GraphUnit;
 import io.stagger.api.graph.VertexIds;
 import io.stagger.api.result.ResultValues;
 import java.util.Arrays;
@@ -18,7 +18,7 @@ import java.util.Optional;
  * Weakly connected components. The label of a component is its least vertex id, or its least global
  * index if the ids are strings or exceed the range of a signed label.
  */
-public final class ConnectedComponents implements FixedPointAlgorithm {
+public final class ConnectedComponents implements LargeGraphAlgorithm {
   @Override
   public String getName() {
     return "wcc";
@@ -30,8 +30,8 @@ public final class ConnectedComponents implements FixedPointAlgorithm {
   }
 
   @Override
-  public FixedPointJob createJob(JobParameters parameters, GraphSummary graph) {
-    if (!graph.metadata().undirected()) {
+  public LargeGraphJob createJob(JobParameters parameters, LargeGraphSummary graph) {
+    if (!graph.undirected()) {
       throw StaggerException.invalidInput(
           "wcc follows edges in both directions: import the graph with the option undirected");
     }
@@ -54,16 +54,15 @@ public final class ConnectedComponents implements FixedPointAlgorithm {
     return decodeLabel(left) <= decodeLabel(right) ? left : right;
   }
 
-  private static final class Job implements FixedPointJob {
+  private static final class Job implements LargeGraphJob {
     @Override
     public String getResultName() {
       return "components";
     }
 
     @Override
-    public VertexProgram createProgram(
-        GraphPartition partition, Map<String, double[]> vertexValues) {
-      return new Program(partition.ids(), partition.firstVertex());
+    public VertexProgram createProgram(GraphUnit unit, Map<String, double[]> vertexValues) {
+      return new Program(unit.readIds(), unit.getFirstVertex());
     }
 
     @Override

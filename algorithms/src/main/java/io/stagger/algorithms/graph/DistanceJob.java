@@ -3,14 +3,14 @@ package io.stagger.algorithms.graph;
 import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
 import io.stagger.api.fixedpoint.Certificate;
-import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.api.fixedpoint.LargeGraphJob;
 import io.stagger.api.fixedpoint.RoundTotals;
 import io.stagger.api.fixedpoint.VertexProgram;
-import io.stagger.api.graph.GraphPartition;
+import io.stagger.api.graph.GraphUnit;
 import java.util.Map;
 
 /** Relaxes edges until every vertex has its distance from the parameter {@code source}. */
-class DistanceJob implements FixedPointJob {
+class DistanceJob implements LargeGraphJob {
   private final String sourceId;
   private final boolean weighted;
 
@@ -29,11 +29,11 @@ class DistanceJob implements FixedPointJob {
   }
 
   @Override
-  public VertexProgram createProgram(GraphPartition partition, Map<String, double[]> vertexValues) {
+  public VertexProgram createProgram(GraphUnit unit, Map<String, double[]> vertexValues) {
     if (weighted) {
-      EdgeWeights.checkNonNegative(partition);
+      EdgeWeights.checkNonNegative(unit);
     }
-    return new Program(partition.ids().findIndex(sourceId), weighted ? 0 : 1);
+    return new Program(unit.readIds().findIndex(sourceId), weighted ? 0 : 1);
   }
 
   @Override
@@ -62,10 +62,10 @@ class DistanceJob implements FixedPointJob {
       throw StaggerException.invalidInput(
           "parameter source is '%s', which is not a vertex of the graph".formatted(sourceId));
     }
-    return FixedPointJob.super.reduceGlobal(totals);
+    return LargeGraphJob.super.reduceGlobal(totals);
   }
 
-  /** {@code sourceVertex} is -1 if the source is in another partition. */
+  /** {@code sourceVertex} is -1 if the source is in another unit. */
   private record Program(int sourceVertex, double hopLength) implements VertexProgram {
     @Override
     public double getInitialValue(int vertex) {

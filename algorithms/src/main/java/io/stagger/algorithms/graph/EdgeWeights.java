@@ -1,7 +1,7 @@
 package io.stagger.algorithms.graph;
 
 import io.stagger.api.StaggerException;
-import io.stagger.api.graph.GraphPartition;
+import io.stagger.api.graph.GraphUnit;
 import java.util.Arrays;
 
 /** Validates and rescales the edge weights of the built-in jobs. */
@@ -20,13 +20,13 @@ final class EdgeWeights {
    * <p>The scaling is exact, unless a weight is below 2^-1022 of its source's greatest. Its error
    * is then at most 2^-1075 of that weight, which is negligible beside one rounding of their sum.
    */
-  static double[] rescaleBySource(GraphPartition partition, double[] weights) {
+  static double[] rescaleBySource(GraphUnit unit, double[] weights) {
     if (!hasExtremeWeight(weights)) {
       return weights;
     }
-    checkNonNegative(partition);
-    int[] sources = partition.sources();
-    double[] maxWeights = new double[partition.getVertexCount()];
+    checkNonNegative(unit);
+    int[] sources = unit.readSources();
+    double[] maxWeights = new double[unit.getVertexCount()];
     for (int edge = 0; edge < weights.length; edge++) {
       maxWeights[sources[edge]] = Math.max(maxWeights[sources[edge]], weights[edge]);
     }
@@ -46,13 +46,13 @@ final class EdgeWeights {
     return false;
   }
 
-  static void checkNonNegative(GraphPartition partition) {
-    double[] weights = partition.weights();
+  static void checkNonNegative(GraphUnit unit) {
+    double[] weights = unit.readWeights();
     for (int edge = 0; weights != null && edge < weights.length; edge++) {
       if (!(weights[edge] >= 0 && Double.isFinite(weights[edge]))) {
         throw StaggerException.invalidInput(
             "edge weights must be finite and non-negative, but an edge from vertex %s has weight %s"
-                .formatted(partition.ids().formatId(partition.sources()[edge]), weights[edge]));
+                .formatted(unit.readIds().formatId(unit.readSources()[edge]), weights[edge]));
       }
     }
   }

@@ -3,9 +3,10 @@ package io.stagger.algorithms.graph;
 import io.stagger.api.ArgumentNames;
 import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
-import io.stagger.api.fixedpoint.FixedPointAlgorithm;
-import io.stagger.api.fixedpoint.FixedPointJob;
-import io.stagger.api.fixedpoint.GraphSummary;
+import io.stagger.api.fixedpoint.GraphSummary.ValueStatistics;
+import io.stagger.api.fixedpoint.LargeGraphAlgorithm;
+import io.stagger.api.fixedpoint.LargeGraphJob;
+import io.stagger.api.fixedpoint.LargeGraphSummary;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -15,7 +16,7 @@ import java.util.TreeMap;
  * PageRank with the parameters {@code damping}, {@code tolerance} and {@code rounds}, and the
  * optional vertex values {@code teleport} and {@code warm-start}.
  */
-public final class PageRank implements FixedPointAlgorithm {
+public final class PageRank implements LargeGraphAlgorithm {
   static final String TELEPORT = "teleport";
   static final String WARM_START = "warm-start";
 
@@ -32,7 +33,7 @@ public final class PageRank implements FixedPointAlgorithm {
   }
 
   @Override
-  public FixedPointJob createJob(JobParameters parameters, GraphSummary graph) {
+  public LargeGraphJob createJob(JobParameters parameters, LargeGraphSummary graph) {
     double damping = parameters.getDouble("damping", 0.85);
     if (!(damping >= 0 && damping < 1)) {
       throw StaggerException.invalidInput(
@@ -48,18 +49,17 @@ public final class PageRank implements FixedPointAlgorithm {
       throw StaggerException.invalidInput(
           "parameter rounds must be at least 1, but is " + roundCount);
     }
-    Map<String, GraphSummary.ValueStatistics> statistics = new TreeMap<>(graph.vertexValues());
-    GraphSummary.ValueStatistics warmStart = statistics.get(WARM_START);
+    Map<String, ValueStatistics> statistics = new TreeMap<>(graph.vertexValues());
+    ValueStatistics warmStart = statistics.get(WARM_START);
     // A run to a tolerance has the same result from a cold start.
     if (roundCount == 0 && warmStart != null && warmStart.minimum() == 0 && warmStart.sum() == 0) {
       statistics.remove(WARM_START);
     }
     statistics.forEach(PageRank::checkVertexValues);
-    return new PageRankJob(
-        new GraphSummary(graph.metadata(), statistics), damping, tolerance, roundCount);
+    return new PageRankJob(graph.withVertexValues(statistics), damping, tolerance, roundCount);
   }
 
-  private static void checkVertexValues(String name, GraphSummary.ValueStatistics statistics) {
+  private static void checkVertexValues(String name, ValueStatistics statistics) {
 
     double sum = statistics.sum();
     if (statistics.minimum() < 0 || !(sum >= Double.MIN_NORMAL && Double.isFinite(sum))) {

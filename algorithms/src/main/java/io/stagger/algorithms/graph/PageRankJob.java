@@ -2,11 +2,11 @@ package io.stagger.algorithms.graph;
 
 import io.stagger.api.StaggerException;
 import io.stagger.api.fixedpoint.Certificate;
-import io.stagger.api.fixedpoint.FixedPointJob;
-import io.stagger.api.fixedpoint.GraphSummary;
+import io.stagger.api.fixedpoint.LargeGraphJob;
+import io.stagger.api.fixedpoint.LargeGraphSummary;
 import io.stagger.api.fixedpoint.RoundTotals;
 import io.stagger.api.fixedpoint.VertexProgram;
-import io.stagger.api.graph.GraphPartition;
+import io.stagger.api.graph.GraphUnit;
 import java.util.Map;
 import java.util.OptionalDouble;
 
@@ -14,8 +14,8 @@ import java.util.OptionalDouble;
  * Solves {@code y = Gy} for the Google matrix G. The scale of y is free, so stale inputs need not
  * conserve the total rank. Export divides by {@code sum(y)}.
  */
-record PageRankJob(GraphSummary graph, double damping, double tolerance, int roundCount)
-    implements FixedPointJob {
+record PageRankJob(LargeGraphSummary graph, double damping, double tolerance, int roundCount)
+    implements LargeGraphJob {
   private static final double UNIT_ROUNDOFF = 0x1p-53;
 
   /** Exceeds the relative error of a sum of 2^31 non-negative terms in any order. */
@@ -27,8 +27,8 @@ record PageRankJob(GraphSummary graph, double damping, double tolerance, int rou
   }
 
   @Override
-  public VertexProgram createProgram(GraphPartition partition, Map<String, double[]> vertexValues) {
-    return new PageRankProgram(graph, damping, roundCount, partition, vertexValues);
+  public VertexProgram createProgram(GraphUnit unit, Map<String, double[]> vertexValues) {
+    return new PageRankProgram(graph, damping, roundCount, unit, vertexValues);
   }
 
   /** The program chooses the warm start of a new vertex, after it has normalized the others. */
@@ -54,8 +54,8 @@ record PageRankJob(GraphSummary graph, double damping, double tolerance, int rou
 
   /** Ranks depend only on the ratios of a vertex's out-weights. */
   @Override
-  public double[] transformWeights(GraphPartition partition, double[] weights) {
-    return EdgeWeights.rescaleBySource(partition, weights);
+  public double[] transformWeights(GraphUnit unit, double[] weights) {
+    return EdgeWeights.rescaleBySource(unit, weights);
   }
 
   @Override

@@ -1,14 +1,15 @@
 package io.stagger.algorithms.graph;
 
 import io.stagger.api.StaggerException;
-import io.stagger.api.fixedpoint.GraphSummary;
+import io.stagger.api.fixedpoint.GraphSummary.ValueStatistics;
+import io.stagger.api.fixedpoint.LargeGraphSummary;
 import io.stagger.api.fixedpoint.VertexProgram;
-import io.stagger.api.graph.GraphPartition;
+import io.stagger.api.graph.GraphUnit;
 import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** PageRank on one partition. Rank that follows no edge is spread by the teleport vector. */
+/** PageRank on one unit. Rank that follows no edge is spread by the teleport vector. */
 final class PageRankProgram implements VertexProgram {
   static final int RANK_SUM = 0;
   private static final int DANGLING_SUM = 1;
@@ -32,14 +33,14 @@ final class PageRankProgram implements VertexProgram {
   private double teleportedRank;
 
   PageRankProgram(
-      GraphSummary graph,
+      LargeGraphSummary graph,
       double damping,
       int roundCount,
-      GraphPartition partition,
+      GraphUnit unit,
       Map<String, double[]> vertexValues) {
     this.damping = damping;
-    uniformShare = 1.0 / graph.metadata().getVertexCount();
-    edgeShares = computeEdgeShares(partition, damping);
+    uniformShare = 1.0 / graph.vertexCount();
+    edgeShares = computeEdgeShares(unit, damping);
     teleport = normalizeValues(graph, vertexValues, PageRank.TELEPORT, 0);
     // A vertex that is new since the warm start gets the rank of a page without in-links.
     double newVertexRank = teleport == null ? (1 - damping) * uniformShare : 0;
@@ -56,9 +57,12 @@ final class PageRankProgram implements VertexProgram {
   }
 
   private static double @Nullable [] normalizeValues(
-      GraphSummary graph, Map<String, double[]> vertexValues, String name, double defaultValue) {
+      LargeGraphSummary graph,
+      Map<String, double[]> vertexValues,
+      String name,
+      double defaultValue) {
     double[] values = vertexValues.get(name);
-    GraphSummary.ValueStatistics statistics = graph.vertexValues().get(name);
+    ValueStatistics statistics = graph.vertexValues().get(name);
     if (values == null || statistics == null) {
       return null;
     }
@@ -68,18 +72,17 @@ final class PageRankProgram implements VertexProgram {
         .toArray();
   }
 
-  private static double[] computeEdgeShares(GraphPartition partition, double damping) {
-    double[] weights = partition.weights();
-    int[] outDegrees = partition.outDegrees();
+  private static double[] computeEdgeShares(GraphUnit unit, double damping) {
+    double[] weights = unit.readWeights();
     double[] shares =
-        weights == null ? new double[outDegrees.length] : sumOutWeights(partition, weights);
+        weights == null ? new double[unit.getVertexCount()] : sumOutWeights(unit, weights);
     for (int vertex = 0; vertex < shares.length; vertex++) {
-      double outWeight = weights == null ? outDegrees[vertex] : shares[vertex];
+      double outWeight = weights == null ? unit.getOutDegree(vertex) : shares[vertex];
       if (outWeight != 0 && !(outWeight >= 1e-200 && outWeight <= 1e200)) {
         // Only a job that delegates to this program can omit PageRankJob.transformWeights.
         throw StaggerException.invalidInput(
             "the out-edge weights of vertex %s sum to %s, expected 0 or 1e-200 to 1e200"
-                .formatted(partition.ids().formatId(vertex), outWeight));
+                .formatted(unit.readIds().formatId(vertex), outWeight));
       }
       shares[vertex] = outWeight == 0 ? 0 : damping / outWeight;
     }
@@ -87,12 +90,13 @@ final class PageRankProgram implements VertexProgram {
   }
 
   /** Uses Kahan summation, so the rounding error does not grow with the out-degree. */
-  private static double[] sumOutWeights(GraphPartition partition, double[] weights) {
-    EdgeWeights.checkNonNegative(partition);
-    double[] sums = new double[partition.getVertexCount()];
+  private static double[] sumOutWeights(GraphUnit unit, double[] weights) {
+    EdgeWeights.checkNonNegative(unit);
+    double[] sums = new double[unit.getVertexCount()];
     double[] compensations = new double[sums.length];
+    int[] sources = unit.readSources();
     for (int edge = 0; edge < weights.length; edge++) {
-      int source = partition.sources()[edge];
+      int source = sources[edge];
       double term = weights[edge] - compensations[source];
       double sum = sums[source] + term;
       compensations[source] = (sum - sums[source]) - term;

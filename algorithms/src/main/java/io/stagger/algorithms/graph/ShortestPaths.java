@@ -3,13 +3,13 @@ package io.stagger.algorithms.graph;
 import io.stagger.api.ArgumentNames;
 import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
-import io.stagger.api.fixedpoint.FixedPointAlgorithm;
-import io.stagger.api.fixedpoint.FixedPointJob;
-import io.stagger.api.fixedpoint.GraphSummary;
+import io.stagger.api.fixedpoint.LargeGraphAlgorithm;
+import io.stagger.api.fixedpoint.LargeGraphJob;
+import io.stagger.api.fixedpoint.LargeGraphSummary;
 import java.util.Optional;
 
 /** Distances from the parameter {@code source}. An unreachable vertex gets infinity. */
-public final class ShortestPaths implements FixedPointAlgorithm {
+public final class ShortestPaths implements LargeGraphAlgorithm {
   @Override
   public String getName() {
     return "sssp";
@@ -21,8 +21,8 @@ public final class ShortestPaths implements FixedPointAlgorithm {
   }
 
   @Override
-  public FixedPointJob createJob(JobParameters parameters, GraphSummary graph) {
-    if (!graph.metadata().weighted()) {
+  public LargeGraphJob createJob(JobParameters parameters, LargeGraphSummary graph) {
+    if (!graph.weighted()) {
       throw StaggerException.invalidInput(
           "sssp needs edge weights: import the graph with the option weighted, or use bfs to count edges");
     }
