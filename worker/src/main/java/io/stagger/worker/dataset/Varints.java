@@ -1,0 +1,105 @@
+package io.stagger.worker.dataset;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+
+/** Unsigned LEB128 numbers. */
+final class Varints {
+  private Varints() {}
+
+  /** Appends to a growing array. */
+  static final class Writer {
+    private static final int MAX_VARINT_BYTES = 10;
+
+    private byte[] bytes = new byte[64];
+    private int byteCount;
+
+    void writeVarint(long value) {
+      reserveBytes(MAX_VARINT_BYTES);
+      long remainder = value;
+      for (; remainder >>> 7 != 0; remainder >>>= 7) {
+        bytes[byteCount++] = (byte) (remainder | 0x80);
+      }
+      bytes[byteCount++] = (byte) remainder;
+    }
+
+    void writeBytes(byte[] input, int offset, int length) {
+      reserveBytes(length);
+      System.arraycopy(input, offset, bytes, byteCount, length);
+      byteCount += length;
+    }
+
+    /** Returns a view of the bytes written so far. */
+    MemorySegment toSegment() {
+      return MemorySegment.ofArray(bytes).asSlice(0, byteCount);
+    }
+
+    private void reserveBytes(int length) {
+      int requiredBytes = Math.addExact(byteCount, length);
+      if (requiredBytes > bytes.length) {
+        long doubledBytes = Math.min(2L * bytes.length, BlockHeader.MAX_COUNT);
+        bytes = Arrays.copyOf(bytes, Math.max(requiredBytes, (int) doubledBytes));
+      }
+    }
+  }
+
+  /** Reads a section in order, and throws {@link IllegalArgumentException} if it is malformed. */
+  static final class Reader {
+    private final String sectionName;
+    private final MemorySegment section;
+    private long position;
+
+    Reader(String sectionName, MemorySegment section) {
+      this.sectionName = sectionName;
+      this.section = section;
+    }
+
+    long readVarint() {
+      long value = 0;
+      for (int shift = 0; shift < Long.SIZE; shift += 7) {
+        checkRemaining(1);
+        byte next = section.get(ValueLayout.JAVA_BYTE, position++);
+        value |= (next & 0x7FL) << shift;
+        if (next >= 0) {
+          return value;
+        }
+      }
+      throw createFailure("a varint exceeds 10 bytes");
+    }
+
+    /** Reads a varint that must be from {@code minimum} to {@code maximum}. */
+    long readBounded(String fieldName, long minimum, long maximum) {
+      long value = readVarint();
+      if (value < minimum || value > maximum) {
+        throw createFailure(
+            "%s is %d, expected %d to %d".formatted(fieldName, value, minimum, maximum));
+      }
+      return value;
+    }
+
+    void readBytes(byte[] output, int offset, int byteCount) {
+      checkRemaining(byteCount);
+      MemorySegment.copy(section, ValueLayout.JAVA_BYTE, position, output, offset, byteCount);
+      position += byteCount;
+    }
+
+    void checkEnd() {
+      if (position != section.byteSize()) {
+        throw createFailure("expected the end of the section");
+      }
+    }
+
+    private void checkRemaining(int byteCount) {
+      if (byteCount > section.byteSize() - position) {
+        throw createFailure("the section is truncated");
+      }
+    }
+
+    private IllegalArgumentException createFailure(String cause) {
+      return new IllegalArgumentException(
+          "invalid %s at byte %d of %d: %s"
+              .formatted(sectionName, position, section.byteSize(), cause));
+    }
+  }
+}
