@@ -28,6 +28,6 @@ Moving an added file away changes the directory. A running worker therefore reme
 
 - A stale directory with an added file stays after a missed `--overwrite`, until the next one. Readers skip it.
 - Outputs of 83cadd4 have no list of parts. Any part of a built-in algorithm's table counts as theirs, and a custom job's output stays.
-- Renaming a parent sets no time in the output. If a host was down at the deletion, and the parent is later moved back, a worker with an empty data directory deletes the output.
+- Renaming a parent sets no time in the output. If the parent was moved away during `output delete` while its machine's workers were down, and is then moved back, a worker that has not applied the command yet deletes the output.
 
 **Tests.** `StaleOutputsTest`, and `RestoredCatalogScenarioTest.aRunningWorkerAppliesADeletionAlthoughTheLeadersClockIsBehind`.

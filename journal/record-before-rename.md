@@ -32,7 +32,7 @@ The cost: an export whose blocks are lost waits until it is cancelled, and so do
 ## Deletion
 
 `output delete` removes the exact generations that the record names. Removing every lower one would also delete an archive that a user has moved to the path while the worker was down.
-A directory with added files stays until they are moved. No directory is deleted while an export of its path is between its record and its end.
+A directory with [added files](background-deletion.md) stays until they are moved. No directory is deleted while an export of its path is between its record and its end.
 
 ## A healed link
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StaleOutputsTest {
   @TempDir Path directory;
@@ -349,6 +350,18 @@ class StaleOutputsTest {
     Path archive = Files.move(output, directory.resolve("archive"));
     markFirstRecordDeleted(advanceFileClock());
     Files.move(archive, output);
+
+    restartWorker();
+
+    assertThat(output).exists();
+  }
+
+  @Test
+  @ExpectedToFail("renaming a parent sets no change time in the output")
+  void keepsAnOutputWhoseParentWasMovedBackAfterAMissedDeletion() throws IOException {
+    Path archive = Files.move(directory.resolve("data"), directory.resolve("archive"));
+    markFirstRecordDeleted(advanceFileClock());
+    Files.move(archive, directory.resolve("data"));
 
     restartWorker();
 
