@@ -123,6 +123,16 @@ class GraphBlockTest {
   }
 
   @Test
+  void targetsThatDifferOnlyAboveBit31HaveSeparateRows() {
+    long[] targets = {5 + (1L << 33), 5, 5 + (1L << 32), 5 + (1L << 34)};
+    VertexIds ids = new VertexIds.Numeric(new long[] {1});
+
+    GraphBlock block = storeUnit(new UnitEdges(1L << 35, ids, 4, new int[4], targets, null));
+
+    assertThat(block.readTargets()).containsExactly(targets[1], targets[2], targets[0], targets[3]);
+  }
+
+  @Test
   void writesTheDocumentedLayout() {
     long first = 1L << 32;
     UnitEdges unit =
