@@ -78,7 +78,9 @@ public final class MachinesCommand implements Callable<Integer> {
       machine.deleteNodes();
     }
     client.summarizeTraces();
-    return report.listProblems().isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILED;
+    // The time limit may have passed before the first night.
+    boolean hasPassed = report.hasRuns() && report.listProblems().isEmpty();
+    return hasPassed || !machine.runsClient() ? ExitCodes.SUCCESS : ExitCodes.FAILED;
   }
 
   private StepBarrier createBarrier(Machine machine, PlanClock clock)

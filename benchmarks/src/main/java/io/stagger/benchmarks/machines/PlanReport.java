@@ -37,6 +37,10 @@ final class PlanReport {
     runs.add(run);
   }
 
+  boolean hasRuns() {
+    return !runs.isEmpty();
+  }
+
   void setReference(PlannedJob job, ResultDigest digest) {
     references.put(job, digest);
   }
