@@ -63,14 +63,14 @@ final class AddressProbe {
   private void probeReplacedMachine(WorkerInfo worker) {
     WorkerTable workers = term.getState().getWorkers();
     WorkerRecord previous = workers.findWorker(worker.getNodeId());
-    if (previous == null || previous.getInfo().getDiskId() == worker.getDiskId()) {
+    if (previous != null && previous.getInfo().getDiskId() == worker.getDiskId()) {
       return;
     }
     for (WorkerRecord other : workers.listWorkers()) {
       WorkerInfo info = other.getInfo();
       if (other.getUp()
           && info.getHost().equals(worker.getHost())
-          && !info.equals(previous.getInfo())) {
+          && !info.getNodeId().equals(worker.getNodeId())) {
         term.getNetwork()
             .probeAddress(
                 Peer.of(info),

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Host 0 has one worker at first, and a second one that starts later. */
 class ReplacementMachineScenarioTest extends ShardScenario {
@@ -87,7 +86,6 @@ class ReplacementMachineScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail("Only a known node id with a new disk makes the leader probe the old workers.")
   void aReplacedMachineThatStillRunsHoldsNoRequiredCopyOfALaterResult() {
     replaceRunningMachine();
     String jobId = submitJob(workload.createSpec());
