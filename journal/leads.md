@@ -266,3 +266,19 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `cluster drain A B` cannot be repeated after A's removal | Untried since it was seen |
 | Late S3 requests leave k-means arrays in a PageRank output that has replaced them | Fixed: [s3-complete-responses-and-fenced-writes](s3-complete-responses-and-fenced-writes.md) |
 | After all jobs are deleted, chained `--rounds` nights on the workers need `--overwrite` | Untried since it was seen |
+
+## Catalog, restores and the page-level workloads
+
+| Lead | State |
+|---|---|
+| A restore loses an `output delete` if no worker that applied it still has its data directory | Untried; from reading |
+| An export without `--overwrite`, before every host has reported after a restore, can replace an output that the backup lacks | Untried; from reading |
+| On a machine whose clock is behind, a returning worker misses a move or an edit within that offset after a deletion | Untried; from reading |
+| A backup between an export's two checkpoints, and a stop between its renames, can leave an incomplete output, which jobs refuse | Untried; from reading |
+| Two clones of a coordinator can form two majorities if the others have different addresses for that id | Untried; from reading |
+| A restart during a second replacement of a coordinator at a new address blocks elections until its directory is emptied | Untried; from reading |
+| `job result --round latest --output-on-workers` ignores `--round` | Seen; no fix tried |
+| Python's `find_latest_output` returns a recorded PageRank night whose directories were removed, and the job fails | Seen; no fix tried |
+| `--init OUT` during an overwrite of `OUT` can exit with 2 instead of repeating the lookup | Seen; no fix tried |
+| A worker with `--worker-memory 3g` had 3,350 MiB resident during k-means | Seen: [page-workloads](page-workloads.md) |
+| Generated web graphs need 24 to 26 rounds, and cnr-2000 needs 30. Generated hosts have at most 50,000 pages. | Seen: [lifted-graph](lifted-graph.md) |
