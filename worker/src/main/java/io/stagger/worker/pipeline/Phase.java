@@ -1,0 +1,42 @@
+package io.stagger.worker.pipeline;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Tasks that start when all earlier phases are complete. Every method may run on any thread of any
+ * worker, concurrently and repeatedly, and must give the same bytes each time: the runtime mixes
+ * the outputs of different runs of one task.
+ */
+public non-sealed interface Phase extends Step {
+  /** Returns a name that is unique in the pipeline, by which later phases read the outputs. */
+  String getName();
+
+  int getTaskCount();
+
+  /** Returns what {@code task} reads through {@link TaskContext#getPieces}. */
+  List<InputRange> listInputs(int task);
+
+  /**
+   * Returns the task that produced most of the input of {@code task}, which then runs on the same
+   * worker if the load allows it. Otherwise consecutive tasks run on consecutive workers.
+   */
+  default Optional<TaskId> findAffinity(int task) {
+    return Optional.empty();
+  }
+
+  /** Runs {@code task}, and returns its summary. All summaries go to one worker. */
+  byte[] runTask(int task, TaskContext context);
+
+  /** Returns the result of the phase from its {@code summaries}. Every worker gets a copy. */
+  byte[] reduceSummaries(List<byte[]> summaries);
+
+  /** Returns the step after this phase, given the {@code result} of {@link #reduceSummaries}. */
+  Step planNextStep(byte[] result);
+
+  @Override
+  default Map<String, Double> getMetrics() {
+    return Map.of();
+  }
+}
