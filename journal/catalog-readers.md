@@ -27,6 +27,18 @@ An import sends each output's paths and generation with its listing, and the lea
 - **PageRank to a tolerance skips a recorded night that no running worker has.** Otherwise a night removed with `rm` would fail every later night, for a start that affects only the time.
 - **A user's own file is never refused after a restore.** `--init start.csv` is in no output, so no lost record can concern it.
 
+## No conclusion without evidence
+
+Three wrong answers remained, and each came from a reader that took silence or a guess for absence or presence.
+
+| Case | Before | Now | Cost |
+|---|---|---|---|
+| `--init` names an earlier release's output that no machine has | Its pinned centroids | Fails, by the check that the search already made | One listing, for such records alone |
+| The client lacks the parent, and a machine is down | The running machines decided that a night was absent | Every machine must answer | A first night waits for a machine that is down, unless the user creates the parent. The message says so. |
+| Python searches for an unrecorded output | 62 guessed dates, with a request for each | The workers name the directories | On a cluster that has such outputs, every search needs every machine. Other clusters save the 62 requests. |
+
+Asking only the running machines once a night of this release is found would spare that last cost. A backfill would then hide a later unrecorded night whose machines are down, so it was rejected.
+
 ## Rejected
 
 - One request for all 62 dates. After a restore, only a verified record of the previous day may answer, so the client asks for one night at a time and stops at the first.

@@ -87,11 +87,11 @@ def create_catalog(location, fields, worker_files=()):
             np.save(file, RECORDED_CENTROIDS)
             return file.getvalue()
         if "/unrecorded" in url:
-            return []
+            return 0 if url.endswith("count") else []
         is_first_page = "parent" in query and "before" not in query
         return [record] if is_first_page or str(location) in query.get("path", ()) else []
 
-    return OutputCatalog(send_request, lambda location: location in worker_files)
+    return OutputCatalog(send_request, lambda location: location in worker_files, list)
 
 
 def create_directory(download, location, generation):
@@ -195,7 +195,7 @@ def test_lookup_is_repeated_if_an_export_replaces_the_record(tmp_path):
             raise errors.pop()
         return send_request(method, url)
 
-    centroids = read_centroids(OutputCatalog(fail_first_download, bool), tmp_path / "02")
+    centroids = read_centroids(OutputCatalog(fail_first_download, bool, list), tmp_path / "02")
 
     assert np.array_equal(centroids, RECORDED_CENTROIDS)
     assert not errors
@@ -229,18 +229,27 @@ def test_record_of_an_earlier_release_needs_a_directory(download, tmp_path, is_r
     latest = catalog.find_latest_output(str(tmp_path), None)
 
     assert latest.location == str(tmp_path / ("01" if is_removed else "02"))
+    if is_removed:
+        with pytest.raises(stagger.StaggerError, match=r"NOT_FOUND.*no machine has"):
+            read_centroids(catalog, tmp_path / "02")
+    else:
+        assert np.array_equal(read_centroids(catalog, tmp_path / "02"), RECORDED_CENTROIDS)
 
 
-def test_unrecorded_night_of_an_earlier_release_is_not_skipped(download, tmp_path):
-    create_directory(download, tmp_path / "2027-01-01", 0)
-    night = tmp_path / "2027-01-02"
+@pytest.mark.parametrize("prefix", ["2027-01-0", "run-"])
+def test_unrecorded_night_of_an_earlier_release_is_not_skipped(download, tmp_path, prefix):
+    create_directory(download, tmp_path / f"{prefix}1", 0)
+    night = tmp_path / f"{prefix}2"
+    job_files = [f"{tmp_path}/{prefix}{day}/job.json" for day in (2, 4)]
 
     def send_request(_, url):
-        return [str(night)] if "/unrecorded" in url else []
+        if url.endswith("count"):
+            return len(job_files)
+        return parse_qs(urlsplit(url).query)["path"] if "/unrecorded" in url else []
 
-    catalog = OutputCatalog(send_request, lambda location: location == f"{night}/job.json")
+    catalog = OutputCatalog(send_request, job_files.__contains__, lambda _: job_files)
 
-    assert catalog.find_latest_output(str(tmp_path), "2027-01-04").location == str(night)
+    assert catalog.find_latest_output(str(tmp_path), f"{prefix}4").location == str(night)
     with pytest.raises(stagger.StaggerError, match="NOT_FOUND"):
         read_centroids(catalog, night)
 
@@ -248,6 +257,15 @@ def test_unrecorded_night_of_an_earlier_release_is_not_skipped(download, tmp_pat
 def test_workers_report_whether_they_have_a_file(client, download):
     assert client._has_files(f"{download.location}/job.json")
     assert not client._has_files(f"{download.location}-missing/job.json")
+
+
+@pytest.mark.parametrize("name", ["nights", "a [b] {c,d}*"])
+def test_workers_name_the_job_files_in_a_directory(client, download, tmp_path, name):
+    assert client._list_job_files(str(tmp_path / name)) == []
+    create_directory(download, tmp_path / name / "run 1", 0)
+
+    assert client._list_job_files(str(tmp_path / name)) == [f"{tmp_path}/{name}/run 1/job.json"]
+    assert client._send_request("GET", "/v1/outputs/unrecorded-count") == 0
 
 
 def test_link_that_leads_back_to_an_earlier_output_is_refused(client, download, points, tmp_path):

@@ -6,9 +6,7 @@ A record decides the current output at its path. A directory on this machine is 
 import heapq
 import io
 import os
-import re
 from collections.abc import Callable, Iterator
-from datetime import date, timedelta
 from itertools import groupby
 from pathlib import PurePath
 from typing import Any
@@ -25,21 +23,24 @@ from stagger.status import OutputRecord
 from stagger.storage import translate_io_errors
 
 PAGE_SIZE = 100
-MAX_AGE_DAYS = 62
-DATE_NAME = re.compile(r"\d{4}-\d\d-\d\d")
 
 
 class OutputCatalog:
     """`send_request` takes a method and a path. Every location must be resolved.
 
-    `has_files` returns whether any worker has a file at a location.
+    `has_files` returns whether any worker has a file at a location, and `list_job_files` the job
+    files that all machines have in the children of a directory.
     """
 
     def __init__(
-        self, send_request: Callable[[str, str], Any], has_files: Callable[[str], bool]
+        self,
+        send_request: Callable[[str, str], Any],
+        has_files: Callable[[str], bool],
+        list_job_files: Callable[[str], list[str]],
     ) -> None:
         self._send_request = send_request
         self._has_files = has_files
+        self._list_job_files = list_job_files
 
     def list_records(self, parent: str | None, before: str | None = None) -> Iterator[OutputRecord]:
         """Yield the records in `parent`, or all, in descending order. `before` needs `parent`."""
@@ -71,9 +72,8 @@ class OutputCatalog:
         """Search the records in `parent` and this machine's directories."""
         local_names = sorted(list_output_names(parent, before), reverse=True)
         recorded_names = (PurePath(item.path).name for item in self.list_records(parent, before))
-        has_other_names = local_names and not any(map(DATE_NAME.fullmatch, local_names))
-        dates = [] if before is None and has_other_names else _list_dates(before)
-        names = heapq.merge(local_names, recorded_names, dates, reverse=True)
+        unrecorded_names = self._list_unrecorded_names(parent, before)
+        names = heapq.merge(local_names, recorded_names, unrecorded_names, reverse=True)
         for name, _ in groupby(names):
             if output := self._find_complete_output(f"{parent}/{name}"):
                 return output
@@ -102,6 +102,9 @@ class OutputCatalog:
             is_current = local_version and local_version.generation == record.generation
             if has_local_centroids and is_current:
                 return None
+            if not is_current and self._is_removed(location, record):
+                message = f"no machine has warm_start {location}, an earlier release's output"
+                raise StaggerError("NOT_FOUND", message)
             if not record.has_centroids:
                 raise StaggerError(
                     "INVALID_INPUT",
@@ -139,10 +142,18 @@ class OutputCatalog:
         is_current = version and version.generation in (0, record.generation)
         if local and is_current and local.job.state == "COMPLETE":
             return local
-        if record.precedes_catalog and not self._has_files(f"{location}/{JOB_FILE}"):
-            # An earlier release withdrew an output by the removal of its directories.
-            return None
-        return WorkerOutput(location, record.job)
+        return None if self._is_removed(location, record) else WorkerOutput(location, record.job)
+
+    def _is_removed(self, location: str, record: OutputRecord) -> bool:
+        """A user of an earlier release withdrew an output by the removal of its directories."""
+        return record.precedes_catalog and not self._has_files(f"{location}/{JOB_FILE}")
+
+    def _list_unrecorded_names(self, parent: str, before: str | None) -> list[str]:
+        """The catalog has only a hash of an unrecorded output's path, so the workers name it."""
+        if not self._send_request("GET", "/v1/outputs/unrecorded-count"):
+            return []
+        names = {PurePath(file).parent.name for file in self._list_job_files(parent)}
+        return sorted((name for name in names if before is None or name < before), reverse=True)
 
     def _is_unrecorded_output(self, location: str) -> bool:
         """Return whether the workers have an earlier release's output that has no record."""
@@ -207,19 +218,6 @@ def _check_same_job(
         f"{recorded_job} (generation {record.generation}) on the workers; "
         "move this machine's directory away, or call delete_output",
     )
-
-
-def _list_dates(before: str | None) -> list[str]:
-    """Return the dates before the date `before`, or else up to tomorrow, latest first.
-
-    The catalog has only a hash of an unrecorded output's path, so a search must guess its name.
-    """
-    try:
-        end = date.fromisoformat(before) if before else date.today() + timedelta(2)
-        names = [(end - timedelta(age)).isoformat() for age in range(1, MAX_AGE_DAYS + 1)]
-    except (ValueError, OverflowError):
-        return []
-    return [name for name in names if before is None or name < before]
 
 
 def _list_aliases(location: str) -> list[str]:

@@ -4,7 +4,7 @@ import os
 import re
 import time
 import uuid
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
@@ -78,7 +78,7 @@ class Client:
         self._connection = LeaderConnection(Path(directory))
         self._leader_timeout_seconds = leader_timeout_seconds
         self._outage_timeout_seconds = outage_timeout_seconds
-        self._catalog = OutputCatalog(self._send_request, self._has_files)
+        self._catalog = OutputCatalog(self._send_request, self._has_files, self._list_job_files)
         Client._latest_instance = self
 
     def run_job(
@@ -448,9 +448,17 @@ class Client:
 
     def _has_files(self, location: str) -> bool:
         """Return whether a worker has a file at `location`. Only False needs every machine."""
-        body = {"location": location, "role": "absence"}
+        return self._run_listing(location, "absence")["inputFileCount"] > 0
+
+    def _list_job_files(self, parent: str) -> list[str]:
+        escaped_parent = re.sub(r"[*?[{\\]", r"[\g<0>]", parent)
+        metrics = self._run_listing(f"{escaped_parent}/*/job.json", "inventory")
+        return [key.removeprefix("file ") for key in metrics if key.startswith("file ")]
+
+    def _run_listing(self, location: str, role: str) -> Mapping[str, float]:
+        body = {"location": location, "role": role}
         listing = JobStatus.model_validate(self._send_request("POST", "/v1/listings", body))
-        return self._poll_job(listing).metrics["inputFileCount"] > 0
+        return self._poll_job(listing).metrics
 
     def _request_through_outage(self, method: str, path: str, body: object = None) -> JobStatus:
         document = self._connection.send_request(

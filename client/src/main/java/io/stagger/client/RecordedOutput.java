@@ -125,6 +125,16 @@ public record RecordedOutput(
     return record.state() == OutputRecord.State.DELETED;
   }
 
+  /**
+   * Returns whether an earlier release has exported it and no machine has it: a user of that
+   * release withdrew an output by removing its directories. Only true needs every machine.
+   */
+  public boolean isRemoved(OutputCatalog catalog) {
+    return record.precedesCatalog()
+        && !hasCurrentCopy()
+        && !catalog.hasFiles(Path.of(record.path(), StagedOutput.JOB_FILE).toString());
+  }
+
   private boolean hasDeletedDirectory() {
     return ownGeneration != null
         && !ownGeneration.isCopy()

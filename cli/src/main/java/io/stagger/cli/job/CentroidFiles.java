@@ -80,6 +80,11 @@ final class CentroidFiles {
   private static List<InputFile> listRecordedFiles(
       String location, RecordedOutput output, OutputCatalog catalog) {
     output.checkUnambiguous();
+    if (output.isRemoved(catalog)) {
+      throw StaggerException.invalidInput(
+          "no machine has the output %s of an earlier release; export its result again, or withdraw its record with 'stagger output delete'"
+              .formatted(output.record().path()));
+    }
     Optional<String> arrayName = findArrayName(output.relativeName());
     if (arrayName.isEmpty() || !output.record().hasCentroids()) {
       output.checkCurrentCopy();

@@ -1,5 +1,6 @@
 package io.stagger.cli.job;
 
+import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.client.OutputCatalog;
 import io.stagger.client.RecordedOutput;
@@ -60,15 +61,13 @@ record NightSearch(
     if (output.isDeleted()) {
       return false;
     }
-    String jobFile = JobFile.resolveName(output.record().path(), StagedOutput.JOB_FILE);
     if (affectsResult) {
       output.checkUnambiguous();
-      return !output.record().precedesCatalog()
-          || output.hasCurrentCopy()
-          || catalog.hasFiles(jobFile);
+      return !output.isRemoved(catalog);
     }
     // An older night serves such a job too, if this one's machines are down or have lost it.
-    return output.hasCurrentCopy() || catalog.mayHaveFiles(jobFile);
+    return output.hasCurrentCopy()
+        || catalog.mayHaveFiles(JobFile.resolveName(output.record().path(), StagedOutput.JOB_FILE));
   }
 
   /** The target may be on a disk that is not mounted, unless the catalog has deleted it. */
@@ -88,14 +87,27 @@ record NightSearch(
     if (skippedDates.isEmpty() || files.isVisible(getParent())) {
       return;
     }
-    String glob = formatGlob(skippedDates);
-    // Every first night has a missing parent, and must not need all machines.
-    if (files.isForbidden(getParent()) ? catalog.hasFiles(glob) : catalog.mayHaveFiles(glob)) {
+    if (hasHiddenFiles(formatGlob(skippedDates))) {
       throw InputFile.createReadError(
           Path.of(getParent()).resolveSibling("").toString(),
           new IOException(
               "it may have a result from %s or later that is no recorded output on the workers, and the warm start depends on it; run the command where that directory is readable"
                   .formatted(skippedDates.getLast())));
+    }
+  }
+
+  private boolean hasHiddenFiles(String glob) {
+    try {
+      return catalog.hasFiles(glob);
+    } catch (StaggerException e) {
+      if (e.getCode() != ErrorCode.REFUSED || files.isForbidden(getParent())) {
+        throw e;
+      }
+      throw new StaggerException(
+          e.getCode(),
+          "%s; if every earlier night is a recorded output, or there is none, create %s on this machine"
+              .formatted(e.getMessage(), Path.of(getParent()).resolveSibling("")),
+          e);
     }
   }
 

@@ -35,6 +35,18 @@ class CentroidFilesTest {
     catalog.putRecord(output, 7);
   }
 
+  @Test
+  void refusesAnOutputThatWasRemovedBeforeTheUpgrade() {
+    catalog.precedesCatalog = true;
+    catalog.putRecord(output, 7);
+
+    assertThatThrownBy(() -> CentroidFiles.listCurrentFiles(output.toString(), catalog))
+        .hasMessageContaining("no machine has the output " + output);
+
+    catalog.workerFiles.add(output.resolve("job.json"));
+    assertThat(CentroidFiles.listCurrentFiles(output.toString(), catalog)).hasSize(1);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "out, centroids",

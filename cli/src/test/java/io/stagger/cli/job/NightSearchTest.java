@@ -203,10 +203,16 @@ class NightSearchTest {
   }
 
   @Test
-  void skippingANightBelowAnUnreadableParentNeedsEveryMachine() throws IOException {
+  void skippingANightBelowAnUnreadableOrMissingParentNeedsEveryMachine() throws IOException {
     catalog.hasAbsentHost = true;
+    assertThatThrownBy(() -> findLatestResult(true))
+        .hasMessageContainingAll("host-2", "create " + parent);
+    assertThat(findLatestResult(false)).isEmpty();
+
+    Files.createDirectory(parent);
     assertThat(findLatestResult(true)).isEmpty();
 
+    Files.delete(parent);
     makeUnreadable(parent);
     assertThatThrownBy(() -> findLatestResult(true)).hasMessageContaining("host-2");
 

@@ -4,6 +4,8 @@ import io.stagger.coordinator.metadata.CatalogRules;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.OutputCatalog;
 import io.stagger.coordinator.metadata.OutputCatalog.Match;
+import io.stagger.transport.proto.PublishedOutput;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,16 @@ public sealed interface OutputQuery {
     @Override
     public List<Match> selectOutputs(ClusterState state) {
       return state.getOutputs().listUnrecordedOutputs(paths);
+    }
+  }
+
+  /** One empty match for each output of an earlier release that has no record. */
+  record AllUnrecorded() implements OutputQuery {
+    @Override
+    public List<Match> selectOutputs(ClusterState state) {
+      return Collections.nCopies(
+          state.getOutputs().countUnrecordedOutputs(),
+          new Match("", PublishedOutput.getDefaultInstance()));
     }
   }
 

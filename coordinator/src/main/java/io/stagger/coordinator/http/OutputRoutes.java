@@ -40,6 +40,7 @@ final class OutputRoutes {
   void addTo(Router router) {
     router.addRoute("GET /v1/outputs", this::listOutputs);
     router.addRoute("GET /v1/outputs/unrecorded", this::listUnrecordedOutputs);
+    router.addRoute("GET /v1/outputs/unrecorded-count", this::countUnrecordedOutputs);
     router.addRoute("GET " + CENTROIDS_PATH, this::readCentroids);
     router.addRoute("DELETE /v1/outputs", this::deleteOutput);
   }
@@ -56,6 +57,12 @@ final class OutputRoutes {
     var query = new OutputQuery.Unrecorded(parsePaths(request, "path"));
     return Response.ofJson(
         ServiceCalls.awaitReply(service.listOutputs(query)).stream().map(Match::path).toList());
+  }
+
+  private Response countUnrecordedOutputs(Request request) {
+    request.checkQueryNames(Set.of());
+    return Response.ofJson(
+        ServiceCalls.awaitReply(service.listOutputs(new OutputQuery.AllUnrecorded())).size());
   }
 
   private static OutputQuery parseQuery(Request request) {

@@ -191,6 +191,10 @@ public final class OutputCatalog {
     return output == null ? PublishedOutput.newBuilder().setPathHash(pathHash).build() : output;
   }
 
+  boolean isNamed(long pathHash) {
+    return !listNames(getOutput(pathHash)).isEmpty();
+  }
+
   boolean containsOutput(long pathHash) {
     return outputsByPathHash.containsKey(pathHash);
   }

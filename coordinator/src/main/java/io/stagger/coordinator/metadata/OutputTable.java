@@ -76,6 +76,11 @@ public final class OutputTable {
         .toList();
   }
 
+  /** Counts the paths of {@link #listUnrecordedOutputs}, of which only the hashes are stored. */
+  public int countUnrecordedOutputs() {
+    return (int) pathHashes.stream().filter(hash -> !catalog.isNamed(hash)).count();
+  }
+
   StoredReports getReports() {
     return reports;
   }

@@ -46,9 +46,11 @@ class RecordedExportTest {
     assertThat(log.state.getOutputs().listUnrecordedOutputs(paths))
         .extracting(OutputCatalog.Match::path)
         .containsExactly("/out");
+    assertThat(log.state.getOutputs().countUnrecordedOutputs()).isOne();
 
     log.exportResult(jobId, "/out");
 
     assertThat(log.state.getOutputs().listUnrecordedOutputs(paths)).isEmpty();
+    assertThat(log.state.getOutputs().countUnrecordedOutputs()).isZero();
   }
 }

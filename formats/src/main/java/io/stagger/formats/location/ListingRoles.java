@@ -12,6 +12,9 @@ public final class ListingRoles {
   /** Like {@link #PRESENCE}, but it needs every host to find that there is no file. */
   public static final String ABSENCE = "absence";
 
+  /** Like {@link #PRESENCE}, but it needs every host, and its summary names each file. */
+  public static final String INVENTORY = "inventory";
+
   private static final String OPTION = "listing-role";
   private static final String VERTEX_VALUES = "vertex-values";
   private static final String PAGERANK_WARM_START = "pagerank-warm-start";
@@ -20,10 +23,10 @@ public final class ListingRoles {
 
   /** Returns the input options in which a listing job stores {@code role}. */
   public static Map<String, String> formatOptions(String role) {
-    if (!List.of(VERTEX_VALUES, PAGERANK_WARM_START, PRESENCE, ABSENCE).contains(role)) {
+    List<String> roles = List.of(VERTEX_VALUES, PAGERANK_WARM_START, PRESENCE, ABSENCE, INVENTORY);
+    if (!roles.contains(role)) {
       throw StaggerException.invalidInput(
-          "role must be %s, %s, %s or %s, but is '%.100s'"
-              .formatted(VERTEX_VALUES, PAGERANK_WARM_START, PRESENCE, ABSENCE, role));
+          "role must be one of %s, but is '%.100s'".formatted(String.join(", ", roles), role));
     }
     return Map.of(OPTION, role);
   }
@@ -34,11 +37,15 @@ public final class ListingRoles {
   }
 
   public static boolean isPresence(Map<String, String> options) {
-    return PRESENCE.equals(options.get(OPTION)) || isAbsence(options);
+    return PRESENCE.equals(options.get(OPTION)) || isAbsence(options) || isInventory(options);
   }
 
   public static boolean isAbsence(Map<String, String> options) {
     return ABSENCE.equals(options.get(OPTION));
+  }
+
+  public static boolean isInventory(Map<String, String> options) {
+    return INVENTORY.equals(options.get(OPTION));
   }
 
   public static boolean isPageRankWarmStart(Map<String, String> options) {

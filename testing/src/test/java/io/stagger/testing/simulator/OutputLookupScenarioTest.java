@@ -215,6 +215,23 @@ class OutputLookupScenarioTest extends OutputScenario {
         .contains("host-3");
   }
 
+  @Test
+  void anInventoryListingNamesTheFilesOfEveryHost() throws IOException {
+    startHosts(4, 4, root);
+    Files.write(Files.createDirectories(getPath(1, "nights/a")).resolve("job.json"), new byte[1]);
+    Files.write(Files.createDirectories(getPath(3, "nights/b")).resolve("job.json"), new byte[2]);
+
+    assertThat(listFiles("nights/*/job.json", ListingRoles.INVENTORY).getSummary().getMetricsMap())
+        .containsKeys(
+            "file " + getLocation("nights/a/job.json"), "file " + getLocation("nights/b/job.json"));
+
+    stopWorkers(3);
+    simulator.runFor(Duration.ofMinutes(2));
+
+    assertThat(listFiles("nights/*/job.json", ListingRoles.INVENTORY).getFailure().getMessage())
+        .contains("host-3");
+  }
+
   private double countFiles(String name) {
     JobView listing = listPresence(name);
     assertThat(listing.getFailure().getMessage()).isEmpty();

@@ -46,9 +46,10 @@ record InputCompleteness(
       if (!input.getForbiddingHost().isEmpty()) {
         throw StaggerException.invalidInput(describeForbiddenLocation());
       }
-      if (ListingRoles.isAbsence(spec.getOptionsMap())
-          && input.getFilesCount() == 0
-          && assignment.getAbsentHostsCount() > 0) {
+      boolean needsEveryHost =
+          ListingRoles.isInventory(spec.getOptionsMap())
+              || (ListingRoles.isAbsence(spec.getOptionsMap()) && input.getFilesCount() == 0);
+      if (needsEveryHost && assignment.getAbsentHostsCount() > 0) {
         throw new AbsentHostsException(
             "a machine that is down may have " + spec.getLocation(), assignment);
       }

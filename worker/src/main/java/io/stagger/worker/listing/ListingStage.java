@@ -1,5 +1,6 @@
 package io.stagger.worker.listing;
 
+import io.stagger.formats.location.ListingRoles;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
@@ -26,11 +27,14 @@ public final class ListingStage extends InputStage {
 
   private void onListed(InputListing listing) {
     if (context.getWorkerIndex() == WorkerTree.ROOT) {
-      executor.runBlocking(() -> summarizeListing(listing), this::commitSummary);
+      boolean namesFiles =
+          ListingRoles.isInventory(context.getAssignment().getSpec().getInput().getOptionsMap());
+      executor.runBlocking(() -> summarizeListing(listing, namesFiles), this::commitSummary);
     }
   }
 
-  private static JobSummary summarizeListing(InputListing listing) throws NoSuchAlgorithmException {
+  private static JobSummary summarizeListing(InputListing listing, boolean namesFiles)
+      throws NoSuchAlgorithmException {
     JobSummary.Builder summary = JobSummary.newBuilder();
     summary.putMetrics(
         "inputDigest", truncateDigest(ByteBuffer.wrap(listing.computeDigest()).getLong()));
@@ -38,6 +42,9 @@ public final class ListingStage extends InputStage {
         .computeHostDigests()
         .forEach(
             (host, digest) -> summary.putMetrics("hostDigest " + host, truncateDigest(digest)));
+    if (namesFiles) {
+      listing.listFileNames().forEach(name -> summary.putMetrics("file " + name, 1));
+    }
     return summary.build();
   }
 
