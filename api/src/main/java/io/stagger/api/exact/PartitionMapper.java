@@ -54,6 +54,16 @@ public interface PartitionMapper<M> {
   }
 
   /**
+   * Sets the combined sums to zero and keeps the cache, so that the next {@link #combine} adds
+   * absolute sums. The runtime needs those when every copy of a total is lost.
+   *
+   * @return false if this mapper cannot; the runtime then replaces it
+   */
+  default boolean clearCombinedSums() {
+    return false;
+  }
+
+  /**
    * Encodes the combined sums, and any of the cache, for the next owner. If the result is empty,
    * that owner recomputes them from the previous model.
    */

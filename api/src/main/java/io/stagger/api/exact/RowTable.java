@@ -74,6 +74,10 @@ public final class RowTable {
     evictRow(key);
   }
 
+  public int getRowCount() {
+    return rows.size();
+  }
+
   /** Returns the keys in ascending order. */
   public long[] listKeys() {
     return rows.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
