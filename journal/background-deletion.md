@@ -28,6 +28,23 @@ Moving an added file away changes the directory. A running worker therefore reme
 
 - A stale directory with an added file stays after a missed `--overwrite`, until the next one. Readers skip it.
 - Outputs of 83cadd4 have no list of parts. Any part of a built-in algorithm's table counts as theirs, and a custom job's output stays.
-- Renaming a parent sets no time in the output. If the parent was moved away during `output delete` while its machine's workers were down, and is then moved back, a worker that has not applied the command yet deletes the output.
+- A returning worker still deletes an unedited generation that an `--overwrite` has found and replaced on another machine, even if this machine's copy was below a moved parent at that time.
 
-**Tests.** `StaleOutputsTest`, and `RestoredCatalogScenarioTest.aRunningWorkerAppliesADeletionAlthoughTheLeadersClockIsBehind`.
+## A deletion is a request, and not a record
+
+The rules above still lost an output whose parent was moved away and back around `output delete`, since renaming a parent sets no time in the output. The simulator showed that the loss was wider:
+a worker that was up or paused applied the record at its next directive, after the command had returned, and a host whose clock was behind missed a move of the output itself.
+
+**Invariant.** `output delete` removes only a directory that was at the path while the command ran. The leader asks each worker whether it has the generation, and confirms only while the client waits, for at most 3 s. It uses no clock of a worker and no stored state.
+The reply names the hosts that may keep a directory, and a repeat removes those.
+
+| Option | Result, by reading |
+|---|---|
+| Compare the change times of the ancestors too | Rejected. Each new night changes the parent, and a mount or a link changes nothing. |
+| Correct the times by the measured clock offset | Rejected. The offset at the command is unknown once the machine has restarted. |
+| A late worker renames the directory aside | Rejected. The restored output would vanish from its path, and nothing could ever free the space. |
+
+The cost: a machine that was down keeps its directory until a repeat. Jobs refuse that directory.
+A missed `--overwrite` now also keeps a directory with a file that is newer than its `job.json`, which compares two times of one clock.
+
+**Tests.** `OutputDeletionScenarioTest`, `StaleOutputsTest`, and `RestoredCatalogScenarioTest.aRunningWorkerAppliesADeletionAlthoughTheLeadersClockIsBehind`.

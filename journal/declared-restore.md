@@ -20,7 +20,7 @@ and the unfinished exports, and marks every worker down and unreported. A worker
 | Who reports | The leader asks in its directive. | The worker's own flag was lost if it restarted before its registration. |
 | Machines that the backup lacks | Awaited by disk id, and removed by host name. Replaced disks are remembered, so they are not awaited. | The timer gave a false `DATA_LOST`. |
 | The scan of a host's outputs | No timeout, and repeated after a read error. | After 10 s a partial list passed as complete. My first version still skipped an unreadable output, and a test then showed the lookup take the replaced one. |
-| An export before every host has reported | It runs. If a host later reports a higher generation, readers fail until the next export. | Making it wait is simpler, but one dead machine would stop every export on the workers. |
+| An export on the workers before every host has reported | It waits, and is then refused with their names. | Running it keeps exports available with a dead machine, and was the first choice. In the simulator it replaced an output that the backup lacked without `--overwrite`, and took a lower `_GENERATION` than a lost history with a faster clock. No generation can exceed an unknown one. |
 | Retained blocks | A drain is refused, and the worker never becomes `DRAINED`. | The refusal alone misses a worker that was drained while down, or in the backup. |
 | What a worker reports | Its host's directories, including copies, and the last record that it applied to each path. | Only original directories: an independent tester (model) got replaced centroids after `cp -a` to a new disk, and deleted ones after `output delete`. Withdrawing each record that no host confirms would lose the centroids of an output whose machines are gone. |
 | A reported deletion | It marks the record, and no worker deletes a directory for it. | Its time is lost, so a worker cannot tell whether the directory was [moved back](background-deletion.md) since. |
@@ -38,6 +38,8 @@ and the unfinished exports, and marks every worker down and unreported. A worker
 **An undeclared restore that no running node has witnessed has no fix.** Take two runs. In one, the cluster stops at the backup. In the other it continues on other workers, stops, and gets the backup's disks.
 In both, those other workers stay down. Each running node has the same disk and receives the same messages, so it acts alike, and the first run must succeed.
 The reserved generations of [restored-export-generation](restored-export-generation.md) stay, since they limit the damage in that case.
+
+**A deletion that no surviving disk has seen has no fix either.** If every worker that applied it has lost its data directory, all remaining disks equal those of a run without the command, in which the record must stay.
 
 A machine that no reporting worker has seen is not awaited. A worker remembers only the last 1,000 output paths, and none with a new data directory.
 

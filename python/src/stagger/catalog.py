@@ -51,11 +51,12 @@ class OutputCatalog:
             yield from page
             before = page[-1].path if parent is None else PurePath(page[-1].path).name
 
-    def delete_output(self, location: str) -> None:
+    def delete_output(self, location: str) -> list[str]:
         record = self._find_record(location)
         if record is None:
             raise StaggerError("NOT_FOUND", f"{location} is no output on the workers")
-        self._send_request("DELETE", f"/v1/outputs?{_encode_generation(record)}")
+        reply = self._send_request("DELETE", f"/v1/outputs?{_encode_generation(record)}")
+        return list(reply["remainingHosts"])
 
     def check_export_target(self, location: str) -> None:
         """Raise CONFLICT if an export to shared storage would replace an output on the workers."""

@@ -176,9 +176,9 @@ class Client:
         records = self._catalog.list_records(None if parent is None else resolve_location(parent))
         return [record for record in records if record.state != "DELETED"][::-1]
 
-    def delete_output(self, location: Location) -> None:
-        """Withdraw an output on the workers. They then remove its directories."""
-        self._catalog.delete_output(resolve_location(location))
+    def delete_output(self, location: Location) -> list[str]:
+        """Withdraw an output on the workers, and list the hosts that may keep a directory."""
+        return self._catalog.delete_output(resolve_location(location))
 
     def get_job(self, job_id: str) -> JobStatus:
         return JobStatus.model_validate(self._send_request("GET", _get_job_path(job_id)))

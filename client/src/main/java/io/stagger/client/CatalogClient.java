@@ -7,6 +7,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.ListingSubmission;
+import io.stagger.client.model.OutputDeletion;
 import io.stagger.client.model.OutputRecord;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
@@ -182,7 +183,7 @@ record CatalogClient(LeaderConnection leader, JobWatcher watcher, @Nullable JobS
     }
   }
 
-  void deleteRecord(String location) {
+  List<String> deleteRecord(String location) {
     if (location.isEmpty()) {
       throw StaggerException.invalidInput("the path of an output must not be empty");
     }
@@ -194,10 +195,16 @@ record CatalogClient(LeaderConnection leader, JobWatcher watcher, @Nullable JobS
                     "the cluster has no output on the workers at %s; remove any other directory yourself"
                         .formatted(location)));
     RecordedOutput.checkLinkTarget(this, record);
-    leader.sendRequest(
-        ApiRequest.of(
-                "DELETE", "/v1/outputs?path=%s&generation=%s", record.path(), record.generation())
-            .asStateChange());
+    return leader
+        .sendRequest(
+            ApiRequest.of(
+                    "DELETE",
+                    "/v1/outputs?path=%s&generation=%s",
+                    record.path(),
+                    record.generation())
+                .asStateChange(),
+            OutputDeletion.class)
+        .remainingHosts();
   }
 
   private <T> T runRequest(Supplier<T> request) {

@@ -234,9 +234,12 @@ public final class StaggerClient {
     return new CatalogClient(leader, watcher, null).listRecords();
   }
 
-  /** Deletes the output on the workers that is at {@code location} now, but no later one. */
-  public void deleteOutput(String location) {
-    new CatalogClient(leader, watcher, null).deleteRecord(location);
+  /**
+   * Deletes the output on the workers that is at {@code location} now, but no later one. Returns
+   * the hosts that may keep its directory until a repeat.
+   */
+  public List<String> deleteOutput(String location) {
+    return new CatalogClient(leader, watcher, null).deleteRecord(location);
   }
 
   /** Throws if an output on the workers prevents an export to {@code output}. */

@@ -41,7 +41,8 @@ public final class OutputCommands {
 
   @Command(
       name = "delete",
-      description = "Delete an output on the workers. Each machine then removes its directory.",
+      description =
+          "Delete an output on the workers. Each machine that is up removes its directory.",
       footer = {"%nExample:", "  stagger output delete /data/clusters/2027-01-08 --cluster prod"})
   static final class Delete extends ClusterCommand {
     @Parameters(paramLabel = "PATH", description = "The output's directory.")
@@ -49,8 +50,15 @@ public final class OutputCommands {
 
     @Override
     public Integer call() {
-      createClient().deleteOutput(path);
-      return printResult(Map.of("path", path, "deleted", true), "Deleted output " + path);
+      List<String> hosts = createClient().deleteOutput(path);
+      String remainder =
+          hosts.isEmpty()
+              ? ""
+              : ". Its directory may remain on %s; repeat the command once their workers run and the directory has no added file."
+                  .formatted(String.join(", ", hosts));
+      return printResult(
+          Map.of("path", path, "deleted", true, "remainingHosts", hosts),
+          "Deleted output " + path + remainder);
     }
   }
 }

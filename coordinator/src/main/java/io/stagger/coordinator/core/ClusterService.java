@@ -44,8 +44,11 @@ public interface ClusterService {
    */
   CompletableFuture<MemorySegment> readOutputBlock(String path, long generation);
 
-  /** Marks {@code generation} of the output at {@code path} as deleted. Idempotent. */
-  CompletableFuture<Void> deleteOutput(String path, long generation);
+  /**
+   * Marks {@code generation} of the output at {@code path} as deleted, and removes its directories
+   * on the hosts that answer. Returns the hosts that may still have one. Idempotent.
+   */
+  CompletableFuture<List<String>> deleteOutput(String path, long generation);
 
   CompletableFuture<JobTimeline> getTimeline(String jobId);
 

@@ -41,6 +41,7 @@ final class Leader {
   private final LeaseTracker leases;
   private final ViewBuilder views;
   private final ConditionWaiters waiters;
+  private final OutputDeleter outputDeleter;
   private boolean reconcileRequested;
   private boolean hasUnreconciledEntry;
   private boolean stopped;
@@ -53,6 +54,7 @@ final class Leader {
     workerLists = new WorkerListSender(term);
     monitor = new JobMonitor(term, sessions);
     waiters = new ConditionWaiters(term.getLoop());
+    outputDeleter = new OutputDeleter(term, waiters);
     domainProbe = new FailureDomainProbe(term, sessions, directives, waiters);
     admission = new Admission(term, sessions);
     repair = new RepairScheduler(term, sessions, random);
@@ -110,6 +112,10 @@ final class Leader {
     return leases;
   }
 
+  OutputDeleter getOutputDeleter() {
+    return outputDeleter;
+  }
+
   ViewBuilder getViews() {
     return views;
   }
@@ -126,6 +132,7 @@ final class Leader {
       case LOCATE -> locateBlock(sender, message.getLocate());
       case INVENTORY -> collectGarbage(sender, message.getInventory());
       case COPY_RESULT -> repair.onCopyResult(sender, message.getCopyResult());
+      case DIRECTORY_REPORT -> outputDeleter.recordReport(sender, message.getDirectoryReport());
       case LEADERLESS_WORKER_COUNT -> {}
       case BODY_NOT_SET -> LOG.warn("ignoring an unknown control message from {}", sender);
     }
@@ -241,6 +248,7 @@ final class Leader {
       repair.onTick(/* hasDiskShortage= */ requiredFreeBytes > 0);
       surplusCopies.onTick(requiredFreeBytes);
       leases.onTick();
+      outputDeleter.onTick();
       directives.onTick();
       workerLists.onTick();
       requestReconcile();

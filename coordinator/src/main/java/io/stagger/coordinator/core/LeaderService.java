@@ -231,10 +231,20 @@ final class LeaderService implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<Void> deleteOutput(String path, long generation) {
-    return runCommand(_ ->
+  public CompletableFuture<List<String>> deleteOutput(String path, long generation) {
+    LogEntry.Builder entry =
         LogEntry.newBuilder()
-            .setDeleteOutput(DeleteOutput.newBuilder().setPath(path).setGeneration(generation)));
+            .setDeleteOutput(DeleteOutput.newBuilder().setPath(path).setGeneration(generation));
+    return startCall((leader, call) -> {
+      PublishedOutput output =
+          new CatalogRules(leader.getTerm().getState()).getOutput(path, generation);
+      leader
+          .getTerm()
+          .proposeEntry(
+              entry,
+              _ -> leader.getOutputDeleter().deleteDirectories(output, call.future::complete),
+              call.future::completeExceptionally);
+    });
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.stagger.api.result.ResultCodec;
 import io.stagger.api.result.ResultPart;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
+import io.stagger.client.model.OutputDeletion;
 import io.stagger.client.model.OutputRecord;
 import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.core.OutputQuery;
@@ -170,8 +171,9 @@ final class OutputRoutes {
 
   private Response deleteOutput(Request request) {
     request.checkQueryNames(Set.of("path", "generation"));
-    ServiceCalls.awaitReply(
-        service.deleteOutput(parseSinglePath(request), parseGeneration(request)));
-    return Response.ofSuccess();
+    return Response.ofJson(
+        new OutputDeletion(
+            ServiceCalls.awaitReply(
+                service.deleteOutput(parseSinglePath(request), parseGeneration(request)))));
   }
 }

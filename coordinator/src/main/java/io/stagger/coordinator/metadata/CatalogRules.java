@@ -101,6 +101,16 @@ public final class CatalogRules {
               "cannot add %s, since the cluster records at most %d outputs on the workers; delete one with 'stagger output delete', and export while every machine is up"
                   .formatted(stage.job().getSpec().getExport().getLocation(), MAX_RECORD_COUNT)));
     }
+    // An unreported host may have an output that the export must not replace, or a generation above
+    // the export's, which other programs would then read.
+    if (manifest.getChecksOutputOrder()
+        && metadataVersion > 0
+        && !isVerified(catalog.getOutput(manifest.getOutputPathHash()).getGeneration())) {
+      return Optional.of(
+          new Conflict(
+              selectAwaitHosts(stage),
+              describeUnverified(stage.job().getSpec().getExport().getLocation())));
+    }
     if (manifest.getChecksOutputOrder() && !mayReplaceRecord(stage, manifest)) {
       return Optional.of(
           new Conflict(
@@ -135,9 +145,12 @@ public final class CatalogRules {
             && catalog.getOutputs().stream().anyMatch(OutputTable::isReusable));
   }
 
+  private static Remedy selectAwaitHosts(JobStage stage) {
+    return stage.getAssignment().getAbsentHostsCount() > 0 ? Remedy.AWAIT_HOSTS : Remedy.NONE;
+  }
+
   private Optional<Conflict> findImportConflict(JobStage stage, ImportedOutput imported) {
-    Remedy awaitHosts =
-        stage.getAssignment().getAbsentHostsCount() > 0 ? Remedy.AWAIT_HOSTS : Remedy.NONE;
+    Remedy awaitHosts = selectAwaitHosts(stage);
     Optional<Match> match = catalog.findEnclosingOutput(imported.getPathsList());
     if (match.isPresent() && isOutdated(imported, match.get().output())) {
       PublishedOutput output = match.get().output();

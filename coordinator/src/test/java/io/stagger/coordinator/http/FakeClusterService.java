@@ -139,8 +139,9 @@ final class FakeClusterService implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<Void> deleteOutput(String path, long generation) {
-    return recordCommand("delete output %s %d".formatted(path, generation));
+  public CompletableFuture<List<String>> deleteOutput(String path, long generation) {
+    return recordCommand("delete output %s %d".formatted(path, generation))
+        .thenApply(_ -> List.of());
   }
 
   @Override

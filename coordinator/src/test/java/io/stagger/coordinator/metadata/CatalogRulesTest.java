@@ -91,13 +91,12 @@ class CatalogRulesTest {
   }
 
   @Test
-  void anUnreportedHostBlocksAllButTheRecordsThatFollowTheRestore() {
+  void anUnreportedHostBlocksEveryVerifiedLookup() {
     log.applyEntry(
         LogEntry.newBuilder().setRecordRestore(RecordRestore.newBuilder().addDeclaredIds(1)));
     log.registerWorker(1);
     log.registerWorker(2);
     log.restoreSnapshot();
-    log.exportResult(jobId, "/new");
 
     for (OutputQuery query :
         List.of(
@@ -110,9 +109,7 @@ class CatalogRulesTest {
     assertThat(log.deleteOutput("/out", generation)).isEqualTo("REFUSED");
     for (OutputQuery query :
         List.of(
-            new OutputQuery.ByPath(List.of("/new"), false, false),
-            new OutputQuery.ByPath(List.of("/out"), false, true),
-            new OutputQuery.All(null, 1))) {
+            new OutputQuery.ByPath(List.of("/out"), false, true), new OutputQuery.All(null, 1))) {
       assertThat(query.selectOutputs(log.state)).hasSize(1);
     }
   }

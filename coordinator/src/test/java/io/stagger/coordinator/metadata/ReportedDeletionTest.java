@@ -53,9 +53,10 @@ class ReportedDeletionTest {
   void aDeletionInTheLostHistoryLeavesAnExportAfterTheRestore() {
     log.registerWorker(1);
     log.registerWorker(2);
+    log.applyEntry(LogEntry.newBuilder().setRemoveWorker("host-3"));
     long newGeneration = log.exportResult(jobId, "/out");
 
-    log.registerWorker(3, createReport(newGeneration + 1, true));
+    log.registerWorker(4, createReport(newGeneration + 1, true));
 
     assertThat(log.getOutput("/out").getGeneration()).isEqualTo(newGeneration);
     assertThat(log.getOutput("/out").hasCentroids()).isTrue();

@@ -148,28 +148,54 @@ public final class OutputGenerations {
   }
 
   /**
-   * Deletes the output that {@code replacement} has missed on this machine, and says so. A copy, or
-   * a directory that was linked to the location since then, is not stale. Throws if the export
-   * would have refused the directory's job, or if the directory has a file that its own export did
-   * not write.
+   * Returns whether this machine has the generation of {@code replacement}. A copy, or a directory
+   * that was linked to the location since then, is not stale.
+   */
+  public static boolean isStale(FileAccess files, Replacement replacement) throws IOException {
+    if (!files.isVisible(replacement.location())) {
+      return false;
+    }
+    String target = new File(replacement.location()).getCanonicalPath();
+    if (computePathHash(target) != replacement.pathHash()) {
+      return false;
+    }
+    TargetState observed =
+        files.getStagingArea(target, UUID.randomUUID().toString()).observeTarget();
+    return readGeneration(observed) == replacement.generation()
+        && !isCopy(observed.readFile(INODE_FILE_NAME), Path.of(target));
+  }
+
+  /**
+   * Returns whether a file of {@code output} was written after its {@code job.json}, which an
+   * export writes last. Both times are from one clock.
+   */
+  public static boolean hasEditedFile(Path output) throws IOException {
+    try (Stream<Path> entries = Files.walk(output)) {
+      FileTime exportTime = Files.getLastModifiedTime(output.resolve(StagedOutput.JOB_FILE));
+      for (Path file : entries.filter(Files::isRegularFile).toList()) {
+        if (Files.getLastModifiedTime(file).compareTo(exportTime) > 0) {
+          return true;
+        }
+      }
+      return false;
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+
+  /**
+   * Deletes the output if it {@link #isStale}, and says so. Throws if the export would have refused
+   * the directory's job, or if the directory has a file that its own export did not write.
    */
   public static boolean deleteIfStale(FileAccess files, Replacement replacement)
       throws IOException {
+    if (!isStale(files, replacement)) {
+      return false;
+    }
     String location = replacement.location();
-    if (!files.isVisible(location)) {
-      return false;
-    }
     Path target = Path.of(new File(location).getCanonicalPath());
-    if (computePathHash(target.toString()) != replacement.pathHash()) {
-      return false;
-    }
     StagingArea staging = files.getStagingArea(target.toString(), UUID.randomUUID().toString());
     long generation = replacement.generation();
-    TargetState observed = staging.observeTarget();
-    if (readGeneration(observed) != generation
-        || isCopy(observed.readFile(INODE_FILE_NAME), target)) {
-      return false;
-    }
     var exportedFiles = new ExportedFiles(target);
     try {
       staging.create();

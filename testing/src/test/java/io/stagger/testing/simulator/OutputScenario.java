@@ -84,9 +84,9 @@ abstract class OutputScenario extends CoordinatorScenario {
         .selectOutputs(cluster.findLeader().getState()).stream().map(Match::output).findFirst();
   }
 
-  void deleteOutput(String name) {
+  List<String> deleteOutput(String name) {
     long generation = findRecord(name).orElseThrow().getGeneration();
-    client.call(service -> service.deleteOutput(getLocation(name), generation));
+    return client.call(service -> service.deleteOutput(getLocation(name), generation));
   }
 
   String getLocation(String name) {

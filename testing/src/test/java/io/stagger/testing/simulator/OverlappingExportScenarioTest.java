@@ -719,11 +719,7 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  void aDeletionRemovesEveryDirectoryIncludingThatOfAMachineThatIsDown() throws IOException {
-    // The time of the deletion must follow the files' times, which are not simulated.
-    cluster
-        .listCoordinators()
-        .forEach(node -> node.getProcess().setClockOffset(Duration.ofDays(100 * 365)));
+  void aMachineThatMissesADeletionKeepsItsDirectoryWhileThePathIsReused() throws IOException {
     awaitEnd(submitExport("out", true, "first"));
     long generation = readGeneration(0);
     cluster.listWorkers().get(3).losePower();
@@ -737,7 +733,7 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     }
     assertThat(awaitEnd(submitExport("out", false, "second")).hasFailure()).isFalse();
     restartStoppedWorkers();
-    assertThat(mountHost(3).toFile().list()).containsOnly("alias");
+    assertThat(readGeneration(3)).isEqualTo(generation).isLessThan(readGeneration(0));
     assertWholeOutput("out", 3);
   }
 

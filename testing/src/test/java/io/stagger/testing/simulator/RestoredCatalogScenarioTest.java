@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Outputs on the workers that a restored backup lacks. */
 class RestoredCatalogScenarioTest extends RestoreScenario {
@@ -87,19 +88,36 @@ class RestoredCatalogScenarioTest extends RestoreScenario {
   }
 
   @Test
-  void aRecordThatFollowsTheRestoreNeedsNoReport() throws IOException {
+  void anExportWithoutOverwriteReplacesNoOutputThatTheBackupLacks() throws IOException {
+    startWorkers(0, 1, 2, 3);
+    Backup backup = cluster.getConsensus().takeBackup();
+    exportOnWorkers(true, 2, 3);
+    long generation = readGeneration(3);
+    declareRestore(backup, 0, 1);
+
+    String exportId = submitExport(false);
+    simulator.runFor(Duration.ofSeconds(20));
+    startWorkers(2, 3);
+
+    assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("--overwrite");
+    assertThat(findOutput().getGeneration()).isEqualTo(generation);
+  }
+
+  @Test
+  void anExportIsRefusedUntilTheUnreportedWorkersAreRemoved() throws IOException {
     startWorkers(0, 1, 2, 3);
     Backup backup = cluster.getConsensus().takeBackup();
     exportOnWorkers(true, 2, 3);
     declareRestore(backup, 0, 1);
 
-    exportOnWorkers(true, 0, 1);
-    long generation = readGeneration(0);
+    assertThat(awaitEnd(submitExport(true)).getFailure().getMessage())
+        .contains("worker-2, worker-3", "cluster remove");
+    assertThat(disks.mountHost("host-0").resolve("out")).doesNotExist();
 
-    assertThat(findOutput().getGeneration()).isEqualTo(generation);
-    startWorkers(2, 3);
-    assertThat(findOutput().getGeneration()).isEqualTo(generation);
-    assertThat(findOutput().getIsReplaced()).isFalse();
+    removeWorker("worker-2");
+    removeWorker("worker-3");
+    exportOnWorkers(true, 0, 1);
+    assertThat(findOutput().getGeneration()).isEqualTo(readGeneration(0));
   }
 
   /** The workers that report first have an older position, which is below that generation. */
@@ -115,13 +133,15 @@ class RestoredCatalogScenarioTest extends RestoreScenario {
     }
     exportOnWorkers(true, 2, 3);
     declareRestore(backup, 0, 1);
-    exportOnWorkers(true, 0, 1);
-    assertThat(readGeneration(0)).isLessThan(readGeneration(3));
-
-    startWorkers(2, 3);
-    assertThat(findOutput().getIsReplaced()).isTrue();
-
     long lostGeneration = readGeneration(3);
+
+    String exportId = submitExport(true);
+    simulator.runFor(Duration.ofSeconds(20));
+    assertThat(disks.mountHost("host-0").resolve("out")).doesNotExist();
+    startWorkers(2, 3);
+
+    assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("export again");
+    assertThat(findOutput().getGeneration()).isEqualTo(lostGeneration);
     exportOnWorkers(true, 0, 1);
     assertThat(findOutput().getIsReplaced()).isFalse();
     assertThat(readGeneration(0))
@@ -187,6 +207,23 @@ class RestoredCatalogScenarioTest extends RestoreScenario {
   }
 
   @Test
+  @ExpectedToFail("every remaining disk equals that of a run without the deletion")
+  void aDeletionStaysAlthoughEveryWorkerThatSawItIsLost(@TempDir Path data) throws IOException {
+    storeAppliedRecords(data);
+    exportOnWorkers(true, 0, 1, 2, 3);
+    Backup backup = cluster.getConsensus().takeBackup();
+    long generation = readGeneration(0);
+    restartWithWorkers(2, 3);
+    client.call(service -> service.deleteOutput(disks.getPath() + "/out", generation));
+
+    declareRestore(backup, 0, 1);
+    removeWorker("worker-2");
+    removeWorker("worker-3");
+
+    assertThat(findOutput().getIsDeleted()).isTrue();
+  }
+
+  @Test
   void aLaterOutputReplacesTheRecordAlthoughItsHostsAreRemoved(@TempDir Path data)
       throws IOException {
     storeAppliedRecords(data);
@@ -227,6 +264,13 @@ class RestoredCatalogScenarioTest extends RestoreScenario {
 
   private String exportOnWorkers(boolean overwrites, int... workerIndexes) {
     restartWithWorkers(workerIndexes);
+    String exportId = submitExport(overwrites);
+    assertThat(awaitEnd(exportId).getFailure().getMessage()).isEmpty();
+    simulator.runFor(Duration.ofSeconds(2));
+    return exportId;
+  }
+
+  private String submitExport(boolean overwrites) {
     String sourceJobId = awaitEnd(submitJob(workload.createSpec())).getId();
     ExportSpec.Builder export =
         ExportSpec.newBuilder()
@@ -237,10 +281,7 @@ class RestoredCatalogScenarioTest extends RestoreScenario {
             .putOptions(
                 ExportOptions.JOB_JSON,
                 "{\"id\": \"%s\", \"globalRounds\": 1}".formatted(sourceJobId));
-    String exportId = submitJob(JobSpec.newBuilder().setExport(export));
-    assertThat(awaitEnd(exportId).getFailure().getMessage()).isEmpty();
-    simulator.runFor(Duration.ofSeconds(2));
-    return exportId;
+    return submitJob(JobSpec.newBuilder().setExport(export));
   }
 
   private OutputQuery createQuery() {

@@ -108,11 +108,13 @@ class RestoredLookupScenarioTest extends OutputScenario {
   }
 
   @Test
-  void unreportedHostsRefuseALookupOfAMissingButNotOfANewOutput() throws IOException {
+  void unreportedHostsRefuseALookupOfAMissingOutputUntilTheyAreRemoved() throws IOException {
     restartOnly(0, 1, 2, 3);
     restoreBackup(backup, 0, 1);
     assertRefuses("missing", "worker-2, worker-3");
 
+    removeWorkers(2, 3);
+    assertThat(findRecord("missing")).isEmpty();
     exportCentroids("out");
     assertReadsLastCentroids("out");
   }

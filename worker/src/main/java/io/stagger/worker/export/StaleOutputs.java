@@ -15,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +25,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes this machine's directories follow the catalog. It finishes the renames of an export that
- * has ended after its record, and deletes the generations that were replaced or deleted. The leader
- * repeats all records to a new process, and each is applied only once, because a user may since
- * have restored an older output. No deletion removes a file that the directory's own export did not
- * write, and a late one keeps a directory that has changed since the command.
+ * has ended after its record, and deletes the generations that an export has replaced on other
+ * machines. The leader repeats all records to a new process, and each is applied only once, because
+ * a user may since have restored an older output. It keeps a directory that has changed since that
+ * export, or has a file that its own export did not write. A deleted record deletes no directory.
  */
 public final class StaleOutputs {
   private static final Logger LOG = LoggerFactory.getLogger(StaleOutputs.class);
@@ -47,21 +46,12 @@ public final class StaleOutputs {
   /** The last publication of each path, if it could not be applied. */
   private final Map<Long, PublishedOutput> failedByPathHash = new ConcurrentHashMap<>();
 
-  /** The deleted generation of each path whose directory stays only for an added file. */
-  private final Map<Long, Long> blockedGenerationsByPathHash = new HashMap<>();
-
-  private volatile long registrationVersion = Long.MAX_VALUE;
   private boolean isLoaded;
 
   /** {@code stateFile} stores the applied publications; null if the worker has no directory. */
   public StaleOutputs(FileAccess files, @Nullable Path stateFile) {
     this.files = files;
     this.stateFile = stateFile;
-  }
-
-  /** Records that this worker is up since {@code stateVersion}. Does not block. */
-  public void recordRegistration(long stateVersion) {
-    registrationVersion = stateVersion;
   }
 
   /** Applies {@code outputs}, oldest first, and returns whether any was new. Blocks. */
@@ -135,34 +125,24 @@ public final class StaleOutputs {
           changeMillis <= replaced.getPublishMillis()
               || (replaced.getGeneration() != output.getGeneration()
                   && isUnfinished(output, replaced.getGeneration()));
-      if ((isUnchanged && isMissed(output, replaced, applied)) || isDeletionDue(output, replaced)) {
+      if (isUnchanged
+          && isMissed(output, replaced, applied)
+          && !OutputGenerations.hasEditedFile(FileAccess.resolveRealPath(findLocation(output)))) {
         deleteGeneration(output, replaced);
       }
     }
     generationsByPathHash.put(output.getPathHash(), current);
-    blockedGenerationsByPathHash.remove(output.getPathHash());
     return true;
   }
 
   private static boolean isMissed(
       PublishedOutput output, ReplacedGeneration replaced, long applied) {
+    boolean isDeletion = replaced.getReplacingGeneration() == replaced.getGeneration();
     // Without a record of its own, a worker knows only from the leader that its host missed one.
-    return applied == 0
-        ? output.getIsReceiverAbsent()
-        : replaced.getReplacingGeneration() > Math.abs(applied)
-            || (replaced.getIsDeleted() && replaced.getReplacingGeneration() == applied);
-  }
-
-  /**
-   * Returns whether {@code replaced} is stale whatever the clocks say: this worker was up when it
-   * was deleted, or has kept it only for an added file, whose removal changes the directory.
-   */
-  private boolean isDeletionDue(PublishedOutput output, ReplacedGeneration replaced) {
-    long generation = replaced.getGeneration();
-    return generation == blockedGenerationsByPathHash.getOrDefault(output.getPathHash(), 0L)
-        || (generation == output.getGeneration()
-            && replaced.getPublishMillis() > 0
-            && output.getVersion() > registrationVersion);
+    return !isDeletion
+        && (applied == 0
+            ? output.getIsReceiverAbsent()
+            : replaced.getReplacingGeneration() > Math.abs(applied));
   }
 
   /** A paused worker may rename such a generation after the next one is recorded. */
@@ -216,15 +196,8 @@ public final class StaleOutputs {
             output.getPathHash(),
             generation,
             (isWithdrawn ? RESULT_ONLY_POLICY : createPolicy(export)).isReplaceableJob());
-    try {
-      if (OutputGenerations.deleteIfStale(files, replacement)) {
-        LOG.info("deleted generation {} of {}, which is no longer current", generation, location);
-      }
-    } catch (StaggerException e) {
-      if (isWithdrawn) {
-        blockedGenerationsByPathHash.put(output.getPathHash(), generation);
-      }
-      throw e;
+    if (OutputGenerations.deleteIfStale(files, replacement)) {
+      LOG.info("deleted generation {} of {}, which is no longer current", generation, location);
     }
   }
 

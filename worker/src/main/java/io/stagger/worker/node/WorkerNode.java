@@ -63,6 +63,7 @@ public final class WorkerNode {
   private final AttemptTable attempts;
   private final StaleOutputs staleOutputs;
   private final OutputScan outputScan;
+  private final DirectoryDeleter directoryDeleter;
   private Directive directive = Directive.getDefaultInstance();
   private long heartbeatCount;
   private long outputVersion;
@@ -92,6 +93,7 @@ public final class WorkerNode {
     surplusCopies = new SurplusCopyDeleter(environment, maintenance::recordLostBlock);
     staleOutputs = new StaleOutputs(environment.files(), settings.findOutputStateFile());
     outputScan = new OutputScan(environment, staleOutputs);
+    directoryDeleter = new DirectoryDeleter(environment, leader);
     attempts = new AttemptTable(environment, new Host(stageFactory));
   }
 
@@ -193,6 +195,7 @@ public final class WorkerNode {
             surplusCopies.startDeletion(message.getSurplusCopy());
           }
         }
+        case DIRECTORY_DELETION -> directoryDeleter.handleRequest(message.getDirectoryDeletion());
         case VERIFICATION_REQUEST ->
             surplusCopies.verifyCopy(sender, message.getVerificationRequest());
         case PASSED_VERIFICATION ->
@@ -221,10 +224,6 @@ public final class WorkerNode {
   private void onDirective(Peer sender, Directive received) {
     if (DIRECTIVE_ORDER.compare(received, directive) < 0) {
       return;
-    }
-    if (received.getMembership() != directive.getMembership()
-        || received.getTerm() != directive.getTerm()) {
-      staleOutputs.recordRegistration(received.getStateVersion());
     }
     directive = received;
     history.recordDirective(received);

@@ -2,6 +2,7 @@ package io.stagger.worker.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ExportOptions;
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StaleOutputsTest {
   @TempDir Path directory;
@@ -37,7 +37,9 @@ class StaleOutputsTest {
           List.of("ranks/part-00000.tsv\thost-1\t6"));
       staged.publish("{\"id\": \"job-1\", \"globalRounds\": 1}".getBytes(UTF_8));
     }
-    writeFile("ranks/part-00000.tsv");
+    // An export writes its parts before job.json.
+    Files.setLastModifiedTime(
+        writeFile("ranks/part-00000.tsv"), Files.getLastModifiedTime(output.resolve("job.json")));
     publication =
         PublishedOutput.newBuilder()
             .setLocation(output.toString())
@@ -232,35 +234,19 @@ class StaleOutputsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void deletesTheDirectoryOfADeletedRecord(boolean isNewWorker) throws IOException {
+  void aMissedDeletionRemovesNoDirectory(boolean isNewWorker) throws IOException {
     if (isNewWorker) {
       Files.delete(directory.resolve("state"));
     }
     deleteFirstRecord();
 
-    assertThat(directory.resolve("data")).isEmptyDirectory();
-  }
-
-  @Test
-  void deletesAnOutputWhoseRecordHasNoResultNames() throws IOException {
-    publication.clearResultNames().clearOptions();
-
-    deleteFirstRecord();
-
-    assertThat(output).doesNotExist();
+    assertThat(output).exists();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"report.csv", "analysis/part-00000.tsv", "weights.npy"})
-  void aDeletionWaitsUntilAnAddedFileIsMoved(String name) throws IOException {
-    Path addedFile = writeFile(name);
-    deleteFirstRecord();
-    assertThat(addedFile).exists();
-
-    Files.delete(addedFile);
-    restartWorker();
-
-    assertThat(output).doesNotExist();
+  void aDeletionFailsUntilAnAddedFileIsMoved(String name) throws IOException {
+    assertAddedFileBlocksDeletion(name);
   }
 
   @Test
@@ -307,19 +293,11 @@ class StaleOutputsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aDeletionOfAReportedRecordKeepsAnAddedArray(boolean hasPartList) throws IOException {
+  void aDeletionKeepsAnAddedArray(boolean hasPartList) throws IOException {
     if (!hasPartList) {
       Files.delete(output.resolve(OutputParts.FILE_NAME));
     }
-    Path addedFile = writeFile("labels.npy");
-    publication.setIsReported(true).clearResultNames();
-    deleteFirstRecord();
-    assertThat(addedFile).exists();
-
-    Files.delete(addedFile);
-    restartWorker();
-
-    assertThat(output).doesNotExist();
+    assertAddedFileBlocksDeletion("labels.npy");
   }
 
   @Test
@@ -331,9 +309,13 @@ class StaleOutputsTest {
     assertThat(addedFile).exists();
   }
 
-  @Test
-  void keepsAnOutputWhosePartWasEditedAfterTheMissedOverwrite() throws IOException {
-    publication.getReplacedGenerationsBuilder(0).setPublishMillis(advanceFileClock());
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3_600_000})
+  void keepsAnOutputWhosePartWasEditedAfterTheMissedOverwrite(long clockLagMillis)
+      throws IOException {
+    publication
+        .getReplacedGenerationsBuilder(0)
+        .setPublishMillis(advanceFileClock() + clockLagMillis);
     Path editedPart = writeFile("ranks/part-00000.tsv");
 
     restartWorker();
@@ -357,7 +339,6 @@ class StaleOutputsTest {
   }
 
   @Test
-  @ExpectedToFail("renaming a parent sets no change time in the output")
   void keepsAnOutputWhoseParentWasMovedBackAfterAMissedDeletion() throws IOException {
     Path archive = Files.move(directory.resolve("data"), directory.resolve("archive"));
     markFirstRecordDeleted(advanceFileClock());
@@ -376,6 +357,21 @@ class StaleOutputsTest {
     deleteFirstRecord();
 
     assertThat(output).exists();
+  }
+
+  private void assertAddedFileBlocksDeletion(String name) throws IOException {
+    Path addedFile = writeFile(name);
+    var deletion =
+        new OutputGenerations.Replacement(
+            output.toString(), publication.getPathHash(), 5, _ -> true);
+    assertThatThrownBy(
+            () -> OutputGenerations.deleteIfStale(FileAccess.createUnrestricted(), deletion))
+        .hasMessageContaining(name);
+
+    Files.delete(addedFile);
+    OutputGenerations.deleteIfStale(FileAccess.createUnrestricted(), deletion);
+
+    assertThat(output).doesNotExist();
   }
 
   private void deleteFirstRecord() throws IOException {
