@@ -2,7 +2,6 @@ package io.stagger.worker.pipeline;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Tasks that start when all earlier phases are complete. Every method may run on any thread of any
@@ -19,11 +18,19 @@ public non-sealed interface Phase extends Step {
   List<InputRange> listInputs(int task);
 
   /**
-   * Returns the task that produced most of the input of {@code task}, which then runs on the same
-   * worker if the load allows it. Otherwise consecutive tasks run on consecutive workers.
+   * Returns the earlier phases whose outputs are deleted once this phase is complete. A task of
+   * such a phase runs again whenever a task that reads it does, so few tasks should read each.
    */
-  default Optional<TaskId> findAffinity(int task) {
-    return Optional.empty();
+  default List<String> listReleasedPhases() {
+    return List.of();
+  }
+
+  /**
+   * Returns the relative work of iteration for each partition of {@link TaskContext#storeBlock}, or
+   * nothing if this phase stores no blocks. Consecutive tasks should store consecutive partitions.
+   */
+  default long[] listPartitionWeights() {
+    return new long[0];
   }
 
   /** Runs {@code task}, and returns its summary. All summaries go to one worker. */

@@ -33,8 +33,8 @@ public interface TaskContext {
   MemorySegment getSourceBlock();
 
   /**
-   * Stores {@code content} durably as the block with {@code role} of the partition whose index is
-   * that of the task. Only for a pipeline's last phase. The caller must not modify it afterward.
+   * Stores {@code content} durably as the block with {@code role} of {@code partition}. Only for a
+   * pipeline's last phase. The caller must not modify it afterward.
    */
-  void storeBlock(String role, MemorySegment content);
+  void storeBlock(String role, int partition, MemorySegment content);
 }

@@ -59,6 +59,7 @@ public final class LocalPipeline {
               .toList();
       assertNull(runsByPhase.put(phase.getName(), runs), "repeated phase " + phase.getName());
       lastRuns = runs;
+      phase.listReleasedPhases().forEach(name -> runsByPhase.put(name, null));
       List<Piece> pieces = runs.stream().flatMap(run -> run.listAllPieces().stream()).toList();
       statistics.put(
           phase.getName(),
@@ -74,9 +75,11 @@ public final class LocalPipeline {
     return (Step.Completion) step;
   }
 
-  /** Returns the blocks with {@code role} of the last phase, by task. */
+  /** Returns the blocks with {@code role} of the last phase, by partition. */
   public List<MemorySegment> listBlocks(String role) {
-    return lastRuns.stream().map(run -> Objects.requireNonNull(run.blocks.get(role))).toList();
+    Map<Integer, MemorySegment> blocks = new TreeMap<>();
+    lastRuns.forEach(run -> blocks.putAll(run.blocks.getOrDefault(role, new TreeMap<>())));
+    return List.copyOf(blocks.values());
   }
 
   public Map<String, PhaseStatistics> getStatistics() {
@@ -97,7 +100,9 @@ public final class LocalPipeline {
   private static List<Object> describeOutputs(Run run) {
     List<Object> outputs = new ArrayList<>();
     run.listAllPieces().forEach(piece -> outputs.add(List.of(piece.partition(), piece.toBuffer())));
-    run.blocks.values().forEach(block -> outputs.add(block.asByteBuffer()));
+    run.blocks.values().stream()
+        .flatMap(blocks -> blocks.values().stream())
+        .forEach(block -> outputs.add(block.asByteBuffer()));
     return outputs;
   }
 
@@ -105,7 +110,7 @@ public final class LocalPipeline {
     private final int task;
     private final List<List<Piece>> inputs;
     private final Map<Integer, TreeMap<Integer, List<Piece>>> outputs = new TreeMap<>();
-    private final Map<String, MemorySegment> blocks = new TreeMap<>();
+    private final Map<String, TreeMap<Integer, MemorySegment>> blocks = new TreeMap<>();
     private final long inputBytes;
     private final long cpuNanos;
     private final byte[] summary;
@@ -172,8 +177,8 @@ public final class LocalPipeline {
     }
 
     @Override
-    public void storeBlock(String role, MemorySegment content) {
-      blocks.put(role, content);
+    public void storeBlock(String role, int partition, MemorySegment content) {
+      blocks.computeIfAbsent(role, _ -> new TreeMap<>()).put(partition, content);
     }
   }
 }
