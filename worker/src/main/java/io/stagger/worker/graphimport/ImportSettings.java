@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param splits one for each task of the first phase, in input order
  * @param threadCount the compute threads of all workers
+ * @param workerMemoryBytes the memory of the smallest worker
  * @param taskMemoryBytes the heap that one task may use, its input pieces included
  * @param maxBlockBytes the limit of a stored block
  * @param tuning the switches of {@code --tuning}
@@ -19,6 +20,7 @@ public record ImportSettings(
     boolean undirected,
     int workerCount,
     int threadCount,
+    long workerMemoryBytes,
     long taskMemoryBytes,
     long maxBlockBytes,
     JobParameters tuning) {

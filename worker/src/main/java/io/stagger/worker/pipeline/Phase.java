@@ -18,10 +18,10 @@ public non-sealed interface Phase extends Step {
   List<InputRange> listInputs(int task);
 
   /**
-   * Returns the earlier phases whose outputs are deleted once this phase is complete. A task of
-   * such a phase runs again whenever a task that reads it does, so few tasks should read each.
+   * Returns the outputs of earlier phases that are deleted once this phase is complete. Their
+   * producers run again whenever a task that reads them does, so few tasks should read each.
    */
-  default List<String> listReleasedPhases() {
+  default List<OutputId> listReleasedOutputs() {
     return List.of();
   }
 

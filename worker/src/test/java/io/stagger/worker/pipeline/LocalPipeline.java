@@ -59,7 +59,10 @@ public final class LocalPipeline {
               .toList();
       assertNull(runsByPhase.put(phase.getName(), runs), "repeated phase " + phase.getName());
       lastRuns = runs;
-      phase.listReleasedPhases().forEach(name -> runsByPhase.put(name, null));
+      for (OutputId id : phase.listReleasedOutputs()) {
+        Objects.requireNonNull(runsByPhase.get(id.phase()))
+            .forEach(run -> run.outputs.remove(id.output()));
+      }
       List<Piece> pieces = runs.stream().flatMap(run -> run.listAllPieces().stream()).toList();
       statistics.put(
           phase.getName(),
