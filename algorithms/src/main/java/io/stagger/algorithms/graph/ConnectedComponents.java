@@ -76,6 +76,11 @@ public final class ConnectedComponents implements LargeGraphAlgorithm {
     }
 
     @Override
+    public boolean isMonotone() {
+      return true;
+    }
+
+    @Override
     public double measureChange(double value, double nextValue) {
       return decodeLabel(value) == decodeLabel(nextValue) ? 0 : 1;
     }

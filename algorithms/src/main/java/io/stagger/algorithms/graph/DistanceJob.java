@@ -47,6 +47,11 @@ class DistanceJob implements LargeGraphJob {
   }
 
   @Override
+  public boolean isMonotone() {
+    return true;
+  }
+
+  @Override
   public boolean usesWeights() {
     return weighted;
   }

@@ -18,7 +18,11 @@ record PageRankJob(LargeGraphSummary graph, double damping, double tolerance, in
     implements LargeGraphJob {
   private static final double UNIT_ROUNDOFF = 0x1p-53;
 
-  /** Exceeds the relative error of a sum of 2^31 non-negative terms in any order. */
+  /**
+   * Exceeds the relative error of the residual for any vertex count. It is a sum of fewer than 2^31
+   * non-negative terms in each unit, and then over fewer than 2^31 units, so a term is rounded
+   * fewer than 2^32 times.
+   */
   private static final double RESIDUAL_ROUNDOFF = 1e-6;
 
   @Override

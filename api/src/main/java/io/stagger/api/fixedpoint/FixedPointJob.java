@@ -116,6 +116,15 @@ public interface FixedPointJob {
   }
 
   /**
+   * Returns whether values only improve, as in a search for a minimum: {@link #combine} returns the
+   * better of its arguments, and no update makes a contribution worse. The runtime then sends only
+   * contributions that have improved, and skips the partitions that none has reached.
+   */
+  default boolean isMonotone() {
+    return false;
+  }
+
+  /**
    * Returns whether sweeps reach a fixed point with the aggregates of any valid state. The runtime
    * then keeps the aggregates constant, so that they do not disturb converged regions.
    */

@@ -1,0 +1,41 @@
+package io.stagger.worker.dataset;
+
+/**
+ * The memory with which a fixed-point job runs on a stored graph, summed over all workers. It
+ * includes one copy of each block in the page cache. A standby's copy is read only after a move.
+ */
+public final class IterationMemory {
+  /**
+   * On the owner: a value, its inbound sum and its frozen copy, up to two contributions, and one
+   * value of the program. On the standby: a value, and one value of the program.
+   */
+  private static final int HEAP_BYTES_PER_VERTEX = 8 * (6 + 2);
+
+  /**
+   * The sender has a position, an accumulator, a total and an encoded target: 22 bytes. The two
+   * relays have a position and an encoded target each, and one accumulator: 19. The owner has a
+   * target, a queued total and a change, and both holders an encoded target: 16.
+   */
+  private static final int HEAP_BYTES_PER_FAR_ROW = 22 + 19 + 16;
+
+  /** A near offset. Sweeps read neither out-degrees nor ids. */
+  private static final int MAPPED_BYTES_PER_VERTEX = 4;
+
+  private IterationMemory() {}
+
+  /** Returns the bytes of heap and page cache. */
+  public static long estimateBytes(
+      long vertexCount, long edgeCount, long farRowCount, boolean weighted) {
+    // A near edge takes 2 bytes and a far one 4. Far rows have about two edges on average.
+    long farEdgeCount = Math.min(edgeCount, 2 * farRowCount);
+    return estimateHeapBytes(vertexCount, farRowCount)
+        + vertexCount * MAPPED_BYTES_PER_VERTEX
+        + (edgeCount + farEdgeCount) * Short.BYTES
+        + (weighted ? edgeCount * Double.BYTES : 0);
+  }
+
+  /** Returns the part of {@link #estimateBytes} that is on the heap. */
+  public static long estimateHeapBytes(long vertexCount, long farRowCount) {
+    return vertexCount * HEAP_BYTES_PER_VERTEX + farRowCount * HEAP_BYTES_PER_FAR_ROW;
+  }
+}

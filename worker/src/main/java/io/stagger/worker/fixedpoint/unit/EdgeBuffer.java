@@ -1,0 +1,88 @@
+package io.stagger.worker.fixedpoint.unit;
+
+import static io.stagger.worker.dataset.GraphBlock.FLOAT64;
+import static io.stagger.worker.dataset.GraphBlock.INT16;
+import static io.stagger.worker.dataset.GraphBlock.INT32;
+
+import io.stagger.worker.dataset.GraphBlock;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * One task's copy of a few of a block's rows. Kernels read arrays and not segments, because a
+ * segment access is slow until it is fully compiled. The copy also streams the rows into the cache.
+ */
+final class EdgeBuffer {
+  static final int TILE_VERTICES = 1024;
+  static final int MAX_FAR_EDGES = 2048;
+
+  final boolean isWeighted;
+
+  /** The start of each near row of the tile in {@link #nearSources}, then the edge count. */
+  final int[] nearOffsets = new int[TILE_VERTICES + 1];
+
+  /** Its length is a power of two, so that a mask replaces the bounds check. */
+  short[] nearSources = new short[1];
+
+  final int[] farSources = new int[MAX_FAR_EDGES];
+
+  /** The weights of the edges that were loaded last. */
+  double[] weights = new double[0];
+
+  /** The tile: the vertices whose near rows were loaded last. */
+  int firstVertex;
+
+  int endVertex;
+
+  private final GraphBlock block;
+  private final MemorySegment storedOffsets;
+  private final MemorySegment storedNearSources;
+  private final MemorySegment storedFarSources;
+  private final MemorySegment storedWeights;
+
+  EdgeBuffer(GraphBlock block, boolean usesWeights) {
+    this.block = block;
+    isWeighted = usesWeights && block.isWeighted();
+    storedOffsets = block.getNearOffsets();
+    storedNearSources = block.getNearSources();
+    storedFarSources = block.getFarSources();
+    storedWeights = block.getWeights();
+  }
+
+  /** Loads the near rows of the tile that starts at {@code vertex}. */
+  void loadTile(int vertex) {
+    int rowCount = Math.min(TILE_VERTICES, block.getVertexCount() - vertex);
+    firstVertex = vertex;
+    endVertex = vertex + rowCount;
+    MemorySegment.copy(
+        storedOffsets, INT32, (long) Integer.BYTES * vertex, nearOffsets, 0, rowCount + 1);
+    int firstEdge = nearOffsets[0];
+    for (int row = 0; row <= rowCount; row++) {
+      nearOffsets[row] -= firstEdge;
+    }
+    int edgeCount = nearOffsets[rowCount];
+    // Slicing first checks the bounds, so a damaged offset cannot cause a huge allocation.
+    MemorySegment sources =
+        storedNearSources.asSlice((long) Short.BYTES * firstEdge, (long) Short.BYTES * edgeCount);
+    if (nearSources.length < edgeCount) {
+      nearSources = new short[2 * Integer.highestOneBit(edgeCount)];
+    }
+    MemorySegment.copy(sources, INT16, 0, nearSources, 0, edgeCount);
+    loadWeights(firstEdge, edgeCount);
+  }
+
+  void loadFarEdges(int firstEdge, int edgeCount) {
+    MemorySegment.copy(
+        storedFarSources, INT32, (long) Integer.BYTES * firstEdge, farSources, 0, edgeCount);
+    loadWeights(block.getNearEdgeCount() + firstEdge, edgeCount);
+  }
+
+  private void loadWeights(int firstEdge, int edgeCount) {
+    if (isWeighted) {
+      if (weights.length < edgeCount) {
+        weights = new double[edgeCount + edgeCount / 2];
+      }
+      MemorySegment.copy(
+          storedWeights, FLOAT64, (long) Double.BYTES * firstEdge, weights, 0, edgeCount);
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package io.stagger.worker.fixedpoint.unit;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's buffer for the entries of a section, with their encoding.
+ *
+ * <p>A section starts with a byte for its kind and its position encoding, the upper 16 bits of its
+ * float64 norm, and a varint for its entry count. The positions follow: nothing if the section is
+ * dense, a bitmap up to the last entry, or varint gaps. Minima and totals are float64. Changes come
+ * in blocks of 16: a byte for the block's binary exponent below the norm's, then int8 mantissas.
+ */
+final class SectionCodec {
+  static final int CHANGES = 0;
+  static final int MINIMA = 1;
+  static final int TOTALS = 2;
+
+  private static final int DENSE = 0;
+  private static final int BITMAP = 1;
+  private static final int GAPS = 2;
+
+  private static final int FIXED_HEADER_BYTES = 3;
+  private static final int BLOCK_LENGTH = 16;
+  private static final int MANTISSA_BITS = 6;
+
+  /** Keeps a scaled magnitude below 127.5, so that it rounds to an int8. */
+  private static final double MANTISSA_MARGIN = 1.005;
+
+  /** Adding it rounds a small number to an integer, which is then in the lowest bits. */
+  private static final double ROUNDING_CONSTANT = 0x1.8p52;
+
+  private static final VarHandle FLOAT64 =
+      MethodHandles.byteArrayViewVarHandle(double[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** A load is faster than the conversion instruction, which has a false dependency. */
+  private static final double[] BYTE_VALUES = new double[256];
+
+  private static final ThreadLocal<SectionCodec> INSTANCES =
+      ThreadLocal.withInitial(SectionCodec::new);
+
+  static {
+    Arrays.setAll(BYTE_VALUES, index -> (byte) index);
+  }
+
+  private int[] positions = new int[0];
+  private double[] values = new double[0];
+  private byte[] bytes = new byte[0];
+
+  private SectionCodec() {}
+
+  static SectionCodec getThreadInstance() {
+    return INSTANCES.get();
+  }
+
+  static int readKind(byte[] section) {
+    return section[0] >> 2;
+  }
+
+  static double readNorm(byte[] section) {
+    return Double.longBitsToDouble((section[1] & 0xFFL) << 56 | (section[2] & 0xFFL) << 48);
+  }
+
+  /** Returns the ascending positions of the entries. */
+  int[] getPositions() {
+    return positions;
+  }
+
+  double[] getValues() {
+    return values;
+  }
+
+  /** Makes room for {@code count} entries, and may discard the present ones. */
+  void reserveEntries(int count) {
+    if (positions.length <= count) {
+      positions = new int[count + count / 4 + 1];
+      values = new double[positions.length];
+    }
+  }
+
+  /**
+   * Encodes the first {@code count} entries. Changes are replaced by their rounding remainders.
+   *
+   * @param targets the local index of each position, if the section's source is explicit
+   */
+  byte[] encodeEntries(int kind, int count, int @Nullable [] targets) {
+    int[] addresses = positions;
+    if (targets != null) {
+      addresses = new int[count];
+      for (int entry = 0; entry < count; entry++) {
+        addresses[entry] = targets[positions[entry]];
+      }
+    }
+    int span = addresses[count - 1] + 1;
+    int encoding = span == count ? DENSE : span / Byte.SIZE < count ? BITMAP : GAPS;
+    int valueBytes = kind == CHANGES ? 2 : Double.BYTES;
+    int maxBytes = Math.multiplyExact(count + 2, ByteCursor.MAX_VARINT_BYTES + valueBytes);
+    if (bytes.length < maxBytes) {
+      bytes = new byte[maxBytes];
+    }
+    long normBits = Double.doubleToRawLongBits(kind == CHANGES ? sumMagnitudes(count) : count);
+    ByteCursor output = new ByteCursor(bytes);
+    bytes[0] = (byte) (kind << 2 | encoding);
+    bytes[1] = (byte) (normBits >>> 56);
+    bytes[2] = (byte) (normBits >>> 48);
+    output.skipBytes(FIXED_HEADER_BYTES);
+    output.writeVarint(count);
+    if (encoding == BITMAP) {
+      writeBitmap(addresses, count, output.skipBytes(Math.ceilDiv(span, Byte.SIZE)));
+    } else if (encoding == GAPS) {
+      output.writeGaps(addresses, 0, count, 0);
+    }
+    int end =
+        kind == CHANGES
+            ? writeChanges(count, output.getOffset())
+            : writeValues(count, output.getOffset());
+    return Arrays.copyOf(bytes, end);
+  }
+
+  private double sumMagnitudes(int count) {
+    double sum = 0;
+    for (int entry = 0; entry < count; entry++) {
+      sum += Math.abs(values[entry]);
+    }
+    return sum;
+  }
+
+  private void writeBitmap(int[] addresses, int count, int offset) {
+    Arrays.fill(bytes, offset, offset + addresses[count - 1] / Byte.SIZE + 1, (byte) 0);
+    for (int entry = 0; entry < count; entry++) {
+      bytes[offset + (addresses[entry] >>> 3)] |= (byte) (1 << (addresses[entry] & 7));
+    }
+  }
+
+  private int writeValues(int count, int offset) {
+    for (int entry = 0; entry < count; entry++) {
+      FLOAT64.set(bytes, offset + Double.BYTES * entry, values[entry]);
+    }
+    return offset + Double.BYTES * count;
+  }
+
+  /** Returns the biased exponent that no block exceeds, given the margin of a mantissa. */
+  private static int readMaxExponent(byte[] section) {
+    return Math.max(MANTISSA_BITS + 1, Math.getExponent(readNorm(section)) + 1024);
+  }
+
+  private static double computePowerOfTwo(int biasedExponent) {
+    return Double.longBitsToDouble((long) biasedExponent << 52);
+  }
+
+  private int writeChanges(int count, int firstOffset) {
+    int maxExponent = readMaxExponent(bytes);
+    int minExponent = Math.max(MANTISSA_BITS + 1, maxExponent - 255);
+    double[] changes = values;
+    byte[] output = bytes;
+    int offset = firstOffset;
+    for (int from = 0; from < count; from += BLOCK_LENGTH) {
+      int to = Math.min(count, from + BLOCK_LENGTH);
+      int exponent = minExponent;
+      for (int entry = from; entry != to; entry++) {
+        long bits = Double.doubleToRawLongBits(changes[entry] * MANTISSA_MARGIN);
+        exponent = Math.max(exponent, (int) (bits >>> 52) & 0x7FF);
+      }
+      output[offset++] = (byte) (maxExponent - exponent);
+      double scale = computePowerOfTwo(exponent - MANTISSA_BITS);
+      double inverseScale = computePowerOfTwo(2 * 1023 - exponent + MANTISSA_BITS);
+      for (int entry = from; entry != to; entry++) {
+        double shifted = changes[entry] * inverseScale + ROUNDING_CONSTANT;
+        output[offset++] = (byte) Double.doubleToRawLongBits(shifted);
+        changes[entry] -= (shifted - ROUNDING_CONSTANT) * scale;
+      }
+    }
+    return offset;
+  }
+
+  /**
+   * Replaces the entries by those of {@code section}, and returns their count.
+   *
+   * @param positionMap what each position is replaced by, or null to keep the positions
+   */
+  int decodeEntries(Section section, int @Nullable [] positionMap) {
+    byte[] input = section.getBytes();
+    ByteCursor cursor = new ByteCursor(input);
+    cursor.skipBytes(FIXED_HEADER_BYTES);
+    int count = cursor.readVarint();
+    reserveEntries(count);
+    readPositions(input[0] & 3, cursor, count, positionMap);
+    int offset = cursor.getOffset();
+    if (readKind(input) == CHANGES) {
+      readChanges(input, offset, count);
+    } else {
+      for (int entry = 0; entry < count; entry++) {
+        values[entry] = (double) FLOAT64.get(input, offset + Double.BYTES * entry);
+      }
+    }
+    return count;
+  }
+
+  private void readPositions(
+      int encoding, ByteCursor input, int count, int @Nullable [] positionMap) {
+    if (encoding == DENSE && positionMap != null) {
+      System.arraycopy(positionMap, 0, positions, 0, count);
+      return;
+    }
+    if (encoding == DENSE) {
+      listDensePositions(count);
+    } else if (encoding == BITMAP) {
+      readBitmap(input, count);
+    } else {
+      input.readGaps(positions, count);
+    }
+    for (int entry = 0; positionMap != null && entry < count; entry++) {
+      positions[entry] = positionMap[positions[entry]];
+    }
+  }
+
+  void listDensePositions(int count) {
+    for (int entry = 0; entry < count; entry++) {
+      positions[entry] = entry;
+    }
+  }
+
+  /** Writes a position for every bit, because a branch on each would be unpredictable. */
+  private void readBitmap(ByteCursor input, int count) {
+    int entry = 0;
+    for (int base = 0; entry < count; base += Byte.SIZE) {
+      int bits = input.getBytes()[input.skipBytes(1)];
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        positions[entry] = base + bit;
+        entry += bits >>> bit & 1;
+      }
+    }
+  }
+
+  private void readChanges(byte[] input, int firstOffset, int count) {
+    int maxExponent = readMaxExponent(input);
+    double[] changes = values;
+    int offset = firstOffset;
+    for (int from = 0; from < count; from += BLOCK_LENGTH) {
+      double scale = computePowerOfTwo(maxExponent - (input[offset++] & 0xFF) - MANTISSA_BITS);
+      for (int entry = from, to = Math.min(count, from + BLOCK_LENGTH); entry != to; entry++) {
+        changes[entry] = scale * BYTE_VALUES[input[offset++] & 0xFF];
+      }
+    }
+  }
+}

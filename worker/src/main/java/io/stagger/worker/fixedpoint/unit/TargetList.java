@@ -1,0 +1,46 @@
+package io.stagger.worker.fixedpoint.unit;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The ascending local indexes of the vertices of one unit to which one source has edges. Its bytes
+ * are varints: the count, then the gaps.
+ */
+public final class TargetList extends Payload {
+  private TargetList(int unit, int source, byte[] bytes) {
+    super(unit, source, bytes);
+  }
+
+  /** Encodes a range of {@code targets}, which exceed their local indexes by {@code base}. */
+  static TargetList encodeTargets(int unit, int source, int[] targets, int from, int to, int base) {
+    ByteCursor output = new ByteCursor(new byte[ByteCursor.MAX_VARINT_BYTES * (to - from + 1)]);
+    output.writeVarint(to - from);
+    output.writeGaps(targets, from, to, base);
+    return new TargetList(unit, source, Arrays.copyOf(output.getBytes(), output.getOffset()));
+  }
+
+  public static ByteBuffer encodeFrame(List<TargetList> lists) {
+    return encodePayloads(lists);
+  }
+
+  public static List<TargetList> decodeFrame(ByteBuffer frame) {
+    return decodePayloads(frame, TargetList::new);
+  }
+
+  public int getTargetCount() {
+    return new ByteCursor(getBytes()).readVarint();
+  }
+
+  public boolean isEmpty() {
+    return getTargetCount() == 0;
+  }
+
+  int[] decodeTargets() {
+    ByteCursor input = new ByteCursor(getBytes());
+    int[] targets = new int[input.readVarint()];
+    input.readGaps(targets, targets.length);
+    return targets;
+  }
+}

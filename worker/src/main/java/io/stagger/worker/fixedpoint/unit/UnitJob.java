@@ -1,0 +1,175 @@
+package io.stagger.worker.fixedpoint.unit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stagger.api.JobParameters;
+import io.stagger.api.fixedpoint.Certificate;
+import io.stagger.api.fixedpoint.FixedPointAlgorithm;
+import io.stagger.api.fixedpoint.FixedPointJob;
+import io.stagger.api.fixedpoint.GraphSummary;
+import io.stagger.api.fixedpoint.GraphSummary.ValueStatistics;
+import io.stagger.api.fixedpoint.LargeGraphAlgorithm;
+import io.stagger.api.fixedpoint.LargeGraphJob;
+import io.stagger.api.fixedpoint.LargeGraphSummary;
+import io.stagger.api.fixedpoint.RoundTotals;
+import io.stagger.api.graph.GraphPartition;
+import io.stagger.worker.dataset.GraphBlock;
+import io.stagger.worker.dataset.GraphBlockWriter;
+import io.stagger.worker.dataset.StoredGraphMetadata;
+import io.stagger.worker.dataset.Version1Converter;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
+import java.util.Arrays;
+import java.util.Map;
+
+/** A job on one graph: it opens units, and reduces their totals. Thread-safe. */
+public final class UnitJob {
+  /** The heap limit then covers converted blocks and transformed weights. */
+  private static final SegmentAllocator HEAP_ALLOCATOR =
+      (byteCount, _) ->
+          MemorySegment.ofArray(new long[Math.toIntExact(Math.ceilDiv(byteCount, Long.BYTES))])
+              .asSlice(0, byteCount);
+
+  /**
+   * The share of the mean residual of an edge below which a change is not sent yet. A graph has
+   * fewer far rows than edges, so each hop withholds less than this share of the residual.
+   */
+  private static final double WITHHELD_SHARE = 0.25;
+
+  private final FixedPointJob job;
+  private final StoredGraphMetadata graph;
+  private final ExchangeMode mode;
+  private final double identity;
+  private final Kernel kernel;
+
+  UnitJob(FixedPointJob job, StoredGraphMetadata graph) {
+    this.job = job;
+    this.graph = graph;
+    mode = ExchangeMode.selectMode(job);
+    identity = job.getIdentity();
+    kernel = Kernel.create(job);
+  }
+
+  /** Creates the job of {@code algorithm}, with the statistics of its vertex values by name. */
+  public static UnitJob create(
+      FixedPointAlgorithm algorithm,
+      JobParameters parameters,
+      StoredGraphMetadata graph,
+      Map<String, ValueStatistics> statistics) {
+    return new UnitJob(
+        algorithm instanceof LargeGraphAlgorithm largeAlgorithm
+            ? largeAlgorithm.createJob(
+                parameters,
+                new LargeGraphSummary(
+                    graph.getVertexCount(),
+                    graph.edgeCount(),
+                    graph.textIds(),
+                    graph.weighted(),
+                    graph.undirected(),
+                    statistics))
+            : algorithm.createJob(
+                parameters, new GraphSummary(Version1Converter.toGraphMetadata(graph), statistics)),
+        graph);
+  }
+
+  public FixedPointJob getJob() {
+    return job;
+  }
+
+  public ExchangeMode getMode() {
+    return mode;
+  }
+
+  public StoredGraphMetadata getGraph() {
+    return graph;
+  }
+
+  double getIdentity() {
+    return identity;
+  }
+
+  Kernel getKernel() {
+    return kernel;
+  }
+
+  /** Returns the magnitude up to which a change is withheld at the global {@code residual}. */
+  double computeSendThreshold(double residual) {
+    return Double.isFinite(residual)
+        ? WITHHELD_SHARE * residual / Math.max(1, graph.edgeCount())
+        : 0;
+  }
+
+  /**
+   * Opens unit {@code index} with the job's initial values.
+   *
+   * @param content a graph block of any version, which the unit retains
+   * @param vertexValues the joined values by name, with NaN for a vertex that has none
+   */
+  public Unit openUnit(int index, MemorySegment content, Map<String, double[]> vertexValues) {
+    GraphBlock stored = GraphBlock.openBlock(content, graph, index, HEAP_ALLOCATOR);
+    Map<String, double[]> completed = ValueChecks.applyDefaults(job, stored, vertexValues);
+    if (job instanceof LargeGraphJob largeJob) {
+      GraphBlock block = transformWeights(largeJob, stored);
+      return new Unit(this, block, largeJob.createProgram(block, completed));
+    }
+    GraphPartition partition = Version1Converter.toGraphPartition(stored);
+    GraphPartition transformed = transformWeights(partition);
+    GraphBlock block =
+        Arrays.equals(transformed.weights(), partition.weights())
+            ? stored
+            : GraphBlock.openBlock(
+                GraphBlockWriter.encodeBlock(
+                    Version1Converter.listEdges(transformed), HEAP_ALLOCATOR),
+                graph,
+                index,
+                HEAP_ALLOCATOR);
+    return new Unit(this, block, job.createProgram(transformed, completed));
+  }
+
+  private static GraphBlock transformWeights(LargeGraphJob job, GraphBlock stored) {
+    if (!stored.isWeighted()) {
+      return stored;
+    }
+    double[] weights = requireNonNull(stored.readWeights());
+    double[] transformed = job.transformWeights(stored, weights);
+    return Arrays.equals(transformed, weights)
+        ? stored
+        : stored.replaceWeights(transformed, HEAP_ALLOCATOR);
+  }
+
+  private GraphPartition transformWeights(GraphPartition stored) {
+    double[] weights = stored.weights();
+    return weights == null
+        ? stored
+        : new GraphPartition(
+            stored.index(),
+            stored.firstVertex(),
+            stored.ids(),
+            stored.outDegrees(),
+            stored.remoteTargets(),
+            stored.rowOffsets(),
+            stored.sources(),
+            job.transformWeights(stored, weights));
+  }
+
+  /** Merges the totals of two disjoint sets of units. */
+  public UnitTotals reduceTotals(UnitTotals left, UnitTotals right) {
+    return new UnitTotals(
+        left.residual() + right.residual(),
+        job.reduceLocal(left.aggregates(), right.aggregates()),
+        Math.max(left.depth(), right.depth()));
+  }
+
+  /**
+   * Returns the job's bound for the totals of all units.
+   *
+   * <p>A unit gives a vertex at most one near and one far row, and the job one array of aggregates.
+   * In any tree over n terms, a term passes through fewer than n operations. The depth of a row
+   * plus the unit count therefore bounds every route, with one more operation for the near row.
+   */
+  public Certificate computeCertificate(UnitTotals totals) {
+    return job.reduceGlobal(
+        new RoundTotals(
+            totals.residual(), totals.aggregates(), totals.depth() + graph.getUnitCount() + 1));
+  }
+}

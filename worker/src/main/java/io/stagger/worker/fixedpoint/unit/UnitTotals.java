@@ -1,0 +1,10 @@
+package io.stagger.worker.fixedpoint.unit;
+
+/**
+ * The totals of one or more units.
+ *
+ * @param residual the exact residual of a global round, or a task's estimate of it
+ * @param aggregates the reduction of the programs' aggregates
+ * @param depth the most calls of {@code combine} that a contribution passes through in one row
+ */
+public record UnitTotals(double residual, double[] aggregates, int depth) {}

@@ -1,0 +1,144 @@
+package io.stagger.worker.fixedpoint.unit;
+
+import io.stagger.api.fixedpoint.VertexProgram;
+import io.stagger.worker.dataset.GraphBlock;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The arrays of a unit that runs, and the passes over its edges. Not thread-safe. */
+final class VertexState {
+  /** Receives the values of consecutive far rows, and may overwrite them. */
+  interface RowConsumer {
+    void acceptRows(int firstRow, double[] values, int count);
+  }
+
+  private final UnitJob job;
+  private final Kernel kernel;
+  private final GraphBlock block;
+  private final VertexProgram program;
+  private final double[] values;
+
+  /** The combination over each vertex's far in-edges, as far as it has arrived. */
+  private final double[] inbound;
+
+  private final double[] contributions;
+
+  /** Shares {@code values} with the caller. */
+  VertexState(UnitJob job, GraphBlock block, VertexProgram program, double[] values) {
+    this.job = job;
+    this.block = block;
+    this.program = program;
+    this.values = values;
+    kernel = job.getKernel();
+    inbound = new double[values.length];
+    contributions = new double[2 * Integer.highestOneBit(values.length)];
+    contributions[contributions.length - 1] = job.getIdentity();
+    clearInbound();
+    kernel.mapValues(program, values, contributions);
+  }
+
+  double[] getInbound() {
+    return inbound;
+  }
+
+  double[] getContributions() {
+    return contributions;
+  }
+
+  void clearInbound() {
+    Arrays.fill(inbound, job.getIdentity());
+  }
+
+  private EdgeBuffer createBuffer() {
+    return new EdgeBuffer(block, job.getJob().usesWeights());
+  }
+
+  /**
+   * Runs one Gauss-Seidel sweep, and returns its change.
+   *
+   * @param onInvalid runs in place of each invalid update, or is null to apply all updates
+   */
+  double sweepVertices(@Nullable Runnable onInvalid) {
+    return sweepTiles(values, contributions, onInvalid);
+  }
+
+  /** Stores one synchronous update of the values in {@code nextValues}. Returns the residual. */
+  double computeNextValues(double[] nextValues) {
+    return sweepTiles(nextValues, Scratch.getDoubles(values.length), null);
+  }
+
+  private double sweepTiles(
+      double[] nextValues, double[] nextContributions, @Nullable Runnable onInvalid) {
+    EdgeBuffer tile = createBuffer();
+    double change = 0;
+    for (int vertex = 0; vertex < values.length; vertex = tile.endVertex) {
+      tile.loadTile(vertex);
+      change +=
+          kernel.sweepTile(
+              tile,
+              program,
+              inbound,
+              values,
+              contributions,
+              nextValues,
+              nextContributions,
+              onInvalid);
+    }
+    return change;
+  }
+
+  void setValues(double[] newValues) {
+    System.arraycopy(newValues, 0, values, 0, values.length);
+    kernel.mapValues(program, values, contributions);
+  }
+
+  /** Returns the most calls of {@code combine} that a contribution passes through in a near row. */
+  int computeNearDepth() {
+    int[] offsets = block.getNearOffsets().toArray(GraphBlock.INT32);
+    int maxLength = 0;
+    for (int vertex = 0; vertex < values.length; vertex++) {
+      maxLength = Math.max(maxLength, offsets[vertex + 1] - offsets[vertex]);
+    }
+    return Math.min(maxLength, Kernel.CHUNK_EDGES) + maxLength / Kernel.CHUNK_EDGES + 3;
+  }
+
+  /**
+   * Combines the contributions by far row. Returns the most calls of {@code combine} that one of
+   * them passes through: those in its chunk, and one for each chunk of its row.
+   */
+  int combineFarRows(RowConsumer consumer) {
+    int maxChunkCount = scanFarRows(contributions, false, Kernel.CHUNK_EDGES, consumer);
+    return Math.min(block.getFarEdgeCount(), Kernel.CHUNK_EDGES) + maxChunkCount;
+  }
+
+  /** Sums {@code terms} of a linear job by far row, without a bound on the rounding error. */
+  void sumFarRows(double[] terms, RowConsumer consumer) {
+    int _ = scanFarRows(terms, true, EdgeBuffer.MAX_FAR_EDGES, consumer);
+  }
+
+  /** Returns a bound on the number of chunks that one row has edges in. */
+  private int scanFarRows(
+      double[] terms, boolean usesPrefixSums, int chunkEdges, RowConsumer consumer) {
+    EdgeBuffer edges = createBuffer();
+    double[] rows = new double[chunkEdges + 1];
+    double openRow = job.getIdentity();
+    int openChunkCount = 0;
+    int maxOpenChunkCount = 0;
+    int firstRow = 0;
+    for (int edge = 0, count; edge < block.getFarEdgeCount(); edge += count) {
+      count = Math.min(chunkEdges, block.getFarEdgeCount() - edge);
+      edges.loadFarEdges(edge, count);
+      int rowCount =
+          usesPrefixSums
+              ? kernel.sumFarEdges(edges, count, terms, rows)
+              : kernel.combineFarEdges(edges, count, terms, rows);
+      rows[0] = job.getJob().combine(openRow, rows[0]);
+      openRow = rows[rowCount];
+      openChunkCount = rowCount == 0 ? openChunkCount + 1 : 1;
+      maxOpenChunkCount = Math.max(maxOpenChunkCount, openChunkCount);
+      consumer.acceptRows(firstRow, rows, rowCount);
+      firstRow += rowCount;
+    }
+    return maxOpenChunkCount + 1;
+  }
+}
