@@ -3,6 +3,7 @@ package io.stagger.cli.cluster;
 import io.stagger.cli.console.ClusterCommand;
 import io.stagger.cli.console.ExitCodes;
 import io.stagger.cli.launcher.ClusterDirectory;
+import io.stagger.cli.launcher.ForegroundWorker;
 import io.stagger.cli.launcher.Node;
 import io.stagger.cli.launcher.NodeMain;
 import io.stagger.cli.launcher.Settings;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Option;
     name = "worker",
     description = {
       "Run one worker in the foreground.",
-      "Unless --workers says otherwise, it sizes its memory as the machine's only worker."
+      "Unless --workers says otherwise, it uses all cores and memory of the machine or container."
     },
     footer = {
       "%nExample:",
@@ -51,9 +52,11 @@ public final class WorkerCommand extends ClusterCommand {
     }
     Node node = cluster.getWorker(cluster.readSettings().withOverrides(overrides), index);
     Settings settings =
-        new Settings(Map.of("workers", "1"))
-            .withOverrides(cluster.readSettings(node).values())
-            .withOverrides(overrides);
+        ForegroundWorker.addDefaults(cluster.readSettings(node).withOverrides(overrides));
+    if (ForegroundWorker.isSizingRun()) {
+      System.out.println(ForegroundWorker.formatJvmOptions(settings));
+      return ExitCodes.SUCCESS;
+    }
     NodeMain.runWorker(cluster, node, settings);
     return ExitCodes.SUCCESS;
   }

@@ -5,6 +5,7 @@ import io.stagger.cli.warmup.ResidentMemory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -53,7 +54,7 @@ final class NodeCommandLine {
             ? selectWorkerAotOption()
             : System.getProperty("stagger.coordinatorAotOption", "-Xshare:auto"));
     if (isWorker) {
-      addWorkerOptions(builder, settings);
+      addWorkerOptions(command, builder.environment(), settings);
     } else {
       command.addAll(List.of("-XX:MaxRAMPercentage=25", "-Xms64m", "-XX:ActiveProcessorCount=4"));
     }
@@ -82,10 +83,10 @@ final class NodeCommandLine {
   }
 
   // journal/worker-memory.md has the measurements behind these options.
-  private static void addWorkerOptions(ProcessBuilder builder, Settings settings) {
+  static void addWorkerOptions(
+      List<String> command, Map<String, String> environment, Settings settings) {
     long dataBytes = settings.getWorkerDataBytes();
     int threadCount = settings.getWorkerThreadCount();
-    List<String> command = builder.command();
     command.addAll(
         List.of(
             toOptionFileArgument("worker.options"),
@@ -110,7 +111,7 @@ final class NodeCommandLine {
               "-Dio.netty.allocator.numDirectArenas=1",
               "-Dio.netty.allocator.numHeapArenas=0",
               "-Dio.netty.allocator.maxOrder=6"));
-      builder.environment().put("MALLOC_ARENA_MAX", "1");
+      environment.put("MALLOC_ARENA_MAX", "1");
     } else {
       // The first access to a page costs more than the collections that a larger young generation
       // saves.
@@ -123,7 +124,7 @@ final class NodeCommandLine {
           settings.isWarmUpEnabled()
               ? ":" + ResidentMemory.formatTunables(settings.getNativePoolBytes())
               : "";
-      builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1" + poolTunables);
+      environment.putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1" + poolTunables);
     }
   }
 

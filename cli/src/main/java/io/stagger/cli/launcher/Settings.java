@@ -33,6 +33,10 @@ public record Settings(Map<String, String> values) {
   private static final long JVM_OVERHEAD_BYTES = 48 * MIB;
   private static final int DEFAULT_WORKER_PORT = 7410;
 
+  /** Set by Kubernetes, by ECS, and by Podman, systemd and deploy/Dockerfile. */
+  private static final List<String> CONTAINER_VARIABLES =
+      List.of("KUBERNETES_SERVICE_HOST", "ECS_CONTAINER_METADATA_URI_V4", "container");
+
   public Settings {
     values = Map.copyOf(values);
   }
@@ -132,6 +136,11 @@ public record Settings(Map<String, String> values) {
     return (int) getNumber("worker-threads", 1, 1, 1024);
   }
 
+  /** Returns the threads of a worker that has an equal share of the machine's cores. */
+  int computeThreadShare() {
+    return Math.max(1, getCpuCount() / Math.max(1, parseWorkerCount(0)));
+  }
+
   /** Returns the port of worker {@code index}; 0 selects a free port. */
   int getWorkerPort(int index) {
     return getPort("worker-port", isLocal() ? 0 : DEFAULT_WORKER_PORT, index);
@@ -148,6 +157,20 @@ public record Settings(Map<String, String> values) {
 
   String getMachineFailureDomain() throws IOException {
     return values.getOrDefault("failure-domain", getHost());
+  }
+
+  /** A container's host name identifies no machine, so it cannot be the default. */
+  void checkFailureDomain() {
+    if (isLocal() || values.containsKey("failure-domain") || getWorkerCount() == 0) {
+      return;
+    }
+    for (String variable : CONTAINER_VARIABLES) {
+      if (System.getenv(variable) != null) {
+        throw StaggerException.invalidInput(
+            "a worker in a container (%s is set) needs --failure-domain with the name of its machine or zone, because several containers can share a machine"
+                .formatted(variable));
+      }
+    }
   }
 
   long getNativePoolBytes() {
@@ -192,6 +215,7 @@ public record Settings(Map<String, String> values) {
 
   /** Throws if a value is invalid. */
   public void validateValues() {
+    checkFailureDomain();
     getWorkerMemoryBytes();
     getWorkerPort(getWorkerCount());
     getAdvertisedWorkerPort(getWorkerCount());

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,6 +101,10 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private Response createResponse(HttpExchange exchange) throws IOException {
+    Optional<Response> health = findHealthResponse(exchange.getRequestURI().getPath());
+    if (health.isPresent()) {
+      return health.get();
+    }
     boolean authenticated = isAuthenticated(exchange);
     Optional<Response> dashboardFile = DashboardFiles.findFile(exchange, authenticated);
     if (dashboardFile.isPresent()) {
@@ -137,6 +142,15 @@ public final class ApiServer implements AutoCloseable {
               new StaggerException(ErrorCode.OUTCOME_UNKNOWN, "internal error: " + e))
           .withStatus(500);
     }
+  }
+
+  /** These need no token, so they reveal only a status code. */
+  private Optional<Response> findHealthResponse(@Nullable String path) {
+    if (!"/healthz".equals(path) && !"/readyz".equals(path)) {
+      return Optional.empty();
+    }
+    boolean isAvailable = "/healthz".equals(path) || coordinator.isReady();
+    return Optional.of(new Response(isAvailable ? 200 : 503, "text/plain", new byte[0]));
   }
 
   private boolean isAuthenticated(HttpExchange exchange) {

@@ -18,6 +18,12 @@ public record LocalCoordinator(
     return Objects.requireNonNull(urls.get(nodeId));
   }
 
+  /** Returns whether this coordinator votes and knows a leader. */
+  boolean isReady() {
+    RaftStatus raft = raftStatus.get();
+    return raft.voting() && raft.leaderNodeId() != null;
+  }
+
   CoordinatorStatus getStatus() {
     RaftStatus raft = raftStatus.get();
     String leaderNodeId = raft.leaderNodeId();
