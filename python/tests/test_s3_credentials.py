@@ -96,7 +96,7 @@ def send_request(service_requests, start_s3_mock, monkeypatch):
 @pytest.mark.parametrize(
     ("variables", "expected_key_id"),
     [
-        ({}, ""),
+        ({"AWS_CONTAINER_CREDENTIALS_FULL_URI": ""}, ""),
         ({"STAGGER_S3_CREDENTIALS": "environment"}, ""),
         (KEYS, "environment-key"),
         (KEYS | {"AWS_PROFILE": "missing"}, "environment-key"),
@@ -120,6 +120,11 @@ def test_selected_service_gives_the_credentials(
 ):
     assert send_request(KEYS | {"STAGGER_S3_CREDENTIALS": provider}) == expected_key_id
     assert service_requests == expected_methods
+
+
+def test_container_role_is_used_without_keys_or_a_profile(send_request, service_requests):
+    assert send_request({}) == "instance-key"
+    assert service_requests == ["GET"]
 
 
 @pytest.mark.parametrize(

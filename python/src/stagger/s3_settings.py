@@ -28,6 +28,7 @@ METHODS_BY_PROVIDER = {
         "config-file",
     ),
     "web-identity": ("assume-role-with-web-identity",),
+    "container": ("container-role",),
     "instance": ("iam-role",),
 }
 # Makes a session ignore AWS_PROFILE and the files in ~/.aws.
@@ -47,7 +48,11 @@ def get_client() -> Any:
 def _create_client(_process_id: int, _environment: frozenset[tuple[str, str]]) -> Any:
     key_id, secret_key = _get_variable("AWS_ACCESS_KEY_ID"), _get_variable("AWS_SECRET_ACCESS_KEY")
     profile = _get_variable("AWS_PROFILE")
-    default_provider = "profile" if profile and not (key_id or secret_key) else "environment"
+    has_container_role = _get_variable(
+        "AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"
+    )
+    role_provider = "profile" if profile else "container" if has_container_role else "environment"
+    default_provider = "environment" if key_id or secret_key else role_provider
     provider = _get_variable(PROVIDER_VARIABLE) or default_provider
     if provider not in METHODS_BY_PROVIDER:
         choices = ", ".join(METHODS_BY_PROVIDER)

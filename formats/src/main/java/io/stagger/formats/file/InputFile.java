@@ -39,7 +39,7 @@ public record InputFile(String name, long size, int fingerprint, Opener opener) 
   /** Returns the error that users see when {@code cause} prevents reading {@code location}. */
   public static StaggerException createReadError(String location, Exception cause) {
     return new StaggerException(
-        ErrorCode.INVALID_INPUT,
+        cause instanceof ThrottledException ? ErrorCode.JOB_FAILED : ErrorCode.INVALID_INPUT,
         "cannot read %s: %s (%s)"
             .formatted(location, cause.getMessage(), cause.getClass().getSimpleName()),
         cause);

@@ -121,15 +121,22 @@ final class BinaryRowDecoder implements RowDecoder {
     if (array.isFortranOrder()) {
       decodeColumnMajor(target, rowCount);
     } else {
+      if (nextRow == firstRow) {
+        split.declareSequentialRange(getRowPosition(firstRow), getRowPosition(endRow));
+      }
       rowCount = decodeRowMajor(target, rowCount);
     }
     nextRow += rowCount;
     return rowCount;
   }
 
+  private long getRowPosition(long row) {
+    return array.dataStart() + row * layout.getRowBytes();
+  }
+
   private int decodeRowMajor(float[] target, int expectedRowCount) {
     int rowBytes = layout.getRowBytes();
-    long position = array.dataStart() + nextRow * rowBytes;
+    long position = getRowPosition(nextRow);
     // Reading past the last row also makes the decompressor verify its checksum.
     if (expectedRowCount == 0 && split.isCompressed() && readBytes(position, 1) > 0) {
       throw split.createError("the file is longer than its array of %d rows".formatted(nextRow));

@@ -21,6 +21,8 @@ import org.apache.parquet.format.Util;
  */
 final class ChunkPages {
   /** Bounds the number of requests to an object store, since the columns are read in turns. */
+  private static final int MIN_PREFETCHED_CHUNK_BYTES = 1 << 20;
+
   private static final int MAX_BUFFER_BYTES = 4 << 20;
 
   private static final class PositionedStream extends BufferedInputStream {
@@ -54,6 +56,10 @@ final class ChunkPages {
     SourceInputStream source = new SourceInputStream(file);
     source.setPosition(position);
     endPosition = getStartPosition(chunk) + chunk.getTotal_compressed_size();
+    // The small chunks of a wide table are adjacent, so one request serves several.
+    if (endPosition - position > MIN_PREFETCHED_CHUNK_BYTES) {
+      file.declareSequentialRange(position, endPosition);
+    }
     buffered =
         new PositionedStream(
             source,

@@ -1,13 +1,14 @@
 package io.stagger.formats.s3;
 
+import io.stagger.formats.store.StoreRequest;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.commons.compress.utils.BoundedSeekableByteChannelInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -25,6 +26,9 @@ import software.amazon.awssdk.services.s3.model.S3Response;
  */
 record S3MultipartUpload(S3Client client, S3Location target, long size) {
   static final int PART_BYTES = 32 << 20;
+
+  /** The limit of AWS. Larger objects get larger parts. */
+  private static final int MAX_PART_COUNT = 10_000;
 
   /** The metadata that tells which upload has written an object. */
   private static final String WRITE_ID_KEY = "stagger-write-id";
@@ -117,15 +121,18 @@ record S3MultipartUpload(S3Client client, S3Location target, long size) {
             .uploadId();
     try {
       check.checkStart();
-      List<CompletedPart> parts = new ArrayList<>();
+      long partBytes = Math.max(PART_BYTES, Math.ceilDiv(size, MAX_PART_COUNT));
       // An empty object needs one empty part.
-      for (long start = 0; start < Math.max(size, 1); start += PART_BYTES) {
-        int partNumber = parts.size() + 1;
-        String entityTag =
-            writer.writePart(uploadId, partNumber, start, (int) Math.min(PART_BYTES, size - start));
-        parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
-      }
-      return completeUpload(uploadId, writeId, parts);
+      var parts = new CompletedPart[(int) Math.ceilDiv(Math.max(size, 1), partBytes)];
+      StoreRequest.sendConcurrently(
+          IntStream.range(0, parts.length).boxed().toList(),
+          index -> {
+            long start = index * partBytes;
+            int length = Math.toIntExact(Math.min(partBytes, size - start));
+            String entityTag = writer.writePart(uploadId, index + 1, start, length);
+            parts[index] = CompletedPart.builder().partNumber(index + 1).eTag(entityTag).build();
+          });
+      return completeUpload(uploadId, writeId, List.of(parts));
     } catch (IOException | SdkException e) {
       try {
         client.abortMultipartUpload(

@@ -1,5 +1,6 @@
 package io.stagger.formats.s3;
 
+import io.stagger.formats.file.ThrottledException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -168,7 +169,9 @@ final class S3Objects {
       if (e instanceof S3Exception failure && failure.statusCode() == HttpStatusCode.FORBIDDEN) {
         throw (IOException) new AccessDeniedException(null, null, e.getMessage()).initCause(e);
       }
-      throw new IOException(e.getMessage(), e);
+      throw S3Settings.isThrottling(e)
+          ? new ThrottledException(e)
+          : new IOException(e.getMessage(), e);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

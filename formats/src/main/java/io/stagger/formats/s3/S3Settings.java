@@ -17,6 +17,7 @@ import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -27,6 +28,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -34,6 +36,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.sts.StsClient;
 import software.amazon.awssdk.services.sts.auth.StsWebIdentityTokenFileCredentialsProvider;
 
@@ -48,6 +51,9 @@ final class S3Settings {
 
   /** With the backoff below, a request outlasts an outage of about 45 s. */
   private static final int MAX_ATTEMPT_COUNT = 36;
+
+  /** A throttled request then persists for about 15 minutes, in which S3 scales a prefix. */
+  private static final Duration MAX_THROTTLING_DELAY = Duration.ofSeconds(45);
 
   /** Bounds a write to a peer that has stopped reading, which no socket timeout covers. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(5);
@@ -70,9 +76,13 @@ final class S3Settings {
     this.attemptTimeout = attemptTimeout;
     Optional<String> profile = findVariable("AWS_PROFILE");
     boolean hasKeys = findVariable("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY").isPresent();
+    boolean hasContainerRole =
+        findVariable("AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI")
+            .isPresent();
+    String providerWithoutKeys =
+        profile.isPresent() ? "profile" : hasContainerRole ? "container" : "environment";
     providerName =
-        findVariable(PROVIDER_VARIABLE)
-            .orElse(profile.isPresent() && !hasKeys ? "profile" : "environment");
+        findVariable(PROVIDER_VARIABLE).orElse(hasKeys ? "environment" : providerWithoutKeys);
     profileName = profile.orElse("default");
     ProfileFile.Aggregator files = ProfileFile.aggregator();
     if (providerName.equals("profile")) {
@@ -184,13 +194,17 @@ final class S3Settings {
   /**
    * The SDK's default fails within a second, and its circuit breaker ends retries during an outage.
    */
-  private static RetryStrategy createRetryStrategy() {
+  static RetryStrategy createRetryStrategy() {
     BackoffStrategy backoff =
         BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(50), Duration.ofSeconds(2));
     return AwsRetryStrategy.standardRetryStrategy().toBuilder()
         .maxAttempts(MAX_ATTEMPT_COUNT)
         .backoffStrategy(backoff)
-        .throttlingBackoffStrategy(backoff)
+        // Each reader has few requests in flight, so their delays lower its rate.
+        .throttlingBackoffStrategy(
+            BackoffStrategy.exponentialDelayHalfJitter(
+                Duration.ofMillis(200), MAX_THROTTLING_DELAY))
+        .treatAsThrottling(S3Settings::isThrottling)
         .circuitBreakerEnabled(false)
         // A truncated listing arrives as the cause of an XML parse error.
         .retryOnRootCauseInstanceOf(IOException.class)
@@ -198,6 +212,13 @@ final class S3Settings {
         .retryOnExceptionOrCauseInstanceOf(DateTimeException.class)
         .retryOnExceptionOrCauseInstanceOf(RetryableException.class)
         .build();
+  }
+
+  /** The response to a HEAD request has no error code, so its status must decide. */
+  static boolean isThrottling(Throwable failure) {
+    return failure instanceof S3Exception response
+        && (response.isThrottlingException()
+            || response.statusCode() == HttpStatusCode.SERVICE_UNAVAILABLE);
   }
 
   private AwsCredentialsProvider createCredentials() {
@@ -218,6 +239,7 @@ final class S3Settings {
                       .credentialsProvider(AnonymousCredentialsProvider.create())
                       .build())
               .build();
+      case "container" -> ContainerCredentialsProvider.builder().build();
       case "instance" ->
           InstanceProfileCredentialsProvider.builder()
               .profileFile(profiles)
@@ -225,7 +247,7 @@ final class S3Settings {
               .build();
       default ->
           throw StaggerException.invalidInput(
-              "%s must be environment, profile, web-identity or instance, but is '%s'"
+              "%s must be environment, profile, web-identity, container or instance, but is '%s'"
                   .formatted(PROVIDER_VARIABLE, providerName));
     };
   }

@@ -59,6 +59,26 @@ class S3ObjectSourceTest {
   }
 
   @Test
+  void requestsEachByteOnceWhileReadsAlternateBetweenRanges() throws IOException {
+    List<Integer> requestLengths = new CopyOnWriteArrayList<>();
+    S3ObjectSource.RangeReader reader =
+        (start, end) -> {
+          requestLengths.add((int) (end - start));
+          return ByteBuffer.allocate((int) (end - start));
+        };
+    try (var source = new S3ObjectSource(reader, SIZE)) {
+      source.declareSequentialRange(0, 8 * MIB);
+      source.declareSequentialRange(8 * MIB, 16 * MIB);
+      for (int position = 0; position < 8 * MIB; position += MIB / 16) {
+        source.read(position, ByteBuffer.allocate(MIB / 16));
+        source.read(8 * MIB + position, ByteBuffer.allocate(MIB / 16));
+      }
+    }
+
+    assertThat(requestLengths).containsExactly(4 * MIB, 4 * MIB, 4 * MIB, 4 * MIB);
+  }
+
+  @Test
   void throwsTheFailureOfAPrefetchWhenItsRangeIsRead() throws IOException {
     IOException failure = new IOException("the object changed");
     S3ObjectSource.RangeReader reader =

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.stagger.api.ErrorCode;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import java.io.BufferedReader;
@@ -18,6 +19,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import software.amazon.awssdk.retries.api.AcquireInitialTokenRequest;
+import software.amazon.awssdk.retries.api.RefreshRetryTokenRequest;
+import software.amazon.awssdk.retries.api.RetryStrategy;
+import software.amazon.awssdk.retries.api.RetryToken;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** One loopback server mocks S3, STS, the instance metadata service and a proxy. */
 class S3SettingsTest {
@@ -91,6 +98,47 @@ class S3SettingsTest {
     assertThat(listNames("s3://bucket/links")).hasSize(2);
     assertThat(requests).anyMatch(request -> request.contains(expected));
     assertThat(requests.getLast()).contains("Credential=" + keyId + "/");
+  }
+
+  @Test
+  void usesTheContainerRoleIfItsVariableIsSet() {
+    String endpoint = url + "/security-credentials/nightly";
+    environment.put("AWS_CONTAINER_CREDENTIALS_FULL_URI", endpoint);
+    // The SDK reads the process's environment, for which this property stands in.
+    System.setProperty("aws.containerCredentialsFullUri", endpoint);
+    try {
+      assertThat(listNames("s3://bucket/links")).hasSize(2);
+    } finally {
+      System.clearProperty("aws.containerCredentialsFullUri");
+    }
+    assertThat(requests.getFirst()).startsWith("GET /security-credentials/nightly");
+    assertThat(requests.getLast()).contains("Credential=INSTANCE/");
+  }
+
+  @Test
+  void aThrottledRequestPersistsForTenMinutesAndIsNoInputError() {
+    RetryStrategy strategy = S3Settings.createRetryStrategy();
+    Throwable failure = S3Exception.builder().statusCode(503).build();
+    RetryToken token =
+        strategy.acquireInitialToken(AcquireInitialTokenRequest.create("bucket")).token();
+    Duration totalDelay = Duration.ZERO;
+    for (int attempt = 1; attempt < strategy.maxAttempts(); attempt++) {
+      var retry =
+          strategy.refreshRetryToken(
+              RefreshRetryTokenRequest.builder().token(token).failure(failure).build());
+      token = retry.token();
+      totalDelay = totalDelay.plus(retry.delay());
+    }
+
+    assertThat(totalDelay).isGreaterThan(Duration.ofMinutes(10));
+    assertThatThrownBy(() ->
+            new S3Objects(environment)
+                .sendRequest(_ -> {
+                  throw (S3Exception) failure;
+                }))
+        .satisfies(error ->
+            assertThat(InputFile.createReadError("key", (IOException) error).getCode())
+                .isEqualTo(ErrorCode.JOB_FAILED));
   }
 
   @Test
