@@ -1,11 +1,13 @@
 package io.stagger.coordinator.core;
 
 import io.stagger.coordinator.metadata.ClusterState;
+import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.BlockList;
 import io.stagger.transport.proto.Heartbeat;
+import io.stagger.transport.proto.LastCommitRequest;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.LeaderReply;
 import io.stagger.transport.proto.LocateRequest;
@@ -130,6 +132,7 @@ final class Leader {
       case REGISTRATION -> onRegistration(sender, message.getRegistration());
       case COMMIT -> commits.addRequest(sender, message.getCommit());
       case LOCATE -> locateBlock(sender, message.getLocate());
+      case LAST_COMMIT -> answerLastCommit(sender, message.getLastCommit());
       case INVENTORY -> collectGarbage(sender, message.getInventory());
       case COPY_RESULT -> repair.onCopyResult(sender, message.getCopyResult());
       case DIRECTORY_REPORT -> outputDeleter.recordReport(sender, message.getDirectoryReport());
@@ -189,8 +192,23 @@ final class Leader {
     LeaderReply.Builder reply =
         LeaderReply.newBuilder()
             .setRequestId(request.getRequestId())
+            .setCommitted(term.getState().getBlocks().isReferenced(request.getBlock().getId()))
             .addAllHolders(term.getState().getBlocks().listLiveHolders(request.getBlock()));
     term.sendMessage(sender, LeaderMessage.newBuilder().setReply(reply));
+  }
+
+  private void answerLastCommit(Peer sender, LastCommitRequest request) {
+    JobStage stage = term.getState().getJobs().findAttempt(request.getAttemptId());
+    if (stage != null) {
+      LeaderReply.Builder reply =
+          LeaderReply.newBuilder()
+              .setRequestId(request.getRequestId())
+              .setNextSequence(stage.getAttempt().getNextSequence());
+      if (stage.getRecord().hasCheckpoint()) {
+        reply.setCheckpoint(stage.getRecord().getCheckpoint());
+      }
+      term.sendMessage(sender, LeaderMessage.newBuilder().setReply(reply));
+    }
   }
 
   private void collectGarbage(Peer sender, BlockList inventory) {

@@ -105,6 +105,11 @@ public final class CommitRule {
               .setAttempt(attempt)
               .setPreviousCheckpoint(record.getCheckpoint())
               .setCheckpoint(manifest);
+      case COMMIT_KIND_HANDOVER ->
+          record
+              .clearAttempt()
+              .setPreviousCheckpoint(record.getCheckpoint())
+              .setCheckpoint(manifest);
       case COMMIT_KIND_LAYOUT -> record.setAttempt(attempt.setLayout(manifest));
       case COMMIT_KIND_FINAL ->
           record

@@ -13,6 +13,7 @@ import io.stagger.worker.stage.StageContext;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,13 +59,14 @@ final class AttemptBlocks implements StageBlocks {
   private final BlockStore store;
   private final ActivityRecorder activity;
   private final Runnable onDamagedMapping;
-  private final List<WorkerInfo> workers;
-  private final ReplicaChooser replicaChooser;
+  private final BlockFetcher fetcher;
   private final Map<Long, Integer> workersByIncarnation = new HashMap<>();
 
   /** The time of each operation's first {@link OutOfMemoryError} since it had another failure. */
   private final Map<AttemptLoop.Operation, Long> allocationFailureNanos = new WeakHashMap<>();
 
+  private List<WorkerInfo> workers;
+  private ReplicaChooser replicaChooser;
   private int nextBlockIndex;
   private String waitReason = "";
   private long unwritableBlockBytes;
@@ -83,10 +85,21 @@ final class AttemptBlocks implements StageBlocks {
     this.store = store;
     this.activity = activity;
     this.onDamagedMapping = onDamagedMapping;
-    workers = context.getAssignment().getMembersList();
+    fetcher = new BlockFetcher(loop, host, store, activity, this::restartWithoutHolder);
+    refreshWorkers();
+  }
+
+  /** Follows the bindings of the current placement. */
+  void refreshWorkers() {
+    workers = context.getPlacement().listWorkers();
     replicaChooser = new ReplicaChooser(workers);
+    workersByIncarnation.clear();
     for (int worker = 0; worker < workers.size(); worker++) {
-      workersByIncarnation.put(workers.get(worker).getIncarnation(), worker);
+      // A process that was bound again is also the last worker of its earlier slot.
+      long incarnation = workers.get(worker).getIncarnation();
+      if (context.getPlacement().isLive(worker) || !workersByIncarnation.containsKey(incarnation)) {
+        workersByIncarnation.put(incarnation, worker);
+      }
     }
   }
 
@@ -114,7 +127,7 @@ final class AttemptBlocks implements StageBlocks {
     return BlockId.newBuilder()
         .setScope(context.getAssignment().getAttemptId())
         .setSequence(sequence)
-        .setWriter(context.getWorkerIndex())
+        .setWriter(context.getPlacement().getBlockWriter(context.getWorkerIndex()))
         .setIndex(nextBlockIndex++)
         .build();
   }
@@ -189,7 +202,7 @@ final class AttemptBlocks implements StageBlocks {
         method.write(
             id,
             content.getSegment(),
-            listLiveWorkers(candidates.distinct()),
+            listLiveWorkers(sortLeavingLast(candidates.distinct())),
             block -> {
               waitReason = "";
               int remoteCopyCount = block.getHoldersCount() - (store.hasBlock(id) ? 1 : 0);
@@ -207,10 +220,19 @@ final class AttemptBlocks implements StageBlocks {
             }));
   }
 
+  private IntStream sortLeavingLast(IntStream slots) {
+    return slots
+        .boxed()
+        .sorted(Comparator.comparing(context.getPlacement()::isLeaving))
+        .mapToInt(slot -> slot);
+  }
+
   /** A retry draws other spares, each of which would otherwise get one more copy. */
   private int[] appendHolders(int[] preferredWorkers, Throwable failure) {
     IntStream holders =
-        PartialSuccessException.listHolders(failure).stream().mapToInt(workers::indexOf);
+        PartialSuccessException.listHolders(failure).stream()
+            .mapToInt(workers::indexOf)
+            .filter(slot -> slot >= 0);
     return IntStream.concat(Arrays.stream(preferredWorkers), holders).distinct().toArray();
   }
 
@@ -304,13 +326,21 @@ final class AttemptBlocks implements StageBlocks {
             block,
             holders -> {
               if (holders.isEmpty()) {
-                // The leader decides whether to wait for a holder, recompute or fail the job.
-                context.restartStage(
-                    "a block of scope " + block.getId().getScope() + " has no live holder");
+                restartWithoutHolder(block);
               } else {
                 tryRead(method, operation, block, holders, onContent);
               }
             }));
+  }
+
+  /** The leader decides whether to wait for a holder, recompute or fail the job. */
+  private void restartWithoutHolder(BlockRef block) {
+    context.restartStage("a block of scope " + block.getId().getScope() + " has no live holder");
+  }
+
+  @Override
+  public Cancellable fetchBlock(BlockRef block, Runnable onLocal) {
+    return fetcher.fetchBlock(block, onLocal);
   }
 
   private void retryLater(AttemptLoop.Operation operation, Throwable cause, Runnable retry) {

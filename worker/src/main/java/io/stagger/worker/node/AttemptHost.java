@@ -3,10 +3,10 @@ package io.stagger.worker.node;
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
 import io.stagger.transport.proto.BlockRef;
-import io.stagger.transport.proto.CommitKind;
-import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.CommitRequest;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.Cancellable;
+import io.stagger.worker.stage.LastCommit;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.util.List;
@@ -19,8 +19,13 @@ interface AttemptHost {
   /** Called on an I/O thread. */
   Algorithm loadAlgorithm(String name, JobParameters parameters);
 
-  Cancellable commit(
-      long attemptId, CommitKind kind, Manifest manifest, Consumer<Boolean> onOutcome);
+  /** Sends {@code request} under a new request id. */
+  Cancellable commit(CommitRequest request, Consumer<Boolean> onOutcome);
+
+  Cancellable fetchLastCommit(long attemptId, Consumer<LastCommit> onCommit);
+
+  /** Tries once to copy a committed block to the local disk, and tells the leader of the copy. */
+  Cancellable copyBlock(BlockRef block, Consumer<BlockFetcher.Outcome> onOutcome);
 
   /** Asks the leader for the holders of {@code block} that are up. */
   Cancellable locateBlock(BlockRef block, Consumer<List<WorkerInfo>> onHolders);

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,10 +67,7 @@ final class AttemptTable {
   boolean applyDirective(Directive newest) {
     boolean stateChanged = newest.getStateVersion() != directive.getStateVersion();
     directive = newest;
-    List<StageAttempt> ended =
-        attempts.values().stream()
-            .filter(attempt -> hasEnded(attempt.getAssignment().getAttemptId()))
-            .toList();
+    List<StageAttempt> ended = attempts.values().stream().filter(this::hasEnded).toList();
     for (StageAttempt attempt : ended) {
       attempt.close();
       attempt.closeResources();
@@ -93,7 +91,11 @@ final class AttemptTable {
 
   void startAttempt(StageAssignment assignment) {
     long attemptId = assignment.getAttemptId();
-    if (hasEnded(attemptId) || attempts.containsKey(attemptId)) {
+    int bindingEpoch = assignment.getEarlierChangesCount();
+    // A directive from before a binding would end it, so a joiner waits for one that lists it.
+    boolean isCurrent =
+        findBindingEpoch(attemptId).orElse(hasEnded(attemptId) ? -1 : 0) == bindingEpoch;
+    if (!isCurrent || attempts.containsKey(attemptId)) {
       return;
     }
     LOG.info(
@@ -215,10 +217,20 @@ final class AttemptTable {
     }
   }
 
+  private boolean hasEnded(StageAttempt attempt) {
+    long attemptId = attempt.getAssignment().getAttemptId();
+    return hasEnded(attemptId) || findBindingEpoch(attemptId).orElse(0) > attempt.getBindingEpoch();
+  }
+
   private boolean hasEnded(long attemptId) {
-    return attemptId < directive.getNextScope()
-        && directive.getAttemptsList().stream()
-            .noneMatch(active -> active.getAttemptId() == attemptId);
+    return attemptId < directive.getNextScope() && findBindingEpoch(attemptId).isEmpty();
+  }
+
+  private OptionalInt findBindingEpoch(long attemptId) {
+    return directive.getAttemptsList().stream()
+        .filter(active -> active.getAttemptId() == attemptId)
+        .mapToInt(ActiveAttempt::getBindingEpoch)
+        .findFirst();
   }
 
   private boolean isJobActive(String jobId) {

@@ -8,10 +8,14 @@ import io.stagger.transport.proto.CopyResult;
 import io.stagger.transport.proto.WorkerMessage;
 import io.stagger.transport.runtime.EventLoop;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +34,7 @@ final class BlockMaintenance {
   /** Kept until repaired or garbage, because a commit may still name this worker as a holder. */
   private final Set<BlockId> lostBlocks = new LinkedHashSet<>();
 
-  private final Set<BlockId> runningCopies = new HashSet<>();
+  private final Map<BlockId, List<Consumer<Boolean>>> waitersByCopy = new HashMap<>();
   private long reportedStateVersion = -1;
   private long lastInventoryNanos;
 
@@ -76,9 +80,12 @@ final class BlockMaintenance {
     return garbage.getBlocksCount() > 0;
   }
 
-  void copyBlock(CopyRequest request) {
+  /** {@code onEnd} gets whether the copy is synced. A request joins a running copy of its block. */
+  void copyBlock(CopyRequest request, Consumer<Boolean> onEnd) {
     BlockId block = request.getBlock().getId();
-    if (runningCopies.add(block)) {
+    List<Consumer<Boolean>> waiters = waitersByCopy.computeIfAbsent(block, _ -> new ArrayList<>());
+    waiters.add(onEnd);
+    if (waiters.size() == 1) {
       store.copyBlock(
           request.getBlock(),
           request.getHoldersList(),
@@ -91,8 +98,8 @@ final class BlockMaintenance {
   }
 
   private void reportCopy(BlockId block, boolean synced) {
-    runningCopies.remove(block);
     CopyResult.Builder result = CopyResult.newBuilder().setBlock(block).setSynced(synced);
     leader.send(WorkerMessage.newBuilder().setCopyResult(result).build());
+    Objects.requireNonNull(waitersByCopy.remove(block)).forEach(waiter -> waiter.accept(synced));
   }
 }

@@ -35,13 +35,16 @@ final class ReplicaChooser {
 
   int chooseWorker(int owner, int ordinal, Placement placement) {
     int[] candidates = candidatesByOwner.computeIfAbsent(owner, this::listCandidates);
+    int leavingCandidate = owner;
     for (int offset = 0; offset < candidates.length; offset++) {
       int candidate = candidates[Math.floorMod((long) ordinal + offset, candidates.length)];
-      if (placement.isLive(candidate)) {
+      if (placement.isLeaving(candidate)) {
+        leavingCandidate = candidate;
+      } else if (placement.isLive(candidate)) {
         return candidate;
       }
     }
-    return owner;
+    return leavingCandidate;
   }
 
   /** With equal domains, each position in this list maps the owners one-to-one onto holders. */

@@ -9,16 +9,17 @@ import io.stagger.transport.Peer;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.CommitRequest;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.PlacementChange;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.StageProgress;
-import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.Cancellable;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.transport.runtime.TaskPool;
 import io.stagger.worker.stage.AbsentHostsException;
+import io.stagger.worker.stage.LastCommit;
 import io.stagger.worker.stage.PartitionGroups;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
@@ -77,19 +78,21 @@ final class StageAttempt implements StageContext {
     this.assignment = assignment;
     this.jobState = jobState;
     initialDamageCount = jobState.evictDamagedMappings();
-    workerIndex =
-        assignment.getMembersList().stream()
-            .map(WorkerInfo::getIncarnation)
-            .toList()
-            .indexOf(environment.network().getLocalPeer().incarnation());
-    groups = new PartitionGroups(assignment.getMembersList());
     placement = Placement.of(assignment);
+    workerIndex = placement.findSlot(environment.network().getLocalPeer().incarnation());
+    groups = PartitionGroups.of(assignment);
     loop = new AttemptLoop(environment.loop(), this::failJob);
     activity = new ActivityRecorder(loop, computeThreads);
     taskTimer = new TaskTimer(loop, environment.cpuClock());
     links =
         new AttemptLinks(
-            loop, environment.network(), assignment, workerIndex, activity, this::deliver);
+            loop,
+            environment.network(),
+            assignment.getAttemptId(),
+            workerIndex,
+            this::getPlacement,
+            activity,
+            this::deliver);
     blocks =
         new AttemptBlocks(
             this,
@@ -98,7 +101,12 @@ final class StageAttempt implements StageContext {
             environment.store(),
             activity,
             jobState.damageCount()::incrementAndGet);
-    report.setAttemptId(assignment.getAttemptId());
+    report.setAttemptId(assignment.getAttemptId()).setBindingEpoch(getBindingEpoch());
+  }
+
+  /** Returns the epoch that bound this worker to its slot. */
+  int getBindingEpoch() {
+    return assignment.getEarlierChangesCount();
   }
 
   void start() {
@@ -168,7 +176,12 @@ final class StageAttempt implements StageContext {
           Placement previous = placement;
           placement = previous.applyChange(change);
           change.getLostMembersList().forEach(links::closeLink);
+          change.getBindingsList().forEach(binding -> links.closeLink(binding.getSlot()));
+          if (change.getBindingsCount() > 0) {
+            blocks.refreshWorkers();
+          }
           Objects.requireNonNull(stage).onPlacementChanged(previous, placement);
+          links.replayEarlyFrames();
         }
       });
     }
@@ -353,7 +366,7 @@ final class StageAttempt implements StageContext {
 
   @Override
   public void recordReassignment(int partition, int previousWorker) {
-    activity.recordReassignment(partition, assignment.getMembers(previousWorker).getNodeId());
+    activity.recordReassignment(partition, placement.getWorker(previousWorker).getNodeId());
   }
 
   @Override
@@ -370,13 +383,32 @@ final class StageAttempt implements StageContext {
   @Override
   public Cancellable commit(CommitKind kind, Manifest manifest, Consumer<Boolean> onOutcome) {
     AttemptLoop.Operation operation = loop.startOperation();
-    operation.setStep(
-        host.commit(
-            assignment.getAttemptId(),
-            kind,
-            manifest,
-            committed -> operation.complete(onOutcome, committed)));
+    CommitRequest request =
+        CommitRequest.newBuilder()
+            .setAttemptId(assignment.getAttemptId())
+            .setBindingEpoch(getBindingEpoch())
+            .setKind(kind)
+            .setManifest(manifest)
+            .build();
+    operation.setStep(host.commit(request, committed -> operation.complete(onOutcome, committed)));
     return operation;
+  }
+
+  @Override
+  public Cancellable fetchLastCommit(Consumer<LastCommit> onCommit) {
+    AttemptLoop.Operation operation = loop.startOperation();
+    operation.setStep(
+        host.fetchLastCommit(
+            assignment.getAttemptId(), commit -> operation.complete(onCommit, commit)));
+    return operation;
+  }
+
+  @Override
+  public void reportHandedOver() {
+    if (!report.getIsHandedOver()) {
+      report.setIsHandedOver(true);
+      host.sendReportNow();
+    }
   }
 
   @Override

@@ -10,15 +10,16 @@ import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
 import io.stagger.transport.proto.AssignmentDelivery;
 import io.stagger.transport.proto.BlockRef;
-import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
+import io.stagger.transport.proto.CopyRequest;
 import io.stagger.transport.proto.Directive;
 import io.stagger.transport.proto.ExportSpec;
 import io.stagger.transport.proto.HaltReport;
 import io.stagger.transport.proto.Heartbeat;
+import io.stagger.transport.proto.LastCommitRequest;
 import io.stagger.transport.proto.LeaderMessage;
+import io.stagger.transport.proto.LeaderReply;
 import io.stagger.transport.proto.LocateRequest;
-import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.MountTable;
 import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.Registration;
@@ -29,6 +30,7 @@ import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.proto.WorkerMessage;
 import io.stagger.transport.runtime.Cancellable;
 import io.stagger.worker.export.StaleOutputs;
+import io.stagger.worker.stage.LastCommit;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
@@ -188,7 +190,7 @@ public final class WorkerNode {
         case ROLLBACK -> onRollback(message.getRollback());
         case COPY -> {
           surplusCopies.cancelDeletion(message.getCopy().getBlock().getId());
-          maintenance.copyBlock(message.getCopy());
+          maintenance.copyBlock(message.getCopy(), _ -> {});
         }
         case SURPLUS_COPY -> {
           if (history.isCollectable(message.getSurplusCopy().getBlock().getId())) {
@@ -374,10 +376,8 @@ public final class WorkerNode {
     }
 
     @Override
-    public Cancellable commit(
-        long attemptId, CommitKind kind, Manifest manifest, Consumer<Boolean> onOutcome) {
-      CommitRequest.Builder request =
-          CommitRequest.newBuilder().setAttemptId(attemptId).setKind(kind).setManifest(manifest);
+    public Cancellable commit(CommitRequest commit, Consumer<Boolean> onOutcome) {
+      CommitRequest.Builder request = commit.toBuilder();
       return leader.sendRequest(
           requestId ->
               WorkerMessage.newBuilder().setCommit(request.setRequestId(requestId)).build(),
@@ -385,12 +385,52 @@ public final class WorkerNode {
     }
 
     @Override
+    public Cancellable fetchLastCommit(long attemptId, Consumer<LastCommit> onCommit) {
+      LastCommitRequest.Builder request = LastCommitRequest.newBuilder().setAttemptId(attemptId);
+      return leader.sendRequest(
+          requestId ->
+              WorkerMessage.newBuilder().setLastCommit(request.setRequestId(requestId)).build(),
+          reply ->
+              onCommit.accept(
+                  new LastCommit(
+                      reply.getNextSequence(),
+                      reply.hasCheckpoint() ? reply.getCheckpoint() : null)));
+    }
+
+    @Override
+    public Cancellable copyBlock(BlockRef block, Consumer<BlockFetcher.Outcome> onOutcome) {
+      return sendLocateRequest(
+          block,
+          reply -> {
+            if (!reply.getCommitted()) {
+              onOutcome.accept(BlockFetcher.Outcome.FAILED);
+            } else if (reply.getHoldersCount() == 0) {
+              onOutcome.accept(BlockFetcher.Outcome.NO_LIVE_HOLDER);
+            } else {
+              surplusCopies.cancelDeletion(block.getId());
+              maintenance.copyBlock(
+                  CopyRequest.newBuilder()
+                      .setBlock(block)
+                      .addAllHolders(reply.getHoldersList())
+                      .build(),
+                  isSynced ->
+                      onOutcome.accept(
+                          isSynced ? BlockFetcher.Outcome.SYNCED : BlockFetcher.Outcome.FAILED));
+            }
+          });
+    }
+
+    @Override
     public Cancellable locateBlock(BlockRef block, Consumer<List<WorkerInfo>> onHolders) {
+      return sendLocateRequest(block, reply -> onHolders.accept(reply.getHoldersList()));
+    }
+
+    private Cancellable sendLocateRequest(BlockRef block, Consumer<LeaderReply> onReply) {
       LocateRequest.Builder request = LocateRequest.newBuilder().setBlock(block);
       return leader.sendRequest(
           requestId ->
               WorkerMessage.newBuilder().setLocate(request.setRequestId(requestId)).build(),
-          reply -> onHolders.accept(reply.getHoldersList()));
+          onReply);
     }
 
     @Override

@@ -98,6 +98,13 @@ public final class FailureDetector {
     }
   }
 
+  /** Forgets the silence of the previous worker of a slot that has been bound again. */
+  void resetWorker(int worker) {
+    lastMessageTicks[worker] = tick;
+    probedWorkers.clear(worker);
+    suspectedWorkers.clear(worker);
+  }
+
   private void recordMessage(int worker) {
     lastMessageTicks[worker] = tick;
     if (probedWorkers.get(worker) && tick - probeTicks[worker] <= MAX_ROUND_TRIP_TICKS) {

@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.stagger.transport.Network;
 import io.stagger.worker.runtime.proto.Envelope;
+import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.StageLinks;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -99,6 +100,11 @@ public final class Messenger {
     }
   }
 
+  /** Drops the incomplete message of a lost worker, whose slot may get another one. */
+  void discardFragments(int sender) {
+    fragmentsBySender.remove(sender);
+  }
+
   void deliverDeferredMessages() {
     // A receiver may open another channel, so each step starts from the oldest message again.
     for (int index = 0; index < deferredDeliveries.size(); index++) {
@@ -119,9 +125,18 @@ public final class Messenger {
     Channel.Receiver<ByteString> receiver = findReceiver(delivery.envelope());
     if (receiver == null) {
       deferredDeliveries.add(delivery);
-    } else if (topology.isLive(delivery.sender())) {
+    } else if (isBetweenCurrentBindings(delivery)) {
       receiver.onMessage(delivery.sender(), delivery.envelope().getBody(), delivery.payload());
     }
+  }
+
+  /** A deferred message or placement can outlast a binding at either end. */
+  private boolean isBetweenCurrentBindings(Delivery delivery) {
+    Placement placement = topology.getPlacement();
+    int epoch = delivery.envelope().getPlacementEpoch();
+    return placement.isLive(delivery.sender())
+        && epoch >= placement.getBindingEpoch(delivery.sender())
+        && epoch >= placement.getBindingEpoch(topology.getLocalWorker());
   }
 
   private void sendEnvelope(

@@ -7,6 +7,7 @@ import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.stream.IntStream;
 
 /**
  * A stage on the shared core. The subclass creates its state machines, and passes each only the
@@ -26,9 +27,7 @@ public abstract class RuntimeStage implements Stage {
   protected RuntimeStage(StageContext context) {
     this.context = context;
     placement = context.getPlacement();
-    topology =
-        new Topology(
-            context.getAssignment().getMembersList(), context.getWorkerIndex(), () -> placement);
+    topology = new Topology(context.getGroups(), context.getWorkerIndex(), () -> placement);
     messenger = new Messenger(context, topology);
     detector = new FailureDetector(context.getEventLoop(), topology, messenger);
     executor = new TaskExecutor(context.getEventLoop(), context);
@@ -43,6 +42,7 @@ public abstract class RuntimeStage implements Stage {
 
   @Override
   public final void onPlacementChanged(Placement previous, Placement current) {
+    IntStream.of(current.listLostSlots(previous)).forEach(messenger::discardFragments);
     pendingPlacements.add(current);
     applyPendingPlacements();
   }
@@ -61,11 +61,19 @@ public abstract class RuntimeStage implements Stage {
     while (!defersPlacementChanges && !pendingPlacements.isEmpty()) {
       Placement previous = placement;
       placement = pendingPlacements.remove();
-      onWorkersLost(previous, placement);
+      IntStream.of(placement.listBoundSlots(previous)).forEach(detector::resetWorker);
+      applyPlacement(previous, placement);
       messenger.deliverDeferredMessages();
     }
   }
 
   /** Runs before any message that was sent under the {@code current} placement is delivered. */
+  protected void applyPlacement(Placement previous, Placement current) {
+    if (current.listLostSlots(previous).length > 0) {
+      onWorkersLost(previous, current);
+    }
+  }
+
+  /** The part of {@link #applyPlacement} that a stage without a grid needs. */
   protected void onWorkersLost(Placement previous, Placement current) {}
 }

@@ -12,16 +12,18 @@ import java.util.function.Supplier;
  * worker of each group, so a worker that talks to its row and its column has O(sqrt(N)) peers.
  */
 public final class Topology {
-  private final List<WorkerInfo> workers;
   private final int localWorker;
   private final Supplier<Placement> placement;
   private final PartitionGroups groups;
 
   public Topology(List<WorkerInfo> workers, int localWorker, Supplier<Placement> placement) {
-    this.workers = workers;
+    this(new PartitionGroups(workers), localWorker, placement);
+  }
+
+  public Topology(PartitionGroups groups, int localWorker, Supplier<Placement> placement) {
     this.localWorker = localWorker;
     this.placement = placement;
-    groups = new PartitionGroups(workers);
+    this.groups = groups;
   }
 
   public int getLocalWorker() {
@@ -30,15 +32,15 @@ public final class Topology {
 
   /** Counts lost workers too. */
   public int getWorkerCount() {
-    return workers.size();
+    return groups.getWorkerCount();
   }
 
   public WorkerInfo getWorker(int worker) {
-    return workers.get(worker);
+    return getPlacement().getWorker(worker);
   }
 
   public long countThreads() {
-    return workers.stream().mapToLong(WorkerInfo::getThreadCount).sum();
+    return getPlacement().listWorkers().stream().mapToLong(WorkerInfo::getThreadCount).sum();
   }
 
   public Placement getPlacement() {

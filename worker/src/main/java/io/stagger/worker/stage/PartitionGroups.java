@@ -1,13 +1,14 @@
 package io.stagger.worker.stage;
 
+import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Divides an attempt's workers into partition groups: runs of about sqrt(N) consecutive workers
- * that end at the boundary of a failure domain where one is near.
+ * Divides an attempt's slots into partition groups, which are runs of consecutive slots. Without a
+ * grid, they have about sqrt(N) slots, and end at the boundary of a failure domain if one is near.
  */
 public final class PartitionGroups {
   /**
@@ -19,6 +20,22 @@ public final class PartitionGroups {
 
   /** The first worker of each group, followed by the worker count. */
   private final int[] firstWorkers;
+
+  public static PartitionGroups of(StageAssignment assignment) {
+    if (!assignment.hasGrid()) {
+      return new PartitionGroups(assignment.getMembersList());
+    }
+    List<Integer> sizes = assignment.getGrid().getGroupSizesList();
+    int[] firstWorkers = new int[sizes.size() + 1];
+    for (int group = 0; group < sizes.size(); group++) {
+      firstWorkers[group + 1] = firstWorkers[group] + sizes.get(group);
+    }
+    return new PartitionGroups(firstWorkers);
+  }
+
+  private PartitionGroups(int[] firstWorkers) {
+    this.firstWorkers = firstWorkers;
+  }
 
   public PartitionGroups(List<WorkerInfo> workers) {
     int targetSize = Math.min(MAX_GROUP_SIZE, (int) Math.ceil(Math.sqrt(workers.size())));
@@ -46,6 +63,10 @@ public final class PartitionGroups {
   private static boolean isDomainBoundary(List<WorkerInfo> workers, int index) {
     return index == workers.size()
         || !workers.get(index).getFailureDomain().equals(workers.get(index - 1).getFailureDomain());
+  }
+
+  public int getWorkerCount() {
+    return firstWorkers[getGroupCount()];
   }
 
   public int getGroupCount() {

@@ -1,61 +1,178 @@
 package io.stagger.worker.stage;
 
+import io.stagger.transport.grid.SlotLayout;
+import io.stagger.transport.grid.SlotTable;
+import io.stagger.transport.grid.UnitPlanner;
+import io.stagger.transport.grid.UnitSlots;
+import io.stagger.transport.proto.Grid;
 import io.stagger.transport.proto.PlacementChange;
 import io.stagger.transport.proto.StageAssignment;
-import java.util.BitSet;
+import io.stagger.transport.proto.WorkerInfo;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The committed owners of an attempt's partitions at one epoch. Immutable. Every worker sees the
- * same sequence of placements, each at its own time. A lost worker never returns to the attempt.
+ * The committed workers of an attempt's slots, and the owners of its partitions, at one epoch.
+ * Immutable. Every worker sees the same sequence of placements, each at its own time. A vacant slot
+ * gets another worker only in an attempt that has a grid, and never in the change that vacates it.
  */
 public final class Placement {
-  private final int epoch;
-  private final BitSet liveWorkers;
+  private final SlotTable slots;
+  private final Grid grid;
   private final int[] owners;
 
-  private Placement(int epoch, BitSet liveWorkers, int[] owners) {
-    this.epoch = epoch;
-    this.liveWorkers = liveWorkers;
+  private Placement(SlotTable slots, Grid grid, int[] owners) {
+    this.slots = slots;
+    this.grid = grid;
     this.owners = owners;
   }
 
-  /** Returns the placement at epoch 0. */
+  /** Returns the placement at which the receiver of {@code assignment} starts. */
   public static Placement of(StageAssignment assignment) {
-    BitSet liveWorkers = new BitSet();
-    liveWorkers.set(0, assignment.getMembersCount());
-    int[] owners = assignment.getInitialOwnersList().stream().mapToInt(owner -> owner).toArray();
-    return new Placement(0, liveWorkers, owners);
+    SlotTable slots = SlotTable.of(assignment.getMembersList(), assignment.getEarlierChangesList());
+    Grid grid = assignment.getGrid();
+    return new Placement(
+        slots,
+        grid,
+        grid.getHomeSlotsCount() > 0
+            ? listDefaultOwners(slots, grid)
+            : assignment.getInitialOwnersList().stream().mapToInt(owner -> owner).toArray());
   }
 
   /** Returns the placement at the next epoch. */
   public Placement applyChange(PlacementChange change) {
-    BitSet nextLiveWorkers = (BitSet) liveWorkers.clone();
-    change.getLostMembersList().forEach(nextLiveWorkers::clear);
+    SlotTable nextSlots = slots.applyChange(change);
+    if (grid.getHomeSlotsCount() > 0) {
+      return new Placement(nextSlots, grid, listDefaultOwners(nextSlots, grid));
+    }
     int[] nextOwners = owners.clone();
     for (int i = 0; i < change.getPartitionsCount(); i++) {
       nextOwners[change.getPartitions(i)] = change.getNewOwners(i);
     }
-    return new Placement(epoch + 1, nextLiveWorkers, nextOwners);
+    return new Placement(nextSlots, grid, nextOwners);
+  }
+
+  private static int[] listDefaultOwners(SlotTable slots, Grid grid) {
+    return IntStream.range(0, grid.getHomeSlotsCount())
+        .map(unit -> {
+          int home = grid.getHomeSlots(unit);
+          int standby = grid.getStandbySlots(unit);
+          boolean prefersStandby =
+              !slots.isLive(home) || slots.getBindingEpoch(standby) < slots.getBindingEpoch(home);
+          return prefersStandby && slots.isLive(standby) ? standby : home;
+        })
+        .toArray();
   }
 
   public int getEpoch() {
-    return epoch;
+    return slots.getEpoch();
   }
 
-  public boolean isLive(int worker) {
-    return liveWorkers.get(worker);
+  public int getSlotCount() {
+    return slots.getSlotCount();
+  }
+
+  /** Returns whether {@code slot} has a worker. */
+  public boolean isLive(int slot) {
+    return slots.isLive(slot);
+  }
+
+  /** Returns whether the worker of {@code slot} will stop soon, so that its work must move. */
+  public boolean isLeaving(int slot) {
+    return slots.isLeaving(slot);
+  }
+
+  /** Returns the present worker of {@code slot}, or its last one if it is vacant. */
+  public WorkerInfo getWorker(int slot) {
+    return slots.getWorker(slot);
+  }
+
+  /** Lists {@link #getWorker} of every slot. */
+  public List<WorkerInfo> listWorkers() {
+    return slots.listWorkers();
+  }
+
+  /** Returns the epoch at which {@link #getWorker} was bound: 0 for a slot's first worker. */
+  public int getBindingEpoch(int slot) {
+    return slots.getBindingEpoch(slot);
+  }
+
+  /** Returns the {@code BlockId.writer} of the slot's binding, which no other binding has. */
+  public int getBlockWriter(int slot) {
+    return slots.getBlockWriter(slot);
+  }
+
+  /** Returns the live slot of {@code incarnation}, or -1. */
+  public int findSlot(long incarnation) {
+    return slots.findSlot(incarnation);
+  }
+
+  /** Lists the slots that have lost the worker that they had in {@code previous}. */
+  public int[] listLostSlots(Placement previous) {
+    return IntStream.range(0, getSlotCount())
+        .filter(slot -> previous.isLive(slot) && !(isLive(slot) && hasSameBinding(slot, previous)))
+        .toArray();
+  }
+
+  /** Lists the live slots whose worker was bound after {@code previous}. */
+  public int[] listBoundSlots(Placement previous) {
+    return IntStream.range(0, getSlotCount())
+        .filter(slot -> isLive(slot) && !hasSameBinding(slot, previous))
+        .toArray();
+  }
+
+  private boolean hasSameBinding(int slot, Placement other) {
+    return getBindingEpoch(slot) == other.getBindingEpoch(slot);
+  }
+
+  /** Returns whether the stage should make a handover commit, so that a new grid can start. */
+  public boolean isHandoverRequested() {
+    return slots.isHandoverRequested();
   }
 
   public int getPartitionCount() {
     return owners.length;
   }
 
+  /** Returns the slot that runs {@code unit} at first. Only an attempt with a grid has it. */
+  public int getHomeSlot(int unit) {
+    return grid.getHomeSlots(unit);
+  }
+
+  /** Returns the other slot that may run {@code unit}. Only an attempt with a grid has it. */
+  public int getStandbySlot(int unit) {
+    return grid.getStandbySlots(unit);
+  }
+
+  /**
+   * Returns the slot that owns {@code partition} unless the stage has moved it. With a grid, that
+   * is its live slot with the earliest binding, and its home if both are equally early.
+   */
   public int getOwner(int partition) {
     return owners[partition];
   }
 
-  public int[] listPartitions(int worker) {
-    return IntStream.range(0, owners.length).filter(index -> owners[index] == worker).toArray();
+  public int[] listPartitions(int slot) {
+    return IntStream.range(0, owners.length).filter(index -> owners[index] == slot).toArray();
+  }
+
+  /** See {@link StageContext#planUnits}. */
+  UnitSlots planUnits(long[] unitWeights, long memoryBytes, boolean keepsGroups) {
+    long stayingDomainCount =
+        IntStream.range(0, getSlotCount())
+            .filter(slots::isStaying)
+            .mapToObj(slot -> getWorker(slot).getFailureDomain())
+            .distinct()
+            .count();
+    SlotLayout layout =
+        new SlotLayout(
+            listWorkers(),
+            grid.getGroupSizesCount() > 0 ? grid.getGroupSizesList() : List.of(getSlotCount()));
+    return new UnitPlanner(
+            layout,
+            stayingDomainCount > 1 ? slots::isStaying : slots::isLive,
+            unitWeights,
+            memoryBytes)
+        .planUnits(new int[unitWeights.length][0], keepsGroups);
   }
 }

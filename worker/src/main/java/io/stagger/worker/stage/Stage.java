@@ -15,9 +15,9 @@ public interface Stage {
       throws InvalidProtocolBufferException;
 
   /**
-   * Workers were lost, and their partitions have new owners. Only ITERATE stages, and imports whose
-   * layout tolerates it, get this call: the coordinator restarts any other stage that loses a
-   * worker.
+   * Slots were vacated, bound or marked as leaving, or a handover was requested. No message of a
+   * lost worker follows this call, and none of a bound worker precedes it. Without a grid, only
+   * losses occur, and only in ITERATE stages and in imports whose layout tolerates them.
    */
   default void onPlacementChanged(Placement previous, Placement current) {}
 

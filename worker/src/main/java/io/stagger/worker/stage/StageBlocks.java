@@ -50,6 +50,14 @@ public interface StageBlocks {
    */
   Cancellable mapBlock(BlockRef block, Consumer<BlockContent> onContent);
 
+  /**
+   * Copies {@code block} to the local disk, unless it is there. Blocks are copied a few at a time,
+   * in the order of the calls. A block of a layout is awaited until its import has stored it. If
+   * the disk is full, {@code onLocal} runs without a copy, and {@link #mapBlock} reads from a
+   * holder.
+   */
+  Cancellable fetchBlock(BlockRef block, Runnable onLocal);
+
   /** Returns whether this worker holds a synced copy now. */
   boolean isLocal(BlockId id);
 

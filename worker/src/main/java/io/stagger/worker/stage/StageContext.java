@@ -3,7 +3,9 @@ package io.stagger.worker.stage;
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.transport.grid.UnitSlots;
 import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.runtime.EventLoop;
 import java.util.Map;
@@ -17,12 +19,23 @@ import java.util.random.RandomGenerator;
 public interface StageContext extends StageLinks, StageThreads, StageControl {
   StageAssignment getAssignment();
 
-  /** Returns this worker's index in the workers of the assignment. */
+  /** Returns this worker's slot. */
   int getWorkerIndex();
 
   Placement getPlacement();
 
   PartitionGroups getGroups();
+
+  /**
+   * Returns where an import should store new units: a contiguous range on each slot that is live
+   * and not leaving. Workers at the same epoch get the same result.
+   *
+   * @param memoryBytes the dataset's memory estimate, or 0 if it is unknown
+   */
+  default UnitSlots planUnits(long[] unitWeights, long memoryBytes) {
+    boolean isGraph = getAssignment().getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
+    return getPlacement().planUnits(unitWeights, memoryBytes, /* keepsGroups= */ isGraph);
+  }
 
   /** Returns the job's algorithm, built in or from its jar. ITERATE stages only. */
   Algorithm getAlgorithm();

@@ -31,6 +31,12 @@ public interface StageControl {
    */
   Cancellable commit(CommitKind kind, Manifest manifest, Consumer<Boolean> onOutcome);
 
+  /** Asks the leader what the stage has committed. A worker that has joined cannot know that. */
+  Cancellable fetchLastCommit(Consumer<LastCommit> onCommit);
+
+  /** Reports that this leaving slot has no work left, so that the leader vacates it. */
+  void reportHandedOver();
+
   /** Fails the job. A {@code StaggerException} keeps its code; any other keeps its stack trace. */
   void failJob(Throwable cause);
 

@@ -13,12 +13,14 @@ public final class TuningSwitches {
       List.of(
           "checkpoint-interval-millis",
           "group-rounds",
+          "group-size",
           "min-slice-rows",
           "partitioner",
           "partitions-per-worker",
           "reassignment",
           "remote-target-work",
           "slices-per-thread",
+          "slots",
           "split-bytes");
 
   private TuningSwitches() {}

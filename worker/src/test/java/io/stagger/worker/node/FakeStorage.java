@@ -218,7 +218,16 @@ final class FakeStorage {
         List<WorkerInfo> holders,
         Runnable onSynced,
         Consumer<Throwable> onFailure) {
-      throw new UnsupportedOperationException("stages do not repair blocks");
+      read(
+          block,
+          holders,
+          content -> {
+            List<WorkerInfo> copies = new ArrayList<>(listHolders(block.getId()));
+            copies.add(worker);
+            blocks.put(block.getId(), new Block(content, copies));
+            onSynced.run();
+          },
+          onFailure);
     }
 
     @Override

@@ -6,23 +6,32 @@ import io.stagger.formats.location.FileAccess;
 import io.stagger.simulation.SimulatedNetwork;
 import io.stagger.simulation.SimulatedProcess;
 import io.stagger.simulation.Simulator;
+import io.stagger.storage.BlockStore;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
+import io.stagger.transport.grid.SlotLayout;
+import io.stagger.transport.grid.UnitPlanner;
+import io.stagger.transport.grid.UnitSlots;
 import io.stagger.transport.proto.ActiveAttempt;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.CommitRequest;
+import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.Directive;
 import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.Grid;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.PlacementChange;
+import io.stagger.transport.proto.SlotBinding;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.StageStatistics;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.Cancellable;
+import io.stagger.worker.stage.LastCommit;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
@@ -30,6 +39,7 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,6 +52,7 @@ import java.util.stream.IntStream;
  */
 public final class StageHarness {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration MAX_DELAY = Duration.ofMillis(5);
 
   /** One accepted commit. */
   public record Commit(CommitKind kind, Manifest manifest) {}
@@ -55,6 +66,9 @@ public final class StageHarness {
   private final List<AttemptTable> tables = new ArrayList<>();
   private final List<Commit> commits = new ArrayList<>();
   private final List<PlacementChange> changes = new ArrayList<>();
+  private final int threadCount;
+  private final int workersPerDomain;
+  private final long memoryBytes;
   private Function<String, Duration> taskDuration;
   private Function<StageContext, Stage> stageFactory;
   private Algorithm algorithm;
@@ -62,6 +76,8 @@ public final class StageHarness {
   private Placement placement;
   private AttemptReport abortReport;
   private int storedBlockCount;
+  private int startedWorkerCount;
+  private int groupSize;
 
   public StageHarness(long seed, int workerCount) {
     this(seed, workerCount, 1, 1);
@@ -78,22 +94,35 @@ public final class StageHarness {
     random = simulator.createRandom();
     storage = new FakeStorage(simulator.createRandom());
     taskDuration = _ -> Duration.ofNanos(random.nextLong(900_000, 1_100_000));
-    for (int worker = 0; worker < workerCount; worker++) {
-      String host = "host-%04d".formatted(worker / workersPerDomain);
-      addWorker(
-          WorkerInfo.newBuilder()
-              .setNodeId("worker-" + worker)
-              .setIncarnation(worker + 1L)
-              .setHost(host)
-              .setPort(worker)
-              .setFailureDomain(host)
-              .setThreadCount(threadCount)
-              .setMemoryBytes(memoryBytes)
-              .build());
+    this.threadCount = threadCount;
+    this.workersPerDomain = workersPerDomain;
+    this.memoryBytes = memoryBytes;
+    addWorkers(workerCount);
+  }
+
+  /** Starts empty workers, which the next attempt uses. */
+  public void addWorkers(int count) {
+    for (int index = 0; index < count; index++) {
+      workers.add(null);
+      processes.add(null);
+      tables.add(null);
+      startWorker(workers.size() - 1, threadCount);
     }
   }
 
-  private void addWorker(WorkerInfo info) {
+  private void startWorker(int slot, int workerThreadCount) {
+    int number = startedWorkerCount++;
+    String host = "host-%04d".formatted(number / workersPerDomain);
+    WorkerInfo info =
+        WorkerInfo.newBuilder()
+            .setNodeId("worker-" + number)
+            .setIncarnation(number + 1L)
+            .setHost(host)
+            .setPort(number)
+            .setFailureDomain(host)
+            .setThreadCount(workerThreadCount)
+            .setMemoryBytes(memoryBytes)
+            .build();
     SimulatedProcess process = new SimulatedProcess(simulator);
     Network endpoint = network.attach(process, Peer.of(info));
     WorkerEnvironment environment =
@@ -108,11 +137,22 @@ public final class StageHarness {
             FileAccess.createUnrestricted(),
             simulator.createRandom(),
             () -> {});
-    AttemptTable table = new AttemptTable(environment, new FakeLeader(info, process));
+    AttemptTable table =
+        new AttemptTable(environment, new FakeLeader(info, process, environment.store()));
     endpoint.setReceiver(Service.STAGE, table::onFrame);
-    workers.add(info);
-    processes.add(process);
-    tables.add(table);
+    workers.set(slot, info);
+    processes.set(slot, process);
+    tables.set(slot, table);
+  }
+
+  /** Gives the later attempts a grid, whose groups have at least {@code groupSize} slots. */
+  public void useGrid(int groupSize) {
+    this.groupSize = groupSize;
+  }
+
+  /** Returns the leader's placement. */
+  public Placement getPlacement() {
+    return placement;
   }
 
   public Simulator getSimulator() {
@@ -178,7 +218,9 @@ public final class StageHarness {
             .addAllMembers(workers);
     assignment = builder.build();
     placement = Placement.of(assignment);
-    if (template.getKind() != StageKind.STAGE_KIND_EXPORT) {
+    if (groupSize > 0) {
+      builder.setGrid(planGrid(template));
+    } else if (template.getKind() != StageKind.STAGE_KIND_EXPORT) {
       IntStream.range(0, template.getSource().getPartitionCount())
           .forEach(partition -> builder.addInitialOwners(chooseOwner(partition, -1)));
     }
@@ -191,6 +233,27 @@ public final class StageHarness {
     changes.clear();
     publishDirective();
     notifyWorkers(table -> table.startAttempt(started));
+  }
+
+  /** Keeps the order of the workers, and the first two live holders of each unit if it can. */
+  private Grid planGrid(StageAssignment.Builder template) {
+    SlotLayout layout =
+        new SlotLayout(
+            workers, SlotLayout.arrangeWorkers(workers, groupSize, Map.of()).groupSizes());
+    int[][] holders =
+        IntStream.range(0, template.getSource().getPartitionCount())
+            .mapToObj(partition -> streamHolders(partition).distinct().toArray())
+            .toArray(int[][]::new);
+    long[] weights = new long[holders.length];
+    UnitSlots units =
+        new UnitPlanner(layout, _ -> true, weights, 0)
+            .planUnits(
+                holders, template.getSpec().getDatasetKind() != DatasetKind.DATASET_KIND_POINTS);
+    return Grid.newBuilder()
+        .addAllGroupSizes(layout.groupSizes())
+        .addAllHomeSlots(IntStream.of(units.homes()).boxed().toList())
+        .addAllStandbySlots(IntStream.of(units.standbys()).boxed().toList())
+        .build();
   }
 
   /** Ends the attempt without starting another, while its job stays active. */
@@ -208,8 +271,71 @@ public final class StageHarness {
   public void declareLost(int worker) {
     PlacementChange.Builder change = PlacementChange.newBuilder().addLostMembers(worker);
     for (int partition : placement.listPartitions(worker)) {
-      change.addPartitions(partition).addNewOwners(chooseOwner(partition, worker));
+      if (!assignment.hasGrid()) {
+        change.addPartitions(partition).addNewOwners(chooseOwner(partition, worker));
+      } else if (!placement.isLive(placement.getHomeSlot(partition))
+          || !placement.isLive(placement.getStandbySlot(partition))) {
+        throw new AssertionError("unit " + partition + " lost both slots, which ends the attempt");
+      }
     }
+    publishChange(change);
+  }
+
+  /** Binds the vacant {@code slot} to a new process with an empty disk. */
+  public void bindWorker(int slot) {
+    bindWorker(slot, threadCount);
+  }
+
+  public void bindWorker(int slot, int workerThreadCount) {
+    if (placement.isLive(slot)) {
+      throw new IllegalArgumentException("slot " + slot + " is not vacant");
+    }
+    startWorker(slot, workerThreadCount);
+    publishChange(
+        PlacementChange.newBuilder()
+            .addBindings(SlotBinding.newBuilder().setSlot(slot).setWorker(workers.get(slot))));
+    StageAssignment.Builder joined = assignment.toBuilder().addAllEarlierChanges(changes);
+    Manifest checkpoint = getLastCommit().checkpoint();
+    if (checkpoint != null) {
+      joined.setCheckpoint(checkpoint);
+    }
+    AttemptTable table = tables.get(slot);
+    processes
+        .get(slot)
+        .schedule(MAX_DELAY.plus(drawDelay()), () -> table.startAttempt(joined.build()));
+  }
+
+  /** Marks {@code slot} as leaving. Its worker is killed once it reports that it has no work. */
+  public void markLeaving(int slot) {
+    publishChange(PlacementChange.newBuilder().addLeavingSlots(slot));
+  }
+
+  public void requestHandover() {
+    publishChange(PlacementChange.newBuilder().setRequestsHandover(true));
+  }
+
+  /** Returns the manifest of the handover commit, or of the final commit if that comes first. */
+  public Manifest awaitHandover() {
+    runUntil(this::hasEnded);
+    return commits.getLast().manifest();
+  }
+
+  private boolean hasEnded() {
+    return isFinished()
+        || (!commits.isEmpty() && commits.getLast().kind() == CommitKind.COMMIT_KIND_HANDOVER);
+  }
+
+  private LastCommit getLastCommit() {
+    return new LastCommit(
+        commits.isEmpty() ? 0 : commits.getLast().manifest().getSequence() + 1,
+        commits.reversed().stream()
+            .filter(commit -> commit.kind() == CommitKind.COMMIT_KIND_CHECKPOINT)
+            .map(Commit::manifest)
+            .findFirst()
+            .orElse(assignment.hasCheckpoint() ? assignment.getCheckpoint() : null));
+  }
+
+  private void publishChange(PlacementChange.Builder change) {
     changes.add(change.build());
     placement = placement.applyChange(change.build());
     publishDirective();
@@ -252,13 +378,18 @@ public final class StageHarness {
     return tables.get(worker).takeReports().getLast();
   }
 
-  private int chooseOwner(int partition, int excludedWorker) {
+  private IntStream streamHolders(int partition) {
     List<Long> incarnations = workers.stream().map(WorkerInfo::getIncarnation).toList();
     return assignment.getSource().getEntriesList().stream()
         .filter(entry -> entry.getPartitionsList().contains(partition))
         .flatMap(entry -> entry.getBlock().getHoldersList().stream())
         .mapToInt(incarnations::indexOf)
-        .filter(worker -> worker >= 0 && worker != excludedWorker && placement.isLive(worker))
+        .filter(worker -> worker >= 0 && placement.isLive(worker));
+  }
+
+  private int chooseOwner(int partition, int excludedWorker) {
+    return streamHolders(partition)
+        .filter(worker -> worker != excludedWorker)
         .findFirst()
         .orElseThrow(() -> new AssertionError("partition " + partition + " lost every holder"));
   }
@@ -270,6 +401,7 @@ public final class StageHarness {
                 .addAttempts(
                     ActiveAttempt.newBuilder()
                         .setAttemptId(assignment.getAttemptId())
+                        .setBindingEpoch(placement.getBindingEpoch(tables.indexOf(table)))
                         .addAllChanges(changes))
                 .build()));
   }
@@ -299,14 +431,16 @@ public final class StageHarness {
   }
 
   private Duration drawDelay() {
-    return Duration.ofNanos(random.nextLong(500_000, 5_000_000));
+    return Duration.ofNanos(random.nextLong(500_000, MAX_DELAY.toNanos()));
   }
 
   private final class FakeLeader implements AttemptHost {
     private final WorkerInfo info;
     private final SimulatedProcess process;
+    private final BlockStore store;
 
-    FakeLeader(WorkerInfo info, SimulatedProcess process) {
+    FakeLeader(WorkerInfo info, SimulatedProcess process, BlockStore store) {
+      this.store = store;
       this.info = info;
       this.process = process;
     }
@@ -322,12 +456,29 @@ public final class StageHarness {
     }
 
     @Override
-    public Cancellable commit(
-        long attemptId, CommitKind kind, Manifest manifest, Consumer<Boolean> onOutcome) {
+    public Cancellable fetchLastCommit(long attemptId, Consumer<LastCommit> onCommit) {
+      return process.schedule(drawDelay(), () -> onCommit.accept(getLastCommit()));
+    }
+
+    @Override
+    public Cancellable copyBlock(BlockRef block, Consumer<BlockFetcher.Outcome> onOutcome) {
+      store.copyBlock(
+          block,
+          List.of(),
+          () -> onOutcome.accept(BlockFetcher.Outcome.SYNCED),
+          _ -> onOutcome.accept(BlockFetcher.Outcome.FAILED));
+      return () -> {};
+    }
+
+    @Override
+    public Cancellable commit(CommitRequest request, Consumer<Boolean> onOutcome) {
+      long attemptId = request.getAttemptId();
+      CommitKind kind = request.getKind();
+      Manifest manifest = request.getManifest();
       simulator.schedule(
           drawDelay(),
           () -> {
-            if (attemptId == assignment.getAttemptId() && isLiveWorker(info) && !isFinished()) {
+            if (attemptId == assignment.getAttemptId() && isLiveWorker(info) && !hasEnded()) {
               boolean accepted = isAcceptable(kind, manifest);
               if (accepted) {
                 commits.add(new Commit(kind, manifest));
@@ -345,12 +496,13 @@ public final class StageHarness {
               || manifest.getEntriesList().stream().allMatch(entry -> isDurable(entry.getBlock())));
     }
 
+    /** With a grid, this leader stands for one that repairs a block with a single live holder. */
     private boolean isDurable(BlockRef block) {
       return storage.listHolders(block.getId()).stream()
                   .filter(holder -> isLiveWorker(holder))
                   .filter(holder -> block.getHoldersList().contains(holder.getIncarnation()))
                   .count()
-              >= 2
+              >= (assignment.hasGrid() ? 1 : 2)
           || commits.stream()
               .filter(commit -> commit.kind() != CommitKind.COMMIT_KIND_LAYOUT)
               .flatMap(commit -> commit.manifest().getEntriesList().stream())
@@ -364,7 +516,9 @@ public final class StageHarness {
           () ->
               onHolders.accept(
                   workers.stream()
-                      .filter(holder -> block.getHoldersList().contains(holder.getIncarnation()))
+                      .filter(holder ->
+                          block.getHoldersList().contains(holder.getIncarnation())
+                              || storage.listHolders(block.getId()).contains(holder))
                       .toList()));
     }
 
@@ -372,9 +526,22 @@ public final class StageHarness {
     public void sendReportNow() {
       if (isLiveWorker(info) && abortReport == null) {
         tables.get(workers.indexOf(info)).takeReports().stream()
-            .filter(
-                report -> report.getAttemptId() == assignment.getAttemptId() && report.getClosed())
-            .forEach(report -> abortReport = report);
+            .filter(report -> report.getAttemptId() == assignment.getAttemptId())
+            .forEach(this::handleReport);
+      }
+    }
+
+    private void handleReport(AttemptReport report) {
+      if (report.getClosed()) {
+        abortReport = report;
+      } else if (report.getIsHandedOver()) {
+        simulator.schedule(
+            drawDelay(),
+            () -> {
+              if (isLiveWorker(info) && placement.isLeaving(workers.indexOf(info)) && !hasEnded()) {
+                killWorker(workers.indexOf(info));
+              }
+            });
       }
     }
   }

@@ -2,8 +2,10 @@ package io.stagger.worker.fixedpoint.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.stage.Placement;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
@@ -28,7 +30,11 @@ class RoutesTest {
                     .setThreadCount(THREAD_COUNT)
                     .build())
             .toList();
-    var topology = new Topology(workers, 0, () -> null);
+    var topology =
+        new Topology(
+            workers,
+            0,
+            () -> Placement.of(StageAssignment.newBuilder().addAllMembers(workers).build()));
     int[] firstVertices = IntStream.rangeClosed(0, PARTITION_COUNT).toArray();
     int[] origins =
         IntStream.range(0, PARTITION_COUNT).map(index -> index % WORKER_COUNT).toArray();

@@ -1,0 +1,44 @@
+package io.stagger.transport.grid;
+
+import io.stagger.transport.proto.DatasetKind;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.StageKind;
+
+/** Selects the stages whose attempts get a grid, and so accept workers that join. */
+public final class SlotStages {
+  private SlotStages() {}
+
+  public static boolean usesSlots(StageKind kind, JobSpec spec) {
+    boolean isGraph = spec.getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
+    return !spec.getListingOnly()
+        && switch (kind) {
+          case STAGE_KIND_IMPORT ->
+              isGraph ? importsGraphInSlots(spec) : importsPointsInSlots(spec);
+          case STAGE_KIND_JOIN -> importsGraphInSlots(spec);
+          case STAGE_KIND_ITERATE ->
+              isGraph ? iteratesGraphInSlots(spec) : iteratesPointsInSlots(spec);
+          case STAGE_KIND_EXPORT, STAGE_KIND_UNSPECIFIED, UNRECOGNIZED -> false;
+        };
+  }
+
+  private static boolean importsGraphInSlots(JobSpec spec) {
+    return isSelected(spec, "graph-import");
+  }
+
+  private static boolean importsPointsInSlots(JobSpec spec) {
+    return isSelected(spec, "point-import");
+  }
+
+  private static boolean iteratesGraphInSlots(JobSpec spec) {
+    return isSelected(spec, "fixed-point");
+  }
+
+  private static boolean iteratesPointsInSlots(JobSpec spec) {
+    return isSelected(spec, "exact");
+  }
+
+  /** The tuning switch {@code slots} lists the runtimes that use slots before they are defaults. */
+  private static boolean isSelected(JobSpec spec, String runtime) {
+    return spec.getTuningOrDefault("slots", "").contains(runtime);
+  }
+}

@@ -1,0 +1,254 @@
+package io.stagger.transport.grid;
+
+import io.stagger.transport.proto.WorkerInfo;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Gives each unit a home slot and a standby slot in another failure domain. Each slot's part of the
+ * weight follows {@link SlotShares}, and the present holders keep as many units as that allows.
+ * Deterministic.
+ */
+public final class UnitPlanner {
+  private static final int NO_SLOT = -1;
+
+  /**
+   * Holders keep their units while their load is within this fraction of their target. Import
+   * balances by another estimate of the work than the block lengths, and must not be undone.
+   */
+  private static final double LOAD_TOLERANCE = 0.25;
+
+  /** The units of one role, home or standby, and the weight that each slot has in that role. */
+  private final class Role {
+    private final int[] slots = new int[weights.length];
+    private final double[] loads = new double[targets.length];
+
+    Role() {
+      Arrays.fill(slots, NO_SLOT);
+    }
+
+    void assignUnit(int unit, int slot) {
+      if (slots[unit] != NO_SLOT) {
+        loads[slots[unit]] -= weights[unit];
+      }
+      slots[unit] = slot;
+      if (slot != NO_SLOT) {
+        loads[slot] += weights[unit];
+      }
+    }
+
+    boolean hasCapacity(int slot, int unit) {
+      return loads[slot] + weights[unit] / 2 <= targets[slot];
+    }
+
+    /** A slot's only unit is never a surplus, since no other slot could run it any faster. */
+    boolean isSurplus(int unit, double tolerance) {
+      int slot = slots[unit];
+      return slot != NO_SLOT
+          && loads[slot] > weights[unit]
+          && loads[slot] - weights[unit] / 2 > (1 + tolerance) * targets[slot];
+    }
+
+    IntToDoubleFunction getRelativeLoads(int addedUnit) {
+      return slot -> (loads[slot] + weights[addedUnit]) / targets[slot];
+    }
+  }
+
+  private final List<WorkerInfo> workers;
+  private final int[] usableSlots;
+  private final int[] slotGroups;
+  private final int[][] groupSlots;
+  private final double[] weights;
+  private final double[] targets;
+  private final double weightPerMemoryByte;
+  private final Role homes;
+  private final Role standbys;
+
+  /**
+   * Creates a planner for one call of {@link #planUnits}.
+   *
+   * @param isUsable selects the slots that may get units, which must span two failure domains
+   * @param memoryBytes the memory that all units need together, or 0 if it is unknown
+   */
+  public UnitPlanner(
+      SlotLayout layout, IntPredicate isUsable, long[] unitWeights, long memoryBytes) {
+    workers = layout.workers();
+    usableSlots = IntStream.range(0, workers.size()).filter(isUsable).toArray();
+    slotGroups = layout.listSlotGroups();
+    groupSlots =
+        IntStream.range(0, layout.groupSizes().size())
+            .mapToObj(group ->
+                IntStream.of(usableSlots).filter(slot -> slotGroups[slot] == group).toArray())
+            .toArray(int[][]::new);
+    weights =
+        Arrays.stream(unitWeights).mapToDouble(weight -> Math.max(1, (double) weight)).toArray();
+    double totalWeight = Arrays.stream(weights).sum();
+    weightPerMemoryByte = totalWeight / Math.max(1, (double) memoryBytes);
+    double[] shares =
+        SlotShares.computeShares(
+            IntStream.of(usableSlots).mapToObj(workers::get).toList(), memoryBytes);
+    targets = new double[workers.size()];
+    for (int index = 0; index < usableSlots.length; index++) {
+      targets[usableSlots[index]] = shares[index] * totalWeight;
+    }
+    homes = new Role();
+    standbys = new Role();
+  }
+
+  /**
+   * Returns the plan. Without any holder, each slot is the home of a contiguous range of units.
+   *
+   * @param holders for each unit, the usable slots that have its block, the preferred home first
+   * @param keepsGroups whether a unit's two slots are in one group, if that has two failure domains
+   */
+  public UnitSlots planUnits(int[][] holders, boolean keepsGroups) {
+    if (Arrays.stream(holders).allMatch(slots -> slots.length == 0)) {
+      assignRanges();
+    } else {
+      assignHomes(holders);
+    }
+    assignStandbys(holders, keepsGroups);
+    return new UnitSlots(homes.slots, standbys.slots);
+  }
+
+  private void assignRanges() {
+    int index = 0;
+    double end = targets[usableSlots[0]];
+    double start = 0;
+    for (int unit = 0; unit < weights.length; unit++) {
+      while (index < usableSlots.length - 1 && start + weights[unit] / 2 > end) {
+        end += targets[usableSlots[++index]];
+      }
+      homes.assignUnit(unit, usableSlots[index]);
+      start += weights[unit];
+    }
+  }
+
+  private void assignHomes(int[][] holders) {
+    for (int unit = 0; unit < weights.length; unit++) {
+      homes.assignUnit(unit, holders[unit].length == 0 ? NO_SLOT : holders[unit][0]);
+    }
+    if (!areHomesBalanced()) {
+      moveSurplusToHolders(holders);
+    }
+    if (!areHomesBalanced()) {
+      // A slot gives up its last units, so that it keeps a contiguous range.
+      for (int unit = weights.length - 1; unit >= 0; unit--) {
+        if (homes.isSurplus(unit, 0)) {
+          homes.assignUnit(unit, NO_SLOT);
+        }
+      }
+    }
+    int previousSlot = NO_SLOT;
+    for (int unit = 0; unit < weights.length; unit++) {
+      if (homes.slots[unit] == NO_SLOT) {
+        previousSlot = chooseNewHome(unit, holders[unit], previousSlot);
+        homes.assignUnit(unit, previousSlot);
+      }
+    }
+  }
+
+  private boolean areHomesBalanced() {
+    double maxWeight = Arrays.stream(weights).max().orElse(0);
+    return IntStream.of(usableSlots)
+        .allMatch(slot ->
+            Math.abs(homes.loads[slot] - targets[slot])
+                    <= Math.max(LOAD_TOLERANCE * targets[slot], 0.99 * maxWeight)
+                && homes.loads[slot] - maxWeight
+                    <= weightPerMemoryByte * workers.get(slot).getMemoryBytes());
+  }
+
+  private void moveSurplusToHolders(int[][] holders) {
+    for (int unit = weights.length - 1; unit >= 0; unit--) {
+      if (homes.isSurplus(unit, 0)) {
+        int holder = findMinimum(holders[unit], homes.getRelativeLoads(unit));
+        if (homes.hasCapacity(holder, unit)) {
+          homes.assignUnit(unit, holder);
+        }
+      }
+    }
+  }
+
+  /** Prefers the group of a holder, which can then be the standby, and the previous unit's slot. */
+  private int chooseNewHome(int unit, int[] holders, int previousSlot) {
+    int[] candidates = holders.length == 0 ? usableSlots : groupSlots[slotGroups[holders[0]]];
+    if (IntStream.of(candidates).noneMatch(slot -> homes.hasCapacity(slot, unit))) {
+      candidates = usableSlots;
+    }
+    return Arrays.binarySearch(candidates, previousSlot) >= 0
+            && homes.hasCapacity(previousSlot, unit)
+        ? previousSlot
+        : findMinimum(candidates, homes.getRelativeLoads(unit));
+  }
+
+  private void assignStandbys(int[][] holders, boolean keepsGroups) {
+    int[][] candidatesByHome = new int[workers.size()][];
+    for (int home : usableSlots) {
+      candidatesByHome[home] = listStandbyCandidates(home, keepsGroups);
+    }
+    int[][] pairCounts = new int[workers.size()][workers.size()];
+    for (int unit = 0; unit < weights.length; unit++) {
+      int home = homes.slots[unit];
+      int[] eligibleHolders =
+          IntStream.of(holders[unit])
+              .filter(slot -> Arrays.binarySearch(candidatesByHome[home], slot) >= 0)
+              .toArray();
+      if (eligibleHolders.length > 0) {
+        standbys.assignUnit(unit, findMinimum(eligibleHolders, standbys.getRelativeLoads(unit)));
+        pairCounts[home][standbys.slots[unit]]++;
+      }
+    }
+    for (int unit = 0; unit < weights.length; unit++) {
+      int home = homes.slots[unit];
+      int previous = standbys.slots[unit];
+      if (previous == NO_SLOT || standbys.isSurplus(unit, LOAD_TOLERANCE)) {
+        int standby = chooseNewStandby(unit, candidatesByHome[home], pairCounts[home]);
+        if (previous == NO_SLOT || standbys.hasCapacity(standby, unit)) {
+          standbys.assignUnit(unit, standby);
+          pairCounts[home][standby]++;
+        }
+      }
+    }
+  }
+
+  /**
+   * The count of units that a candidate already shares with the home spreads that home's standbys,
+   * and so the work that its loss leaves. The candidate's load decides among equal counts.
+   */
+  private int chooseNewStandby(int unit, int[] candidates, int[] pairCounts) {
+    IntToDoubleFunction loads = standbys.getRelativeLoads(unit);
+    return findMinimum(
+        candidates,
+        slot ->
+            loads.applyAsDouble(slot)
+                + (double) candidates.length * pairCounts[slot] * weights[unit] / targets[slot]);
+  }
+
+  private int[] listStandbyCandidates(int home, boolean keepsGroups) {
+    String domain = workers.get(home).getFailureDomain();
+    int[] candidates =
+        IntStream.of(keepsGroups ? groupSlots[slotGroups[home]] : usableSlots)
+            .filter(slot -> !workers.get(slot).getFailureDomain().equals(domain))
+            .toArray();
+    if (candidates.length == 0 && !keepsGroups) {
+      throw new IllegalArgumentException("all usable slots are in failure domain " + domain);
+    }
+    return candidates.length > 0 ? candidates : listStandbyCandidates(home, false);
+  }
+
+  private static int findMinimum(int[] slots, IntToDoubleFunction cost) {
+    int bestSlot = slots[0];
+    double bestCost = Double.POSITIVE_INFINITY;
+    for (int slot : slots) {
+      double slotCost = cost.applyAsDouble(slot);
+      if (slotCost < bestCost) {
+        bestSlot = slot;
+        bestCost = slotCost;
+      }
+    }
+    return bestSlot;
+  }
+}
