@@ -43,6 +43,10 @@ from stagger.recovery import find_staged_output
 from stagger.status import JobStatus, OutputRecord
 from stagger.storage import translate_io_errors
 
+MAX_BLOCK_BYTES = 64 << 20
+# The Java client uses the same size, so that either can repeat a submission of the other.
+ATTACHMENT_BLOCK_BYTES = 4 << 20
+
 POLL_INTERVAL_MILLIS = 1000
 REFUSAL_RETRY_SECONDS = 0.5
 EXPIRED_RESULT_TEXT = "was exported and has since expired"
@@ -232,7 +236,7 @@ class Client:
             # The job keeps the blocks, and the lease expires.
             lease_id = self._send_request("POST", "/v1/uploads")["leaseId"]
             body["attachments"] = {
-                name: self._send_request("POST", f"/v1/leases/{lease_id}/blocks", content)["handle"]
+                name: self._upload_attachment(lease_id, content)
                 for name, content in request.attachments.items()
             }
         try:
@@ -241,6 +245,15 @@ class Client:
             if error.code == "OUTCOME_UNKNOWN":
                 raise _describe_unknown_outcome(error, key) from None
             raise
+
+    def _upload_attachment(self, lease_id: str, content: bytes) -> str:
+        """Return the handles of the blocks of `content`, separated by commas."""
+        size = MAX_BLOCK_BYTES if len(content) <= MAX_BLOCK_BYTES else ATTACHMENT_BLOCK_BYTES
+        path = f"/v1/leases/{lease_id}/blocks"
+        return ",".join(
+            self._send_request("POST", path, content[start : start + size])["handle"]
+            for start in range(0, max(1, len(content)), size)
+        )
 
     def _resolve_centroids(self, request: JobRequest) -> JobRequest:
         """Replace `init` unless this machine has the current output that it is from."""

@@ -11,7 +11,7 @@ import java.util.function.Function;
  * The arguments of one job.
  *
  * @param values parameters by command-line name without the dashes, such as {@code max-rounds}
- * @param attachments small binary inputs that every worker gets, such as initial centroids
+ * @param attachments binary inputs below 2 GiB that every worker gets, such as initial centroids
  */
 public record JobParameters(Map<String, String> values, Map<String, ByteBuffer> attachments) {
   public JobParameters {

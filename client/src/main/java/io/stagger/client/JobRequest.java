@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -272,10 +271,9 @@ public final class JobRequest {
 
   JobSubmission toSubmission(
       Function<JobInput, JobSubmission.Input> resolveInput,
-      BiFunction<String, byte[], String> uploadAttachment) {
+      Function<byte[], String> uploadAttachment) {
     Map<String, String> handles = new TreeMap<>();
-    attachments.forEach(
-        (name, content) -> handles.put(name, uploadAttachment.apply(name, content)));
+    attachments.forEach((name, content) -> handles.put(name, uploadAttachment.apply(content)));
     Map<String, JobSubmission.Input> resolvedValues = new TreeMap<>();
     vertexValues.forEach((name, values) -> resolvedValues.put(name, resolveInput.apply(values)));
     fingerprints.put(INPUTS_FINGERPRINT, computeInputsDigest(vertexValues));

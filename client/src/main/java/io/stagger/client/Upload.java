@@ -1,6 +1,5 @@
 package io.stagger.client;
 
-import io.stagger.api.StaggerException;
 import io.stagger.client.model.JobSubmission.UploadedFile;
 import io.stagger.client.model.UploadLease;
 import io.stagger.client.model.UploadedBlock;
@@ -9,12 +8,17 @@ import io.stagger.formats.file.InputFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The blocks that one submission stores in the cluster. The first of them opens the lease. */
 final class Upload implements AutoCloseable {
   private static final int FILE_BLOCK_BYTES = 8 << 20;
+
+  /** Every worker reads every block, so small ones spread that load over more holders. */
+  private static final int ATTACHMENT_BLOCK_BYTES = 4 << 20;
 
   private record FileBlock(InputFile file, long offset) {}
 
@@ -25,13 +29,26 @@ final class Upload implements AutoCloseable {
     this.leader = leader;
   }
 
-  String uploadAttachment(String name, byte[] content) {
-    if (content.length > UploadedBlock.MAX_BYTES) {
-      throw StaggerException.invalidInput(
-          "attachment '%s' has %d bytes, and the limit is %d"
-              .formatted(name, content.length, UploadedBlock.MAX_BYTES));
+  /** Returns the handles of the blocks of {@code content}, separated by commas. */
+  String uploadAttachment(byte[] content) {
+    if (content.length <= UploadedBlock.MAX_BYTES) {
+      return uploadBlock(content);
     }
-    return uploadBlock(content);
+    var _ = getLeaseId();
+    List<Integer> indexes =
+        IntStream.range(0, Math.ceilDiv(content.length, ATTACHMENT_BLOCK_BYTES)).boxed().toList();
+    return String.join(
+        ",",
+        ParallelTransfer.transferAll(
+            indexes,
+            index -> {
+              int from = index * ATTACHMENT_BLOCK_BYTES;
+              return uploadBlock(
+                  Arrays.copyOfRange(
+                      content,
+                      from,
+                      from + Math.min(ATTACHMENT_BLOCK_BYTES, content.length - from)));
+            }));
   }
 
   List<UploadedFile> uploadFiles(List<InputFile> files) {

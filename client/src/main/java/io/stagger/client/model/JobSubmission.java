@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The body of {@code POST /v1/jobs}. Without {@code algorithm}, it imports {@code input} as {@code
  * dataset}.
  *
- * @param attachments handles of uploaded blocks, by attachment name
+ * @param attachments the handles of each attachment's consecutive blocks, separated by commas
  * @param deadlineSeconds measured from submission; 0 means none
  * @param fingerprints any strings, which the job's status repeats
  */

@@ -18,6 +18,7 @@ import io.stagger.formats.location.FileCount;
 import io.stagger.formats.location.ListingRoles;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.OutputFormat;
+import io.stagger.transport.Attachments;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.ExportSpec;
@@ -113,7 +114,9 @@ final class JobSpecs {
     if (job.vertexList() != null) {
       spec.setVertexList(convertInput(job.vertexList()));
     }
-    job.attachments().forEach((name, handle) -> spec.putAttachments(name, decodeHandle(handle)));
+    job.attachments()
+        .forEach(
+            (name, handles) -> Attachments.putBlocks(spec, name, decodeAttachment(name, handles)));
     job.vertexValues().forEach((name, input) -> spec.putVertexValues(name, convertInput(input)));
     Stream.concat(Stream.of(job.input(), job.vertexList()), job.vertexValues().values().stream())
         .filter(input -> input != null && input.uploadable())
@@ -213,6 +216,17 @@ final class JobSpecs {
 
   static String encodeHandle(BlockRef block) {
     return Base64.getUrlEncoder().encodeToString(block.toByteArray());
+  }
+
+  private static List<BlockRef> decodeAttachment(String name, String handles) {
+    List<BlockRef> blocks = Stream.of(handles.split(",", -1)).map(JobSpecs::decodeHandle).toList();
+    long byteCount = blocks.stream().mapToLong(BlockRef::getLength).sum();
+    if (byteCount > Attachments.MAX_BYTES) {
+      throw StaggerException.invalidInput(
+          "attachment '%.100s' has %d bytes, and the limit is %d"
+              .formatted(name, byteCount, Attachments.MAX_BYTES));
+    }
+    return blocks;
   }
 
   private static BlockRef decodeHandle(String handle) {

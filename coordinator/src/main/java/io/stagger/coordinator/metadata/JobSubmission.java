@@ -14,6 +14,7 @@ import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.RankTables;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.storage.local.BlockFormat;
+import io.stagger.transport.Attachments;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.DatasetKind;
@@ -218,8 +219,10 @@ public final class JobSubmission {
     }
     listInputs(comparable.build())
         .forEach(input -> fields.add(input.toBuilder().clearUploadedFiles().build()));
-    new TreeMap<>(spec.getAttachmentsMap())
-        .forEach((name, block) -> fields.add(List.of(name, block.getLength(), block.getCrc32C())));
+    Attachments.listBlocks(spec)
+        .forEach((name, blocks) ->
+            blocks.forEach(
+                block -> fields.add(List.of(name, block.getLength(), block.getCrc32C()))));
     return fields;
   }
 
@@ -239,7 +242,8 @@ public final class JobSubmission {
   }
 
   public static List<BlockRef> listUploadedBlocks(JobSpec spec) {
-    List<BlockRef> blocks = new ArrayList<>(new TreeMap<>(spec.getAttachmentsMap()).values());
+    List<BlockRef> blocks = new ArrayList<>();
+    Attachments.listBlocks(spec).values().forEach(blocks::addAll);
     for (InputSpec input : listInputs(spec)) {
       input.getUploadedFilesList().forEach(file -> blocks.addAll(file.getBlocksList()));
     }

@@ -19,12 +19,14 @@ import io.stagger.client.UploadMode;
 import io.stagger.client.model.InputKind;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
+import io.stagger.client.model.UploadedBlock;
 import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.DatasetView;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.WorkerState;
 import io.stagger.formats.output.ExportTimes;
+import io.stagger.transport.Attachments;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.JobSummary;
@@ -41,6 +43,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -229,6 +232,18 @@ class StaggerClientTest {
     assertThat(readBlocks(List.of(spec.getAttachmentsOrThrow("jar")))).containsExactly(1, 2);
     assertThat(reports).isNotEmpty().allMatch(JobStatus::accepted);
     assertThat(api.service.commands).endsWith("close 1");
+  }
+
+  @Test
+  void uploadsAnAttachmentAboveTheBlockLimitInSeveralBlocks() {
+    byte[] content = new byte[UploadedBlock.MAX_BYTES + 5];
+    new Random(2).nextBytes(content);
+
+    client.submitJob(request.putAttachment("init", content), _ -> {});
+
+    List<BlockRef> blocks = Attachments.listBlocks(api.service.submissions.getLast()).get("init");
+    assertThat(blocks).hasSize(17);
+    assertThat(Arrays.mismatch(readBlocks(blocks), content)).isEqualTo(-1);
   }
 
   @Test

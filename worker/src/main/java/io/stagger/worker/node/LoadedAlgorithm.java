@@ -2,13 +2,14 @@ package io.stagger.worker.node;
 
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
+import io.stagger.transport.Attachments;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** A job's algorithm and its parameters, whose attachments are in memory. */
@@ -36,22 +37,22 @@ record LoadedAlgorithm(Algorithm algorithm, JobParameters parameters) {
 
   private static void readAttachments(
       StageContext context, Consumer<Map<String, ByteBuffer>> onContents) {
-    Map<String, BlockRef> blocks =
-        new TreeMap<>(context.getAssignment().getSpec().getAttachmentsMap());
+    Map<String, List<BlockRef>> blocksByName =
+        Attachments.listBlocks(context.getAssignment().getSpec());
     Map<String, ByteBuffer> contents = new HashMap<>();
-    if (blocks.isEmpty()) {
+    if (blocksByName.isEmpty()) {
       onContents.accept(contents);
     }
-    blocks.forEach((name, block) ->
-        context
-            .getBlocks()
-            .read(
-                block,
-                content -> {
-                  contents.put(name, content.asByteBuffer());
-                  if (contents.size() == blocks.size()) {
-                    onContents.accept(contents);
-                  }
-                }));
+    blocksByName.forEach((name, blocks) ->
+        AttachmentReader.readAttachment(
+            context.getBlocks(),
+            blocks,
+            context.getWorkerIndex(),
+            content -> {
+              contents.put(name, content);
+              if (contents.size() == blocksByName.size()) {
+                onContents.accept(contents);
+              }
+            }));
   }
 }
