@@ -88,6 +88,9 @@ def _create_client(_process_id: int, _environment: frozenset[tuple[str, str]]) -
     )
     endpoint = _get_variable("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
     try:
+        # botocore would fetch credentials before it checks the endpoint.
+        if endpoint and not endpoint.startswith(("http://", "https://")):
+            raise ValueError(endpoint)
         return session.create_client("s3", region, endpoint_url=endpoint, config=config)
     except ValueError as error:
         message = f"AWS_ENDPOINT_URL must be an HTTP(S) URL, and AWS_REGION a region: {error}"
