@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs k-means on real worker processes with little memory. */
 class MemoryLimitTest {
   private static final Pattern REFUSAL = Pattern.compile("need up to (\\d+) MiB .* has (\\d+) MiB");
-  private static final int REFUSED_CLUSTER_COUNT = 3000;
+  private static final int REFUSED_CLUSTER_COUNT = 6000;
 
   @TempDir Path directory;
 
@@ -26,7 +26,7 @@ class MemoryLimitTest {
   void completesJobJustBelowTheModelSizeThatIsRefused() throws IOException {
     runCommand("cluster start --cluster @cluster --workers 2 --coordinators 1 --worker-memory 128m")
         .requireSuccess();
-    runCommand("generate points --points 3k --dimensions 256 --output @points").requireSuccess();
+    runCommand("generate points --points 6k --dimensions 256 --output @points").requireSuccess();
     String command =
         "kmeans --cluster @cluster --input @points --output @result --max-rounds 10 --k ";
 

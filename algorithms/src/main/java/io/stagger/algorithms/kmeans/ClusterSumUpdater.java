@@ -57,6 +57,23 @@ final class ClusterSumUpdater {
     moveBatch(count, oldLabels, newLabels);
   }
 
+  /** Is {@link #moveRows} for the point counts alone. */
+  void moveCounts(int[] oldLabels, int[] newLabels) {
+    for (int row = 0; row < newLabels.length; row++) {
+      if (oldLabels[row] != newLabels[row]) {
+        addCount(getSums(oldLabels[row]), -1);
+        addCount(getSums(newLabels[row]), 1);
+        oldLabels[row] = newLabels[row];
+      }
+    }
+  }
+
+  private static void addCount(long[] sums, int count) {
+    synchronized (sums) {
+      sums[sums.length - 1] += count;
+    }
+  }
+
   private void moveBatch(int count, int[] oldLabels, int[] newLabels) {
     points.prefetchRows(rows, count);
     for (int index = 0; index < count; index++) {

@@ -5,6 +5,7 @@ import io.stagger.algorithms.kmeans.kernel.DistanceEstimator;
 import io.stagger.algorithms.kmeans.kernel.Multiplier;
 import io.stagger.algorithms.kmeans.search.CacheBudget;
 import io.stagger.algorithms.kmeans.search.SearchContext;
+import io.stagger.algorithms.kmeans.search.SearchShape;
 import io.stagger.api.exact.ExactSumFormat;
 import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
@@ -20,16 +21,15 @@ final class JobContext {
 
   final KMeansSettings settings;
   final PointDataset dataset;
-  final DistanceEstimator estimator;
+  final RowSample sample;
+  final SearchShape shape;
+  private final DistanceEstimator estimator;
 
   /** For Lloyd rounds. */
   final SearchContext search;
 
   /** For seeding rounds, whose centroid count varies. */
   final SearchContext seedingSearch;
-
-  /** The power of two by which float32 distance computations multiply every coordinate. */
-  final float scale;
 
   /** A cluster's row of sums has this format, followed by its point count. */
   final ExactSumFormat clusterFormat;
@@ -48,24 +48,29 @@ final class JobContext {
     this.settings = settings;
     this.dataset = dataset;
     this.multiplier = multiplier;
+    shape = new SearchShape(settings.clusterCount(), dataset.dimensionCount());
+    long sampleCount = (long) settings.samplePerCluster() * settings.clusterCount();
+    sample =
+        new RowSample(
+            dataset.pointCount(),
+            sampleCount == 0 ? dataset.pointCount() : Math.min(sampleCount, dataset.pointCount()),
+            settings.seed());
 
     ExponentRange pointRange =
         settings.metric() == Metric.COSINE ? computeUnitRange(dataset) : dataset.exponentRange();
     ExponentRange range = pointRange;
     if (settings.initialCentroids() != null) {
-      float[] values = settings.initialCentroids().applyMetric(settings.metric()).getValues();
+      float[] values = settings.applyMetric(settings.initialCentroids()).getValues();
       range = range.union(ExponentRange.of(values, 0, values.length));
     }
     if (range.equals(ExponentRange.EMPTY)) {
       range = new ExponentRange(0, 1);
     }
-    scale = Math.scalb(1f, Math.min(Float.MAX_EXPONENT, SCALED_MAX_EXPONENT - range.maxExponent()));
+    float scale =
+        Math.scalb(1f, Math.min(Float.MAX_EXPONENT, SCALED_MAX_EXPONENT - range.maxExponent()));
     estimator = new DistanceEstimator(dataset.dimensionCount(), scale);
     clusterFormat = new ExactSumFormat(dataset.dimensionCount(), pointRange, dataset.pointCount());
-    budget =
-        budgetFactory.apply(
-            MemoryEstimate.computeModelBytes(
-                settings.clusterCount(), dataset.dimensionCount(), clusterFormat));
+    budget = budgetFactory.apply(MemoryEstimate.computeModelBytes(shape, clusterFormat));
     search = createSearchContext(settings.clusterCount());
     seedingSearch = createSearchContext(settings.clusterCount());
     inertiaFormat =

@@ -1,7 +1,5 @@
 package io.stagger.algorithms.kmeans;
 
-import io.stagger.algorithms.kmeans.kernel.Multiplier;
-import io.stagger.algorithms.kmeans.search.CacheBudget;
 import io.stagger.api.ArgumentNames;
 import io.stagger.api.JobParameters;
 import io.stagger.api.exact.ExactRoundAlgorithm;
@@ -21,15 +19,14 @@ public final class KMeans implements ExactRoundAlgorithm {
   public Optional<ArgumentNames> findArgumentNames() {
     return Optional.of(
         new ArgumentNames(
-            Set.of("k", "max-rounds", "seed", "pruning", "metric"), Set.of("init"), Set.of()));
+            Set.of(
+                "k", "max-rounds", "seed", "pruning", "metric", "distances", "sample-per-cluster"),
+            Set.of("init"),
+            Set.of()));
   }
 
   @Override
   public ExactRoundJob<?> createJob(JobParameters parameters, PointDataset dataset) {
-    return new KMeansJob(
-        KMeansSettings.parse(parameters, dataset),
-        dataset,
-        Multiplier.createFastest(dataset.dimensionCount()),
-        CacheBudget::createForJob);
+    return KMeansJob.create(KMeansSettings.parse(parameters, dataset), dataset);
   }
 }

@@ -4,30 +4,34 @@ import io.stagger.algorithms.kmeans.KMeansModel.Finished;
 import io.stagger.algorithms.kmeans.KMeansModel.Lloyd;
 import io.stagger.algorithms.kmeans.KMeansModel.Seeding;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
-import io.stagger.algorithms.kmeans.centroids.Metric;
 import io.stagger.algorithms.kmeans.kernel.Multiplier;
 import io.stagger.algorithms.kmeans.search.CacheBudget;
-import io.stagger.api.exact.ExactRoundJob;
+import io.stagger.api.exact.ModelPart;
 import io.stagger.api.exact.ModelStatus;
 import io.stagger.api.exact.ModelStatus.Phase;
+import io.stagger.api.exact.ParallelLoop;
 import io.stagger.api.exact.PartitionMapper;
 import io.stagger.api.exact.RowTable;
+import io.stagger.api.exact.ShardedRoundJob;
 import io.stagger.api.points.PointDataset;
 import io.stagger.api.points.PointPartition;
-import io.stagger.api.result.ResultPart;
-import io.stagger.api.result.ResultValues;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 
 /** The sequence of rounds of one job: seeding, Lloyd's updates, and the final labelling. */
-final class KMeansJob implements ExactRoundJob<KMeansModel> {
+final class KMeansJob implements ShardedRoundJob<KMeansModel> {
   private static final String SHIFT_METRIC = "centroidShift";
 
-  private final JobContext context;
+  /** Several groups of rows in each score band; see {@code RowOrder}. */
+  private static final int GROUPS_PER_MAPPER = 32;
 
+  private final JobContext context;
   private final int clusterCount;
   private final int dimensionCount;
 
@@ -42,14 +46,36 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
     dimensionCount = dataset.dimensionCount();
   }
 
+  static KMeansJob create(KMeansSettings settings, PointDataset dataset) {
+    return new KMeansJob(
+        settings,
+        dataset,
+        Multiplier.createFastest(dataset.dimensionCount()),
+        CacheBudget::createForJob);
+  }
+
+  @Override
+  public long estimateSumBytes() {
+    return MemoryEstimate.computeSumBytes(clusterCount, context.clusterFormat);
+  }
+
+  @Override
+  public int getPreferredMapperRowCount() {
+    double rowsPerSampledRow = (double) context.sample.pointCount() / context.sample.sampleCount();
+    return (int)
+        Math.min(
+            PointPartition.MAX_ROW_COUNT,
+            rowsPerSampledRow * GROUPS_PER_MAPPER * context.shape.getGroupRowCount());
+  }
+
   @Override
   public long estimateModelMemoryBytes() {
-    return MemoryEstimate.computeModelBytes(clusterCount, dimensionCount, context.clusterFormat);
+    return MemoryEstimate.computeModelBytes(context.shape, context.clusterFormat);
   }
 
   @Override
   public long estimateThreadMemoryBytes() {
-    return MemoryEstimate.computeBytesPerThread(clusterCount, dimensionCount);
+    return MemoryEstimate.computeBytesPerThread(context.shape);
   }
 
   @Override
@@ -70,14 +96,7 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
               lloyd.updateCount() == 0 ? Map.of() : Map.of(SHIFT_METRIC, lloyd.centroidShift()));
       case Finished finished ->
           new ModelStatus(
-              Phase.FINISHED,
-              finished.lastRound().updateCount(),
-              1,
-              Map.of(
-                  "inertia",
-                  finished.inertia(),
-                  SHIFT_METRIC,
-                  finished.lastRound().centroidShift()));
+              Phase.FINISHED, finished.lastRound().updateCount(), 1, listFinalMetrics(finished));
     };
   }
 
@@ -87,41 +106,46 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
   }
 
   @Override
-  public KMeansModel reduceGlobal(KMeansModel model, RowTable total) {
+  public ByteBuffer reduceShard(KMeansModel model, RowTable total) {
     return switch (model) {
-      case Seeding seeding -> reduceSeeding(seeding, total);
-      case Lloyd lloyd when lloyd.isLastRound() -> finishJob(lloyd, total);
-      case Lloyd lloyd -> createNextRound(lloyd, computeMeans(lloyd.centroids(), total));
+      case Seeding _ -> ShardUpdate.encodeRows(total, UnaryOperator.identity());
+      case Lloyd lloyd when lloyd.isLastRound() ->
+          ShardUpdate.encodeRows(total, sums -> new long[] {sums[sums.length - 1]});
+      case Lloyd lloyd -> CentroidUpdate.encodeShard(lloyd.centroids(), total, context);
       case Finished _ -> throw new IllegalArgumentException("the job is finished");
     };
   }
 
   @Override
-  public ByteBuffer encodeModel(KMeansModel model) {
-    return ModelCodec.encodeModel(model, context);
-  }
-
-  @Override
-  public KMeansModel decodeModel(ByteBuffer encoded) {
-    return ModelCodec.decodeModel(encoded, context);
-  }
-
-  @Override
-  public List<ResultPart> listResultParts(KMeansModel model) {
+  public KMeansModel assembleModel(KMeansModel model, List<ByteBuffer> updates, ParallelLoop loop) {
     return switch (model) {
-      case Seeding _ -> List.of();
-      case Lloyd lloyd -> List.of(toResultPart("centroids", lloyd.centroids()));
-      case Finished(Lloyd lastRound, long[] clusterSizes, _) ->
-          List.of(
-              toResultPart("centroids", lastRound.centroids()),
-              toResultPart("initial-centroids", lastRound.initialCentroids()),
-              new ResultPart.ArraySlice("cluster-sizes", 0, 0, ResultValues.of(clusterSizes)));
+      case Seeding seeding -> assembleSeeds(seeding, updates, loop);
+      case Lloyd lloyd when lloyd.isLastRound() -> finishJob(lloyd, updates);
+      case Lloyd lloyd ->
+          createNextRound(lloyd, CentroidUpdate.applyShards(lloyd.centroids(), updates, loop));
+      case Finished _ -> throw new IllegalArgumentException("the job is finished");
     };
   }
 
-  private ResultPart toResultPart(String name, Centroids centroids) {
-    return new ResultPart.ArraySlice(
-        name, 0, dimensionCount, ResultValues.of(centroids.getValues()));
+  @Override
+  public List<ModelPart> listModelParts(KMeansModel model) {
+    return ModelCodec.listParts(model, context.settings);
+  }
+
+  @Override
+  public KMeansModel decodeModelParts(List<ByteBuffer> encodings) {
+    return ModelCodec.decodeParts(encodings, dimensionCount);
+  }
+
+  private Map<String, Double> listFinalMetrics(Finished model) {
+    Map<String, Double> metrics = new HashMap<>(Map.of("inertia", model.inertia()));
+    if (!context.settings.isAssignment()) {
+      metrics.put(SHIFT_METRIC, model.lastRound().centroidShift());
+    }
+    if (context.settings.samplePerCluster() > 0) {
+      metrics.put("sampledRows", (double) context.sample.sampleCount());
+    }
+    return metrics;
   }
 
   /** With pruning, the time up to round r grows roughly as the square root of r. */
@@ -130,16 +154,29 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
     return context.settings.pruning() ? Math.sqrt(fraction) : fraction;
   }
 
-  private KMeansModel reduceSeeding(Seeding model, RowTable total) {
+  private KMeansModel assembleSeeds(Seeding model, List<ByteBuffer> updates, ParallelLoop loop) {
+    List<SeedCandidate> candidates = new ArrayList<>();
+    TreeMap<Long, ByteBuffer> otherRows = new TreeMap<>();
+    ShardUpdate.decodeRows(
+        updates,
+        (key, sums) -> {
+          if (key >= 0) {
+            candidates.add(SeedCandidate.wrapSums(key, sums));
+          } else {
+            otherRows.put(key, sums);
+          }
+        });
     Centroids seeds = model.centroids();
     if (seeds.getCount() == 0 || model.inertia() > 0) {
-      return continueSeeding(SeedSelector.extendSeeds(model, total, context));
+      return continueSeeding(SeedReplay.extendSeeds(model, candidates, context, loop));
     }
-    double inertia = getInertia(total);
+    ByteBuffer inertiaSums = otherRows.get(KMeansMapper.INERTIA_KEY);
+    double inertia = inertiaSums == null ? 0 : decodeInertia(inertiaSums);
     if (inertia > 0) {
       Seeding measured = new Seeding(seeds, inertia);
-      return SeedSelector.hasAllCandidates(total, inertia)
-          ? reduceSeeding(measured, total)
+      boolean hasAllCandidates = SeedSelector.decodeAssumedInertia(otherRows.firstKey()) <= inertia;
+      return hasAllCandidates
+          ? continueSeeding(SeedReplay.extendSeeds(measured, candidates, context, loop))
           : measured;
     }
     // The input has fewer than k distinct points. The extra clusters stay empty.
@@ -151,76 +188,38 @@ final class KMeansJob implements ExactRoundJob<KMeansModel> {
   }
 
   private KMeansModel continueSeeding(Centroids seeds) {
+    context.seedingSearch.releaseMemory();
     return seeds.getCount() < clusterCount
         ? new Seeding(seeds, 0)
         : new Lloyd(
-            seeds.applyMetric(context.settings.metric()),
-            seeds,
-            0,
-            context.settings.maxRounds() == 0,
-            0);
+            context.settings.applyMetric(seeds), seeds, 0, context.settings.maxRounds() == 0, 0);
   }
 
-  private Lloyd createNextRound(Lloyd previous, Centroids centroids) {
+  private Lloyd createNextRound(Lloyd previous, CentroidUpdate update) {
     int updateCount = previous.updateCount() + 1;
-    boolean isLastRound =
-        updateCount >= context.settings.maxRounds()
-            || Arrays.equals(centroids.getValues(), previous.centroids().getValues());
+    boolean isLastRound = updateCount >= context.settings.maxRounds() || !update.hasChanges();
     return new Lloyd(
-        centroids,
-        previous.initialCentroids(),
-        updateCount,
-        isLastRound,
-        centroids.computeShift(previous.centroids()));
+        update.centroids(), previous.initialCentroids(), updateCount, isLastRound, update.shift());
   }
 
-  private Centroids computeMeans(Centroids previous, RowTable total) {
-    float[] values = previous.getValues().clone();
-    for (int cluster = 0; cluster < clusterCount; cluster++) {
-      long[] sums = total.findRow(cluster);
-      if (sums != null && sums[sums.length - 1] > 0) {
-        computeMean(sums, values, cluster * dimensionCount);
-      }
-    }
-    return new Centroids(values, dimensionCount);
-  }
-
-  private void computeMean(long[] sums, float[] values, int offset) {
-    double[] sum = new double[dimensionCount];
-    for (int dimension = 0; dimension < dimensionCount; dimension++) {
-      sum[dimension] = context.clusterFormat.getSum(sums, dimension);
-    }
-    double divisor =
-        context.settings.metric() == Metric.COSINE
-            ? computeNorm(sum)
-            : (double) sums[sums.length - 1];
-    if (divisor == 0) {
-      return;
-    }
-    for (int dimension = 0; dimension < dimensionCount; dimension++) {
-      values[offset + dimension] = (float) (sum[dimension] / divisor);
-    }
-  }
-
-  private static double computeNorm(double[] vector) {
-    double sum = 0;
-    for (double value : vector) {
-      sum += value * value;
-    }
-    return Math.sqrt(sum);
-  }
-
-  private Finished finishJob(Lloyd lastRound, RowTable total) {
+  private Finished finishJob(Lloyd lastRound, List<ByteBuffer> updates) {
     long[] clusterSizes = new long[clusterCount];
-    for (int cluster = 0; cluster < clusterCount; cluster++) {
-      long[] sums = total.findRow(cluster);
-      clusterSizes[cluster] = sums == null ? 0 : sums[sums.length - 1];
-    }
-    return new Finished(lastRound, clusterSizes, getInertia(total));
+    double[] inertia = new double[1];
+    ShardUpdate.decodeRows(
+        updates,
+        (key, sums) -> {
+          if (key == KMeansMapper.INERTIA_KEY) {
+            inertia[0] = decodeInertia(sums);
+          } else {
+            clusterSizes[(int) key] = sums.getLong(0);
+          }
+        });
+    return new Finished(lastRound, clusterSizes, inertia[0]);
   }
 
-  private double getInertia(RowTable total) {
-    long[] sums = total.findRow(KMeansMapper.INERTIA_KEY);
-    return sums == null ? 0 : context.inertiaFormat.getSum(sums, 0);
+  private double decodeInertia(ByteBuffer sums) {
+    long[] row = new long[context.inertiaFormat.getRowLength()];
+    sums.asLongBuffer().get(row);
+    return context.inertiaFormat.getSum(row, 0);
   }
 }

@@ -1,7 +1,9 @@
 package io.stagger.algorithms.kmeans;
 
+import static io.stagger.algorithms.kmeans.ClusterSumUpdater.NO_LABEL;
+
 import io.stagger.algorithms.kmeans.centroids.PointRows;
-import io.stagger.algorithms.kmeans.encoding.WordBuffer;
+import io.stagger.algorithms.kmeans.encoding.PackedInts;
 import io.stagger.algorithms.kmeans.search.PartitionSearch;
 import io.stagger.algorithms.kmeans.search.PartitionSearch.Pruning;
 import io.stagger.api.exact.PartitionMapper;
@@ -9,6 +11,7 @@ import io.stagger.api.exact.RowTable;
 import io.stagger.api.points.PointPartition;
 import io.stagger.api.result.ResultPart;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,24 +21,44 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
   /** The key of the sum of squared distances. Other keys are clusters, or rows while seeding. */
   static final long INERTIA_KEY = -1;
 
+  /** Bounds move with a partition only if each byte spares an unpruned map this many products. */
+  private static final long MIN_PRODUCTS_PER_BOUND_BYTE = 10_000;
+
+  private static final long MAX_BOUND_BYTES = 48 << 20;
+
   private final PointPartition partition;
   private final JobContext context;
   private final PointRows points;
+
+  /** The rows of the rounds before the last, or null if those are all rows. */
+  private final RowSample.@Nullable Selection sample;
+
+  private final PointRows sampledPoints;
   private final PartitionSearch search;
   private final int[] combinedLabels;
   private final long[] combinedInertia;
+
+  // The results of the last map.
+  private int[] labels = new int[0];
+  private float[] distances = new float[0];
   private long[] inertia;
+  private boolean isLastRound;
 
   /** Set while the last mapped model is one of seeding. */
   private @Nullable SeedSampler seedSampler;
 
   KMeansMapper(PointPartition partition, JobContext context) {
     this.partition = partition;
-    points = new PointRows(partition, context.settings.metric(), "the input");
     this.context = context;
-    search = new PartitionSearch(points, context.search);
+    points = new PointRows(partition, context.settings.metric(), "the input");
+    sample =
+        context.sample.isComplete()
+            ? null
+            : context.sample.selectRows(partition.firstRow(), partition.rowCount());
+    sampledPoints = sample == null ? points : points.selectRows(sample.rows());
+    search = new PartitionSearch(sampledPoints, context.search);
     combinedLabels = new int[partition.rowCount()];
-    Arrays.fill(combinedLabels, ClusterSumUpdater.NO_LABEL);
+    Arrays.fill(combinedLabels, NO_LABEL);
     combinedInertia = new long[context.inertiaFormat.getRowLength()];
     inertia = new long[combinedInertia.length];
   }
@@ -45,7 +68,8 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
     switch (model) {
       case KMeansModel.Seeding seeding -> {
         if (seedSampler == null) {
-          seedSampler = new SeedSampler(points, partition.firstRow(), context);
+          long firstIndex = sample == null ? partition.firstRow() : sample.firstIndex();
+          seedSampler = new SeedSampler(sampledPoints, firstIndex, context);
         }
         seedSampler.mapModel(seeding);
       }
@@ -56,12 +80,32 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
 
   private void mapLloyd(KMeansModel.Lloyd model) {
     seedSampler = null;
-    search.updateLabels(model.centroids(), choosePruning(model));
-    inertia =
-        context.sumDistances(
-            model.isLastRound()
-                ? model.centroids().computeSquaredDistances(points, search.getLabels())
-                : new double[0]);
+    isLastRound = model.isLastRound();
+    labels = findLabels(model);
+    double[] exactDistances =
+        isLastRound ? model.centroids().computeSquaredDistances(points, labels) : new double[0];
+    inertia = context.sumDistances(exactDistances);
+    distances = new float[context.settings.hasDistances() ? exactDistances.length : 0];
+    for (int row = 0; row < distances.length; row++) {
+      distances[row] = (float) exactDistances[row];
+    }
+  }
+
+  private int[] findLabels(KMeansModel.Lloyd model) {
+    if (model.isLastRound() && (sample != null || model.updateCount() == 0)) {
+      return PartitionSearch.findLabelsOnce(
+          points, context.search, model.computeId(), model.centroids());
+    }
+    search.updateLabels(model.computeId(), model.centroids(), choosePruning(model));
+    if (sample == null) {
+      return search.getLabels();
+    }
+    int[] allLabels = new int[partition.rowCount()];
+    Arrays.fill(allLabels, NO_LABEL);
+    for (int index = 0; index < sample.rows().length; index++) {
+      allLabels[sample.rows()[index]] = search.getLabels()[index];
+    }
+    return allLabels;
   }
 
   /** Labels of round 0 refer to seeds, which are single points. */
@@ -78,14 +122,18 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
       changes.addAll(seedSampler.getSums(), 1);
       return;
     }
-
     if (!Arrays.equals(inertia, combinedInertia)) {
       changes.addRow(INERTIA_KEY, combinedInertia, -1);
       changes.addRow(INERTIA_KEY, inertia, 1);
       System.arraycopy(inertia, 0, combinedInertia, 0, inertia.length);
     }
-    new ClusterSumUpdater(points, context.clusterFormat, changes)
-        .moveRows(combinedLabels, search.getLabels());
+    var updater = new ClusterSumUpdater(points, context.clusterFormat, changes);
+    if (isLastRound) {
+      // No mean follows, so nothing reads the coordinates' sums.
+      updater.moveCounts(combinedLabels, labels);
+    } else {
+      updater.moveRows(combinedLabels, labels);
+    }
   }
 
   @Override
@@ -94,19 +142,43 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
   }
 
   @Override
+  public boolean clearCombinedSums() {
+    Arrays.fill(combinedLabels, NO_LABEL);
+    Arrays.fill(combinedInertia, 0);
+    return true;
+  }
+
+  @Override
   public ByteBuffer encodeCache() {
-    WordBuffer buffer = WordBuffer.allocate(combinedLabels.length + 2 * combinedInertia.length);
-    buffer.putPackedInts(combinedLabels, getLabelBitCount());
-    Arrays.stream(combinedInertia).forEach(buffer::putLong);
-    return buffer.toBytes();
+    long boundBytes = search.computeBoundBytes();
+    long productCount = context.settings.getValueCount() * sampledPoints.getRowCount();
+    boolean hasBounds =
+        boundBytes <= Math.min(MAX_BOUND_BYTES, productCount / MIN_PRODUCTS_PER_BOUND_BYTE);
+    int byteCount =
+        combinedLabels.length * Integer.BYTES
+            + combinedInertia.length * Long.BYTES
+            + (hasBounds ? (int) boundBytes : 0);
+    ByteBuffer target = ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
+    PackedInts.writeValues(combinedLabels, getLabelBitCount(), target);
+    Arrays.stream(combinedInertia).forEach(target::putLong);
+    if (hasBounds) {
+      search.writeBounds(target);
+    }
+    return target.flip();
   }
 
   @Override
   public void restoreCache(ByteBuffer encoded) {
-    WordBuffer buffer = new WordBuffer(encoded);
-    buffer.getPackedInts(combinedLabels, getLabelBitCount());
-    Arrays.setAll(combinedInertia, _ -> buffer.getLong());
-    search.suggestLabels(combinedLabels);
+    ByteBuffer source = encoded.slice().order(ByteOrder.LITTLE_ENDIAN);
+    PackedInts.readValues(source, getLabelBitCount(), combinedLabels);
+    Arrays.setAll(combinedInertia, _ -> source.getLong());
+    search.suggestLabels(
+        sample == null
+            ? combinedLabels
+            : Arrays.stream(sample.rows()).map(row -> combinedLabels[row]).toArray());
+    if (source.hasRemaining()) {
+      search.readBounds(source);
+    }
   }
 
   /** Includes a sign bit for {@link ClusterSumUpdater#NO_LABEL}. */
@@ -116,6 +188,9 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
 
   @Override
   public List<ResultPart> listResultParts() {
-    return List.of(partition.createResultPart("assignments", search.getLabels()));
+    return context.settings.hasDistances()
+        ? partition.createResultParts(
+            "assignments", labels, new ResultPart.FloatColumn("distance", distances))
+        : List.of(partition.createResultPart("assignments", labels));
   }
 }

@@ -25,7 +25,16 @@ sealed interface KMeansModel {
       int updateCount,
       boolean isLastRound,
       double centroidShift)
-      implements KMeansModel {}
+      implements KMeansModel {
+    /**
+     * Names the centroids in bounds. The update count does that in a job, which has one model a
+     * round. The hashes serve experiments that derive several.
+     */
+    long computeId() {
+      return ((long) updateCount << Integer.SIZE)
+          | Integer.toUnsignedLong(Double.hashCode(centroidShift) ^ centroids.getHash());
+    }
+  }
 
   record Finished(Lloyd lastRound, long[] clusterSizes, double inertia) implements KMeansModel {}
 }

@@ -9,40 +9,86 @@ import io.stagger.api.points.PointDataset;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The validated parameters of a job. */
+/**
+ * The validated parameters of a job.
+ *
+ * @param samplePerCluster the rounds use this many rows for each cluster, or all rows if it is 0
+ * @param isAssignment whether the job is {@link Assign}, which has no centroids in its result
+ */
 record KMeansSettings(
     int clusterCount,
+    int dimensionCount,
     int maxRounds,
     long seed,
     boolean pruning,
     Metric metric,
-    @Nullable Centroids initialCentroids) {
-  private static final int MAX_CLUSTER_COUNT = 1 << 17;
+    @Nullable Centroids initialCentroids,
+    int samplePerCluster,
+    boolean hasDistances,
+    boolean isAssignment) {
+  private static final int MAX_CLUSTER_COUNT = 1 << 22;
 
-  /** Limits k times the dimension count, since every worker holds the centroids and their sums. */
-  private static final int MAX_CENTROID_VALUE_COUNT = 1 << 24;
+  /** Limits k times the dimension count, since the centroids are one array of under 2 GiB. */
+  private static final int MAX_CENTROID_VALUE_COUNT = 500_000_000;
 
   private static final int DEFAULT_MAX_ROUNDS = 30;
 
   static KMeansSettings parse(JobParameters parameters, PointDataset dataset) {
-    int clusterCount = parseClusterCount(parameters, dataset);
+    int clusterCount = parseClusterCount(parameters, dataset, dataset.pointCount());
     int maxRounds = parameters.getInt("max-rounds", DEFAULT_MAX_ROUNDS);
     if (maxRounds < 0) {
       throw invalidInput("max-rounds must not be negative, but is " + maxRounds);
     }
+    int samplePerCluster = parameters.getInt("sample-per-cluster", 0);
+    if (samplePerCluster < 1 && parameters.findString("sample-per-cluster").isPresent()) {
+      throw invalidInput("sample-per-cluster must be positive, but is " + samplePerCluster);
+    }
     return new KMeansSettings(
         clusterCount,
+        dataset.dimensionCount(),
         maxRounds,
         parameters.getLong("seed", 0),
         parameters.getBoolean("pruning", true),
-        parseMetric(parameters.findString("metric").orElse("euclidean")),
+        parseMetric(parameters),
         parameters
             .findAttachment("init")
-            .map(content -> parseCentroids(content, clusterCount, dataset.dimensionCount()))
-            .orElse(null));
+            .map(content -> parseCentroids("init", content, clusterCount, dataset.dimensionCount()))
+            .orElse(null),
+        samplePerCluster,
+        parameters.getBoolean("distances", false),
+        false);
   }
 
-  private static Metric parseMetric(String name) {
+  static KMeansSettings parseAssignment(JobParameters parameters, PointDataset dataset) {
+    int clusterCount = parseClusterCount(parameters, dataset, Long.MAX_VALUE);
+    ByteBuffer content =
+        parameters
+            .findAttachment("centroids")
+            .orElseThrow(() -> invalidInput("attachment centroids is required"));
+    return new KMeansSettings(
+        clusterCount,
+        dataset.dimensionCount(),
+        0,
+        0,
+        false,
+        parseMetric(parameters),
+        parseCentroids("centroids", content, clusterCount, dataset.dimensionCount()),
+        0,
+        parameters.getBoolean("distances", false),
+        true);
+  }
+
+  long getValueCount() {
+    return (long) clusterCount * dimensionCount;
+  }
+
+  /** Returns the centroids of the first round. */
+  Centroids applyMetric(Centroids seeds) {
+    return seeds.applyMetric(metric, isAssignment ? "centroids" : "init");
+  }
+
+  private static Metric parseMetric(JobParameters parameters) {
+    String name = parameters.findString("metric").orElse("euclidean");
     return switch (name) {
       case "euclidean" -> Metric.EUCLIDEAN;
       case "cosine" -> Metric.COSINE;
@@ -50,12 +96,13 @@ record KMeansSettings(
     };
   }
 
-  private static int parseClusterCount(JobParameters parameters, PointDataset dataset) {
+  private static int parseClusterCount(
+      JobParameters parameters, PointDataset dataset, long maxCount) {
     if (parameters.findString("k").isEmpty()) {
       throw invalidInput("parameter k is required");
     }
     int clusterCount = parameters.getInt("k", 0);
-    if (clusterCount > dataset.pointCount()) {
+    if (clusterCount > maxCount) {
       throw invalidInput(
           "k is %d, but the input has only %d points"
               .formatted(clusterCount, dataset.pointCount()));
@@ -69,20 +116,27 @@ record KMeansSettings(
     return clusterCount;
   }
 
-  private static Centroids parseCentroids(ByteBuffer content, int count, int dimensionCount) {
+  private static Centroids parseCentroids(
+      String name, ByteBuffer content, int count, int dimensionCount) {
     float[] values = new float[count * dimensionCount];
     if (content.remaining() != values.length * Float.BYTES) {
       throw invalidInput(
-          ("init must hold k = %d centroids of %d dimensions (%d bytes of float32), but has %d bytes;"
-                  + " if its file has further columns, select the coordinates with --file-option init.columns=LIST")
-              .formatted(count, dimensionCount, values.length * Float.BYTES, content.remaining()));
+          ("%s must hold k = %d centroids of %d dimensions (%d bytes of float32), but has %d bytes;"
+                  + " if its file has further columns, select the coordinates with --file-option %s.columns=LIST")
+              .formatted(
+                  name,
+                  count,
+                  dimensionCount,
+                  values.length * Float.BYTES,
+                  content.remaining(),
+                  name));
     }
     content.asFloatBuffer().get(values);
     for (int index = 0; index < values.length; index++) {
       if (!Float.isFinite(values[index])) {
         throw invalidInput(
-            "init has the non-finite value %s at row %d, column %d"
-                .formatted(values[index], index / dimensionCount, index % dimensionCount));
+            "%s has the non-finite value %s at row %d, column %d"
+                .formatted(name, values[index], index / dimensionCount, index % dimensionCount));
       }
     }
     return new Centroids(values, dimensionCount);

@@ -1,45 +1,51 @@
 package io.stagger.algorithms.kmeans;
 
-import static io.stagger.api.exact.ExactRoundJob.MAX_MODEL_COUNT;
-import static io.stagger.api.exact.ExactRoundJob.MAX_TABLE_COUNT;
+import static io.stagger.api.exact.ShardedRoundJob.RETAINED_MODEL_COUNT;
 
-import io.stagger.algorithms.kmeans.kernel.Panel;
+import io.stagger.algorithms.kmeans.kernel.GroupScreen;
+import io.stagger.algorithms.kmeans.kernel.NetDrifts;
 import io.stagger.algorithms.kmeans.search.SearchContext;
+import io.stagger.algorithms.kmeans.search.SearchShape;
 import io.stagger.api.exact.ExactSumFormat;
 
 /** Upper bounds on the heap that a job needs on one worker. See journal/model-memory.md. */
 final class MemoryEstimate {
-  /**
-   * An index keeps its centroids, and has them in two int8 digits and, if that is too coarse, in
-   * float32.
-   */
-  private static final int INDEX_BYTES_PER_VALUE = 4 + 2 + 4;
+  /** Row headers and map entries of the table, the terms of scores, drifts, and padding of rows. */
+  private static final int BYTES_PER_CLUSTER = 1536;
 
-  /**
-   * Float32 copies of the centroids outside models: 2 of the initial ones, and 4 in a checkpoint
-   * and its block.
-   */
-  private static final int OTHER_COPY_COUNT = 6;
+  private static final int FIXED_BYTES_PER_THREAD = 256 << 10;
 
-  /** Row headers and map entries of the tables. */
-  private static final int BYTES_PER_CLUSTER = 1024;
-
-  private static final int FIXED_BYTES_PER_THREAD = 64 << 10;
+  /** The runtime holds a table and one encoding of it, or else this much in messages. */
+  private static final int MESSAGE_BYTES_PER_VALUE = 20;
 
   private MemoryEstimate() {}
 
-  static long computeModelBytes(int clusterCount, int dimensionCount, ExactSumFormat sumFormat) {
-    long bytesPerValue =
-        (MAX_MODEL_COUNT + OTHER_COPY_COUNT) * Float.BYTES
-            + SearchContext.MAX_INDEX_COUNT * INDEX_BYTES_PER_VALUE;
-    long sumBytes = (long) MAX_TABLE_COUNT * sumFormat.getRowLength() * Long.BYTES;
-    return clusterCount * (bytesPerValue * dimensionCount + sumBytes + BYTES_PER_CLUSTER);
+  /** Returns the size of a table of all clusters' sums. */
+  static long computeSumBytes(int clusterCount, ExactSumFormat sumFormat) {
+    return clusterCount * (sumFormat.getRowLength() + 1L) * Long.BYTES;
   }
 
-  /** Counts five copies of a panel, and the digits and a panel of scores of each centroid. */
-  static long computeBytesPerThread(int clusterCount, int dimensionCount) {
+  /** Seeding needs less: its candidates take the place of the sums, the models and the steps. */
+  static long computeModelBytes(SearchShape shape, ExactSumFormat sumFormat) {
+    long valueCount = (long) shape.centroidCount() * shape.dimensionCount();
+    long runtimeBytes =
+        Math.max(
+            computeSumBytes(shape.centroidCount(), sumFormat) + valueCount * Float.BYTES,
+            valueCount * MESSAGE_BYTES_PER_VALUE);
+    // Beside the models, the initial centroids are an array and may be an attachment.
+    int modelBytes = (RETAINED_MODEL_COUNT + 2) * Float.BYTES;
+    int indexBytes = SearchContext.MAX_INDEX_COUNT * (shape.hasRemainders() ? 2 : 1);
+    // The two indexes share all steps but the newest and the oldest.
+    int stepBytes = NetDrifts.MAX_STEP_COUNT + 1;
+    return runtimeBytes
+        + valueCount * (modelBytes + indexBytes + stepBytes)
+        + (long) shape.centroidCount() * BYTES_PER_CLUSTER;
+  }
+
+  /** Counts a group and its encoding in float32, and the selection of the centroids. */
+  static long computeBytesPerThread(SearchShape shape) {
     return FIXED_BYTES_PER_THREAD
-        + 2L * clusterCount * (dimensionCount + 4L * Panel.WIDTH)
-        + (5L * dimensionCount + clusterCount) * (Panel.WIDTH + 4) * Float.BYTES;
+        + 32L * shape.centroidCount()
+        + 2L * GroupScreen.MAX_GROUP_ROW_COUNT * shape.dimensionCount() * Float.BYTES;
   }
 }

@@ -3,7 +3,6 @@ package io.stagger.algorithms.kmeans;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.search.PartitionSearch;
-import io.stagger.algorithms.kmeans.search.PartitionSearch.Pruning;
 import io.stagger.api.exact.RowTable;
 
 /** One partition's side of the seeding that {@link SeedSelector} describes. */
@@ -11,7 +10,6 @@ final class SeedSampler {
   private final PointRows points;
   private final long firstRow;
   private final JobContext context;
-  private final PartitionSearch search;
   private RowTable sums = new RowTable();
 
   /** Each row's squared distance to the nearest of the first {@link #seedCount} centroids. */
@@ -23,7 +21,6 @@ final class SeedSampler {
     this.points = points;
     this.firstRow = firstRow;
     this.context = context;
-    search = new PartitionSearch(points, context.seedingSearch);
   }
 
   RowTable getSums() {
@@ -41,8 +38,9 @@ final class SeedSampler {
       return;
     }
     if (seeds.getCount() != seedCount) {
-      search.updateLabels(seeds, Pruning.OFF);
-      weights = seeds.computeSquaredDistances(points, search.getLabels());
+      int[] labels =
+          PartitionSearch.findLabelsOnce(points, context.seedingSearch, seeds.getCount(), seeds);
+      weights = seeds.computeSquaredDistances(points, labels);
       seedCount = seeds.getCount();
     }
     double inertia = model.inertia() == 0 ? addInertia() : model.inertia();
@@ -62,14 +60,14 @@ final class SeedSampler {
     long[] sum = context.sumDistances(weights);
     sums.putRow(KMeansMapper.INERTIA_KEY, sum);
     double meanWeight = context.inertiaFormat.getSum(sum, 0) / Math.max(1, weights.length);
-    long key = SeedSelector.encodeAssumedInertia(meanWeight * context.dataset.pointCount());
+    long key = SeedSelector.encodeAssumedInertia(meanWeight * context.sample.sampleCount());
     sums.putRow(key, new long[] {1});
     return SeedSelector.decodeAssumedInertia(key);
   }
 
   private void addCandidate(int row, double weight) {
     float[] point = new float[context.dataset.dimensionCount()];
-    points.copyRow(row, point, 0);
-    sums.putRow(firstRow + row, SeedSelector.encodeCandidate(point, weight));
+    points.copyStoredRow(row, point, 0);
+    sums.putRow(firstRow + row, SeedCandidate.encodeSums(point, weight));
   }
 }

@@ -60,7 +60,7 @@ class KMeansTest {
       textBlock =
           """
           5 | seed | 1 | k is 5, but the input has only 4 points
-          0 | seed | 1 | k must be from 1 to 131072
+          0 | seed | 1 | k must be from 1 to 4194304
           2 | max-rounds | -1 | max-rounds must not be negative
           2 | metric | dot | metric must be euclidean or cosine, but is dot
           2 | pruning | yes | pruning must be true or false
@@ -76,7 +76,7 @@ class KMeansTest {
   void estimatesDocumentedModelMemory() {
     var dataset = new PointDataset(200_000, 768, new ExponentRange(-60, 0));
     var job = new KMeans().createJob(createSeededParameters(2000, 30, 0), dataset);
-    assertThat(Math.ceilDiv(job.estimateModelMemoryBytes(), 1 << 20)).isEqualTo(243);
+    assertThat(Math.ceilDiv(job.estimateModelMemoryBytes(), 1 << 20)).isEqualTo(81);
   }
 
   @Test

@@ -51,8 +51,9 @@ class PartitionSearchTest {
     PartitionSearch search = createSearch(points, initial.length, seed % 2 == 0, Long.MAX_VALUE);
 
     for (int round = 0; round < 25; round++) {
-      float[][] model = models.get(Math.max(0, models.size() - 1 - random.nextInt(3)));
-      search.updateLabels(KMeansFixture.createCentroids(model), Pruning.SORTED);
+      int modelId = Math.max(0, models.size() - 1 - random.nextInt(3));
+      float[][] model = models.get(modelId);
+      search.updateLabels(modelId, KMeansFixture.createCentroids(model), Pruning.SORTED);
 
       assertThat(search.getLabels()).isEqualTo(computeExpectedLabels(points, model));
       models.add(moveCentroids(model, points, random));
@@ -71,9 +72,9 @@ class PartitionSearchTest {
     for (long maxBytes : new long[] {0, 1 << 20}) {
       PartitionSearch search = createSearch(points, model.length, isPortable, maxBytes);
       search.suggestLabels(computeExpectedLabels(points, model));
-      search.updateLabels(KMeansFixture.createCentroids(model), Pruning.SORTED);
+      search.updateLabels(0, KMeansFixture.createCentroids(model), Pruning.SORTED);
 
-      double share = search.updateLabels(KMeansFixture.createCentroids(model), Pruning.SORTED);
+      double share = search.updateLabels(0, KMeansFixture.createCentroids(model), Pruning.SORTED);
 
       assertThat(share < 0.1).isEqualTo(maxBytes > 0);
       assertThat(search.getLabels()).isEqualTo(computeExpectedLabels(points, model));

@@ -5,6 +5,7 @@ import io.stagger.api.result.ResultPart;
 import io.stagger.api.result.ResultValues;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -124,5 +125,20 @@ public final class PointPartition {
         ? new ResultPart.ArraySlice(name, firstRow, 0, ResultValues.of(labels.clone()))
         : new ResultPart.Table(
             name, ids.get(), ResultValues.of(Arrays.stream(labels).asLongStream().toArray()));
+  }
+
+  /**
+   * Returns {@link #createResultPart} with a further value for each row: as a third column if the
+   * rows have ids, and else as the array {@code column.name() + "s"}.
+   */
+  public List<ResultPart> createResultParts(
+      String name, int[] labels, ResultPart.FloatColumn column) {
+    ResultPart part = createResultPart(name, labels);
+    return part instanceof ResultPart.Table table
+        ? List.of(new ResultPart.Table(name, table.ids(), table.values(), column))
+        : List.of(
+            part,
+            new ResultPart.ArraySlice(
+                column.name() + "s", firstRow, 0, ResultValues.of(column.values())));
   }
 }

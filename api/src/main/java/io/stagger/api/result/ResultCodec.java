@@ -12,7 +12,8 @@ import java.util.List;
 
 /**
  * The format of the blocks that a manifest names with the role {@link #ROLE}: a version, then three
- * length-prefixed sections for each part, which hold its name, its description and its values.
+ * length-prefixed sections for each part, which hold its name, its description and its values. A
+ * third column follows its table, as a part of FLOAT32 values with an empty description.
  */
 public final class ResultCodec {
   public static final String ROLE = "result";
@@ -29,6 +30,11 @@ public final class ResultCodec {
       sections.add(MemorySegment.ofArray(part.name().getBytes(US_ASCII)));
       sections.add(MemorySegment.ofBuffer(describePart(part).toBuffer()));
       sections.add(part.values().content());
+      if (part instanceof ResultPart.Table table && table.thirdColumn() != null) {
+        sections.add(MemorySegment.ofArray(table.thirdColumn().name().getBytes(US_ASCII)));
+        sections.add(MemorySegment.ofArray(new byte[0]));
+        sections.add(MemorySegment.ofArray(table.thirdColumn().values()));
+      }
     }
     long byteCount = Integer.BYTES;
     for (MemorySegment section : sections) {
@@ -60,7 +66,12 @@ public final class ResultCodec {
     List<ResultPart> parts = new ArrayList<>();
     while (buffer.hasRemaining()) {
       String name = US_ASCII.decode(readSection(buffer)).toString();
-      ColumnReader reader = new ColumnReader(readSection(buffer));
+      ByteBuffer description = readSection(buffer);
+      if (!description.hasRemaining()) {
+        parts.add(addColumn((ResultPart.Table) parts.removeLast(), name, readSection(buffer)));
+        continue;
+      }
+      ColumnReader reader = new ColumnReader(description);
       ResultValues values =
           new ResultValues(
               TYPES.get(reader.readInt()), MemorySegment.ofBuffer(readSection(buffer)));
@@ -70,6 +81,13 @@ public final class ResultCodec {
               : new ResultPart.Table(name, reader.readIds(), values));
     }
     return parts;
+  }
+
+  private static ResultPart addColumn(ResultPart.Table table, String name, ByteBuffer content) {
+    float[] values =
+        new ResultValues(ElementType.FLOAT32, MemorySegment.ofBuffer(content)).toFloatArray();
+    return new ResultPart.Table(
+        table.name(), table.ids(), table.values(), new ResultPart.FloatColumn(name, values));
   }
 
   private static ByteBuffer readSection(ByteBuffer buffer) {

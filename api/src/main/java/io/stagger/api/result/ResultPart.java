@@ -1,6 +1,7 @@
 package io.stagger.api.result;
 
 import io.stagger.api.graph.VertexIds;
+import org.jspecify.annotations.Nullable;
 
 /** A part of one named output of a job. Export combines all parts that have the same name. */
 public sealed interface ResultPart {
@@ -9,10 +10,31 @@ public sealed interface ResultPart {
 
   ResultValues values();
 
-  /** Rows of {@code id value}, exported to the directory {@code name}. */
-  record Table(String name, VertexIds ids, ResultValues values) implements ResultPart {
+  /** A further column of a {@link Table}. {@code name} is its name in Parquet. */
+  record FloatColumn(String name, float[] values) {
+    public FloatColumn {
+      checkName(name);
+    }
+  }
+
+  /**
+   * Rows of {@code id value}, exported to the directory {@code name}.
+   *
+   * @param thirdColumn must have one name in all parts of the table, or be null in all
+   */
+  record Table(String name, VertexIds ids, ResultValues values, @Nullable FloatColumn thirdColumn)
+      implements ResultPart {
+    public Table(String name, VertexIds ids, ResultValues values) {
+      this(name, ids, values, null);
+    }
+
     public Table {
       checkName(name);
+      if (thirdColumn != null && thirdColumn.values().length != ids.getCount()) {
+        throw new IllegalArgumentException(
+            "column %s of table %s needs one value for each of %d ids, but has %d"
+                .formatted(thirdColumn.name(), name, ids.getCount(), thirdColumn.values().length));
+      }
       if (values.type().getByteSize() != Long.BYTES || ids.getCount() != values.getCount()) {
         throw new IllegalArgumentException(
             "table %s needs one INT64 or FLOAT64 value for each of %d ids, but has %d of type %s"

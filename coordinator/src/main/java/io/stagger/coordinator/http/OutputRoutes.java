@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -146,27 +147,36 @@ final class OutputRoutes {
     String path = parseSinglePath(request);
     MemorySegment block =
         ServiceCalls.awaitReply(service.readOutputBlock(path, parseGeneration(request)));
-    List<ResultPart> parts =
-        ResultCodec.decode(block).stream().filter(part -> part.name().equals(name)).toList();
-    if (parts.size() != 1
-        || !(parts.getFirst() instanceof ResultPart.ArraySlice array)
-        || array.firstRow() != 0) {
+    List<ResultPart.ArraySlice> slices =
+        ResultCodec.decode(block).stream()
+            .filter(part -> part.name().equals(name) && part instanceof ResultPart.ArraySlice)
+            .map(ResultPart.ArraySlice.class::cast)
+            .sorted(Comparator.comparingLong(ResultPart.ArraySlice::firstRow))
+            .toList();
+    long rowCount = 0;
+    boolean isWhole = !slices.isEmpty();
+    for (ResultPart.ArraySlice slice : slices) {
+      isWhole &= slice.firstRow() == rowCount;
+      rowCount += slice.getRowCount();
+    }
+    if (!isWhole) {
       throw new StaggerException(
           ErrorCode.NOT_FOUND, "the record of %s has no whole array '%s'".formatted(path, name));
     }
-    return new Response(200, "application/octet-stream", encodeArray(array));
+    return new Response(200, "application/octet-stream", encodeArray(slices, rowCount));
   }
 
-  private static byte[] encodeArray(ResultPart.ArraySlice array) {
+  private static byte[] encodeArray(List<ResultPart.ArraySlice> slices, long rowCount) {
+    ResultPart.ArraySlice first = slices.getFirst();
     long[] shape =
-        array.columnCount() == 0
-            ? new long[] {array.getRowCount()}
-            : new long[] {array.getRowCount(), array.columnCount()};
-    ByteBuffer values = array.values().content().asByteBuffer();
-    return ByteBuffer.allocate(NpyHeader.ENCODED_BYTES + values.remaining())
-        .put(NpyHeader.encode(array.values().type(), shape))
-        .put(values)
-        .array();
+        first.columnCount() == 0
+            ? new long[] {rowCount}
+            : new long[] {rowCount, first.columnCount()};
+    long valueBytes = slices.stream().mapToLong(slice -> slice.values().content().byteSize()).sum();
+    ByteBuffer file = ByteBuffer.allocate(Math.toIntExact(NpyHeader.ENCODED_BYTES + valueBytes));
+    file.put(NpyHeader.encode(first.values().type(), shape));
+    slices.forEach(slice -> file.put(slice.values().content().asByteBuffer()));
+    return file.array();
   }
 
   private Response deleteOutput(Request request) {

@@ -104,6 +104,11 @@ final class DecimalEncoder {
     return position + digitCount;
   }
 
+  /** Writes the shortest text that reads back as the same float32. */
+  static int encodeFloat(float value, byte[] target, int position) {
+    return copyText(Float.toString(value), target, position);
+  }
+
   private static int copyText(String text, byte[] target, int position) {
     System.arraycopy(text.getBytes(US_ASCII), 0, target, position, text.length());
     return position + text.length();

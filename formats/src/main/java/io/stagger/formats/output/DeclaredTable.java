@@ -71,7 +71,8 @@ public record DeclaredTable(Path directory, boolean isOutput, long rowCount, int
     return switch (job.path("algorithm").asText() + "/" + tableName) {
       case "kmeans/centroids", "kmeans/initial-centroids", "kmeans/cluster-sizes" ->
           job.path("parameters").path("k").asLong();
-      case "kmeans/assignments" -> job.path("pointCount").asLong();
+      case "kmeans/assignments", "kmeans/distances", "assign/assignments", "assign/distances" ->
+          job.path("pointCount").asLong();
       default -> 0;
     };
   }

@@ -23,8 +23,8 @@ import org.apache.parquet.schema.MessageTypeParser;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a Snappy-compressed Parquet file with the columns {@code id} and {@code value}. It has
- * version 1 pages, because fastparquet misreads the delta encodings of version 2.
+ * Writes a Snappy-compressed Parquet file with the columns {@code id}, {@code value} and any third.
+ * It has version 1 pages, because fastparquet misreads the delta encodings of version 2.
  */
 final class ParquetTableWriter {
   private record Row(TableRows rows, int index) {
@@ -43,6 +43,11 @@ final class ParquetTableWriter {
         fields.addLong(rows.values()[index]);
       }
       fields.endField("value", 1);
+      if (rows.thirdColumn() != null) {
+        fields.startField(rows.thirdColumn().name(), 2);
+        fields.addFloat(rows.thirdColumn().values()[index]);
+        fields.endField(rows.thirdColumn().name(), 2);
+      }
       fields.endMessage();
     }
   }
@@ -119,8 +124,13 @@ final class ParquetTableWriter {
     TableRows first = batches.getFirst();
     MessageType schema =
         MessageTypeParser.parseMessageType(
-            "message result { required %s; required %s value; }"
-                .formatted(describeIdColumn(first.ids()), first.isFloat() ? "double" : "int64"));
+            "message result { required %s; required %s value; %s }"
+                .formatted(
+                    describeIdColumn(first.ids()),
+                    first.isFloat() ? "double" : "int64",
+                    first.thirdColumn() == null
+                        ? ""
+                        : "required float %s;".formatted(first.thirdColumn().name())));
     try (ParquetWriter<Row> writer =
         new WriterBuilder(path, schema)
             .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)

@@ -8,11 +8,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 
-/** Writes {@code id<TAB>value} lines. */
+/** Writes {@code id<TAB>value} lines, with the third column if the table has one. */
 final class TsvWriter {
   private static final byte[] BOM = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final int FLUSH_BYTES = 64 * 1024;
-  private static final int MAX_NUMERIC_ROW_BYTES = 2 * (DecimalEncoder.MAX_BYTES + 1);
+  private static final int MAX_NUMERIC_ROW_BYTES = 3 * (DecimalEncoder.MAX_BYTES + 1);
 
   private byte[] buffer = new byte[FLUSH_BYTES + MAX_NUMERIC_ROW_BYTES];
   private int length;
@@ -49,6 +49,10 @@ final class TsvWriter {
           rows.isFloat()
               ? DecimalEncoder.encodeDouble(Double.longBitsToDouble(value), buffer, length)
               : DecimalEncoder.encodeLong(value, buffer, length);
+      if (rows.thirdColumn() != null) {
+        buffer[length++] = '\t';
+        length = DecimalEncoder.encodeFloat(rows.thirdColumn().values()[row], buffer, length);
+      }
       buffer[length++] = '\n';
     }
     return row;

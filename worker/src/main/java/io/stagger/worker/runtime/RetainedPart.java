@@ -20,12 +20,15 @@ public record RetainedPart(long byteCount, Supplier<ResultPart> supplier) {
    * the part is encoded.
    */
   public static RetainedPart of(ResultPart part, PointPartition points) {
-    if (part instanceof ResultPart.Table(String name, VertexIds ids, ResultValues values)
+    if (part
+            instanceof ResultPart.Table(String name, VertexIds ids, ResultValues values, var column)
         && points.findIds().filter(stored -> areEqual(ids, stored)).isPresent()) {
       Supplier<ResultValues> compactValues = compactValues(values);
       return new RetainedPart(
           estimateBytes(part),
-          () -> new ResultPart.Table(name, points.findIds().orElseThrow(), compactValues.get()));
+          () ->
+              new ResultPart.Table(
+                  name, points.findIds().orElseThrow(), compactValues.get(), column));
     }
     return new RetainedPart(estimateBytes(part), () -> part);
   }
@@ -59,7 +62,10 @@ public record RetainedPart(long byteCount, Supplier<ResultPart> supplier) {
   public static long estimateBytes(ResultPart part) {
     long valueBytes = part.values().content().byteSize();
     if (part instanceof ResultPart.Table table) {
-      return 2 * valueBytes + (table.ids() instanceof VertexIds.Text text ? text.utf8().length : 0);
+      long columnBytes = table.thirdColumn() == null ? 0 : valueBytes / 2;
+      return 2 * valueBytes
+          + columnBytes
+          + (table.ids() instanceof VertexIds.Text text ? text.utf8().length : 0);
     }
     return valueBytes;
   }

@@ -2,15 +2,18 @@ package io.stagger.algorithms.kmeans.centroids;
 
 import io.stagger.algorithms.kmeans.kernel.VectorDistance;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** An immutable row-major matrix of centroids. Equality is identity. */
 public final class Centroids {
+  private static final int HASHED_VALUE_COUNT = 16;
+
   private final float[] values;
   private final int dimensionCount;
+
+  /** 0 until it is computed. A race only repeats the computation. */
+  private int hash;
 
   public Centroids(float[] values, int dimensionCount) {
     this.values = values;
@@ -22,12 +25,15 @@ public final class Centroids {
     return values;
   }
 
-  /** Returns the centroids of the first round, if these are a job's initial centroids. */
-  public Centroids applyMetric(Metric metric) {
+  /**
+   * Returns the centroids of the first round, if these are a job's initial centroids. {@code
+   * sourceName} names them in an error message.
+   */
+  public Centroids applyMetric(Metric metric, String sourceName) {
     if (metric == Metric.EUCLIDEAN) {
       return this;
     }
-    PointRows rows = PointRows.of(values, dimensionCount, metric, "init");
+    PointRows rows = PointRows.of(values, dimensionCount, metric, sourceName);
     float[] prepared = new float[values.length];
     for (int row = 0; row < getCount(); row++) {
       rows.copyRow(row, prepared, row * dimensionCount);
@@ -43,14 +49,23 @@ public final class Centroids {
     return dimensionCount;
   }
 
-  /** Returns the lowest index of an identical centroid, for each centroid. */
-  public int[] findCanonicalRows() {
-    int[] canonical = new int[getCount()];
-    Map<Integer, Integer> firstByValue = new TreeMap<>(this::compareRows);
-    for (int row = 0; row < canonical.length; row++) {
-      canonical[row] = Objects.requireNonNullElse(firstByValue.putIfAbsent(row, row), row);
+  /** Returns whether each centroid is identical to one of a lower index. */
+  public boolean[] findDuplicateRows() {
+    // Sorting by a hash of a few values leaves only equal hashes to compare.
+    long[] keys = new long[getCount()];
+    for (int row = 0; row < keys.length; row++) {
+      keys[row] = ((long) hashRow(row) << Integer.SIZE) | row;
     }
-    return canonical;
+    Arrays.sort(keys);
+    boolean[] isDuplicate = new boolean[keys.length];
+    Set<Integer> distinctRows = new TreeSet<>(this::compareRows);
+    for (int index = 1; index < keys.length; index++) {
+      if (keys[index] >> Integer.SIZE == keys[index - 1] >> Integer.SIZE) {
+        distinctRows.add((int) keys[index - 1]);
+        isDuplicate[(int) keys[index]] = !distinctRows.add((int) keys[index]);
+      }
+    }
+    return isDuplicate;
   }
 
   /** The reference rule: float64 squared differences, summed in dimension order without FMA. */
@@ -86,12 +101,24 @@ public final class Centroids {
     return distances;
   }
 
-  /** Returns the root mean square distance of the centroids from those of {@code previous}. */
-  public double computeShift(Centroids previous) {
-    PointRows rows =
-        PointRows.of(previous.values, dimensionCount, Metric.EUCLIDEAN, "the centroids");
-    double[] distances = computeSquaredDistances(rows, IntStream.range(0, getCount()).toArray());
-    return Math.sqrt(Arrays.stream(distances).average().orElseThrow());
+  /** Returns a hash of the first values of each centroid. */
+  public int getHash() {
+    int result = hash;
+    if (result == 0) {
+      for (int row = 0; row < getCount(); row++) {
+        result = 1_000_003 * result + hashRow(row);
+      }
+      hash = result;
+    }
+    return result;
+  }
+
+  private int hashRow(int row) {
+    int result = 0;
+    for (int dimension = 0; dimension < Math.min(dimensionCount, HASHED_VALUE_COUNT); dimension++) {
+      result = 31 * result + Float.floatToRawIntBits(values[row * dimensionCount + dimension]);
+    }
+    return result;
   }
 
   private int compareRows(int left, int right) {

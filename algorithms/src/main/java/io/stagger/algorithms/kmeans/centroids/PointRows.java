@@ -2,12 +2,15 @@ package io.stagger.algorithms.kmeans.centroids;
 
 import static io.stagger.api.StaggerException.invalidInput;
 
+import io.stagger.algorithms.kmeans.kernel.VectorDistance;
 import io.stagger.api.points.PointPartition;
 import io.stagger.api.points.ValueType;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.FloatBuffer;
+import java.nio.ShortBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a partition under a {@link Metric}. Cosine rows are normalized whenever they are
@@ -23,12 +26,18 @@ public final class PointRows {
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
   private final PointPartition partition;
+  private final Metric metric;
   private final String sourceName;
+
+  /** The partition's row of each row, or null if they are the same. */
+  private final int @Nullable [] selectedRows;
 
   // Views of native values, or empty. In a worker, which uses several classes of MemorySegment,
   // each access to a segment would make virtual calls.
   private final ByteBuffer storedBytes;
   private final FloatBuffer storedFloats;
+  private final ShortBuffer storedHalves;
+  private final short[] halves;
 
   /** The norm of each cosine row, or 0 before its first read. Empty for Euclidean rows. */
   private final double[] norms;
@@ -38,17 +47,22 @@ public final class PointRows {
 
   /** {@code sourceName} names the rows in the error message for a zero vector. */
   public PointRows(PointPartition partition, Metric metric, String sourceName) {
+    this(partition, metric, sourceName, null);
+  }
+
+  private PointRows(
+      PointPartition partition, Metric metric, String sourceName, int @Nullable [] selectedRows) {
     this.partition = partition;
+    this.metric = metric;
+    this.selectedRows = selectedRows;
     this.sourceName = sourceName;
     MemorySegment values = partition.getStoredValues();
     storedBytes =
         values.isNative() && values.byteSize() <= MAX_VIEW_BYTES ? values.asByteBuffer() : NO_BYTES;
-    storedFloats =
-        (partition.getValueType() == ValueType.FLOAT32 ? storedBytes : NO_BYTES)
-            .duplicate()
-            .order(ByteOrder.LITTLE_ENDIAN)
-            .asFloatBuffer();
-    norms = new double[metric == Metric.COSINE ? partition.rowCount() : 0];
+    storedFloats = viewBytes(ValueType.FLOAT32).asFloatBuffer();
+    storedHalves = viewBytes(ValueType.FLOAT16).asShortBuffer();
+    halves = new short[storedHalves.hasRemaining() ? partition.dimensionCount() : 0];
+    norms = new double[metric == Metric.COSINE ? getRowCount() : 0];
   }
 
   /** Wraps the row-major {@code values}. */
@@ -60,8 +74,13 @@ public final class PointRows {
         sourceName);
   }
 
+  /** Returns a view of the ascending {@code rows} of the partition. */
+  public PointRows selectRows(int[] rows) {
+    return new PointRows(partition, metric, sourceName, rows);
+  }
+
   public int getRowCount() {
-    return partition.rowCount();
+    return selectedRows == null ? partition.rowCount() : selectedRows.length;
   }
 
   public int getDimensionCount() {
@@ -78,16 +97,17 @@ public final class PointRows {
     }
     int rowBytes = storedBytes.capacity() / partition.rowCount();
     MemorySegment values = partition.getStoredValues();
-    if (values.isMapped() && rows[count - 1] - rows[0] >= (count - 1) * MIN_SPARSE_ROW_DISTANCE) {
+    int rowSpan = getStoredRow(rows[count - 1]) - getStoredRow(rows[0]);
+    if (values.isMapped() && rowSpan >= (count - 1) * MIN_SPARSE_ROW_DISTANCE) {
       // A page fault would also read megabytes around each row.
       for (int index = 0; index < count; index++) {
-        values.asSlice((long) rows[index] * rowBytes, rowBytes).load();
+        values.asSlice((long) getStoredRow(rows[index]) * rowBytes, rowBytes).load();
       }
     }
     int sum = 0;
     for (int offset = 0; offset < rowBytes; offset += CACHE_LINE_BYTES) {
       for (int index = 0; index < count; index++) {
-        sum += storedBytes.get(rows[index] * rowBytes + offset);
+        sum += storedBytes.get(getStoredRow(rows[index]) * rowBytes + offset);
       }
     }
     checksum += sum;
@@ -95,14 +115,33 @@ public final class PointRows {
 
   /** Copies {@code row} to {@code target[offset...]}. */
   public void copyRow(int row, float[] target, int offset) {
-    if (storedFloats.capacity() > 0) {
-      storedFloats.get(row * getDimensionCount(), target, offset, getDimensionCount());
-    } else {
-      partition.copyRow(row, target, offset);
-    }
+    copyStoredRow(row, target, offset);
     if (norms.length > 0) {
       normalizeRow(row, target, offset, offset + partition.dimensionCount());
     }
+  }
+
+  /** Copies {@code row} without normalizing it. */
+  public void copyStoredRow(int row, float[] target, int offset) {
+    int storedRow = getStoredRow(row);
+    if (storedFloats.capacity() > 0) {
+      storedFloats.get(storedRow * getDimensionCount(), target, offset, getDimensionCount());
+    } else if (halves.length > 0) {
+      storedHalves.get(storedRow * halves.length, halves);
+      VectorDistance.widenHalves(halves, target, offset);
+    } else {
+      partition.copyRow(storedRow, target, offset);
+    }
+  }
+
+  private int getStoredRow(int row) {
+    return selectedRows == null ? row : selectedRows[row];
+  }
+
+  private ByteBuffer viewBytes(ValueType type) {
+    return (partition.getValueType() == type ? storedBytes : NO_BYTES)
+        .duplicate()
+        .order(ByteOrder.LITTLE_ENDIAN);
   }
 
   private void normalizeRow(int row, float[] values, int fromIndex, int toIndex) {
@@ -123,7 +162,7 @@ public final class PointRows {
     if (sum == 0) {
       throw invalidInput(
           "row %d of %s (counted from 0) is a zero vector, which has no direction for metric cosine"
-              .formatted(partition.firstRow() + row, sourceName));
+              .formatted(partition.firstRow() + getStoredRow(row), sourceName));
     }
     return Math.sqrt(sum);
   }

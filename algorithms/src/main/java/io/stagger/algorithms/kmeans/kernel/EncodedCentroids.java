@@ -2,18 +2,20 @@ package io.stagger.algorithms.kmeans.kernel;
 
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 
-/** Centroids as the rows of a product, with the terms of their scores. Immutable. */
+/** Centroids as the rows of a product, with the terms of their scores. Each is encoded once. */
 public final class EncodedCentroids {
-
   final Multiplier multiplier;
 
   /** The word count of a row. */
   final int rowLength;
 
-  final int count;
+  /** The number of centroids, once all are encoded. */
+  final int capacity;
 
-  /** The index of an identical centroid, at most the own one. Only the lowest can be nearest. */
-  final int[] canonical;
+  final boolean hasRemainders;
+
+  /** Only the lowest index of identical centroids can be nearest. The others are duplicates. */
+  final boolean[] isDuplicate;
 
   /** The rows of all centroids, and then those of their remainders. */
   final int[] words;
@@ -35,35 +37,27 @@ public final class EncodedCentroids {
   final float[] squaredNorms;
 
   final float roundingMargin;
+  private final int dimensionCount;
 
-  /** Encodes the row-major {@code values}. */
+  /** Allocates one row for each element of {@code isDuplicate}. */
   public EncodedCentroids(
-      float[] values, int[] canonical, Multiplier multiplier, PanelEncoder encoder) {
+      boolean[] isDuplicate, int dimensionCount, Multiplier multiplier, boolean hasRemainders) {
     this.multiplier = multiplier;
-    roundingMargin = encoder.roundingMargin;
+    this.isDuplicate = isDuplicate;
+    this.dimensionCount = dimensionCount;
+    this.hasRemainders = hasRemainders;
+    roundingMargin = PanelEncoder.computeRoundingMargin(dimensionCount);
     rowLength = getRowLength(multiplier.getWordCount());
-    this.canonical = canonical;
-    count = canonical.length;
-    int[] rows = new int[count * rowLength * (multiplier.hasRemainder() ? 2 : 1)];
-    remainderFactors = new float[count];
-    remainderResiduals = new float[count];
-    factors = new float[VectorShapes.padLength(count)];
+    capacity = isDuplicate.length;
+    boolean isPacked = multiplier instanceof VectorPackedMultiplier;
+    words = new int[isPacked ? 0 : capacity * rowLength * (hasRemainders ? 2 : 1)];
+    packedRows = new double[isPacked ? capacity : 0][];
+    remainderFactors = new float[capacity];
+    remainderResiduals = new float[capacity];
+    factors = new float[VectorShapes.padLength(capacity)];
     norms = new float[factors.length];
     residuals = new float[factors.length];
     squaredNorms = new float[factors.length];
-    Panel panel = new Panel(multiplier, multiplier.hasRemainder());
-    for (int first = 0; first < count; first += WIDTH) {
-      for (int column = 0; column < WIDTH; column++) {
-        encoder.setColumn(
-            column, values, Math.min(first + column, count - 1) * (values.length / count));
-      }
-      encoder.encodePanel(multiplier, true, panel);
-      for (int column = 0; column < Math.min(WIDTH, count - first); column++) {
-        copyColumn(encoder, panel, column, rows, first + column);
-      }
-    }
-    packedRows = multiplier.packRows(rows, rowLength);
-    words = packedRows.length == 0 ? rows : new int[0];
   }
 
   /** Pads {@code wordCount} to pairs of vectors. */
@@ -71,26 +65,39 @@ public final class EncodedCentroids {
     return 2 * VectorShapes.padLength(Math.ceilDiv(wordCount, 2));
   }
 
-  /** Returns the error bound of {@link VectorScores}. */
-  float computeError(int centroid, Panel panel) {
-    return 2 * (panel.maxResidual * norms[centroid] + panel.maxNorm * residuals[centroid]);
-  }
-
-  private void copyWords(Panel panel, int column, int[] rows, int row) {
-    for (int word = 0; word < panel.words.length / WIDTH; word++) {
-      rows[row * rowLength + word] = panel.words[word * WIDTH + column];
+  /** Encodes a range of the row-major {@code values}. Threads may encode different ranges. */
+  public void encodeRange(float[] values, int fromIndex, int toIndex, PanelEncoder encoder) {
+    Panel panel = new Panel(multiplier, hasRemainders);
+    for (int first = fromIndex; first < toIndex; first += WIDTH) {
+      for (int column = 0; column < WIDTH; column++) {
+        encoder.setColumn(column, values, Math.min(first + column, toIndex - 1) * dimensionCount);
+      }
+      encoder.encodePanel(multiplier, true, panel);
+      for (int column = 0; column < Math.min(WIDTH, toIndex - first); column++) {
+        copyColumn(panel, column, first + column);
+      }
     }
   }
 
-  private void copyColumn(PanelEncoder encoder, Panel panel, int column, int[] rows, int centroid) {
-    copyWords(panel, column, rows, centroid);
+  private void copyWords(Panel panel, int column, int row) {
+    if (multiplier instanceof VectorPackedMultiplier packed) {
+      packedRows[row] = packed.packColumn(panel, column);
+      return;
+    }
+    for (int word = 0; word < panel.words.length / WIDTH; word++) {
+      words[row * rowLength + word] = panel.words[word * WIDTH + column];
+    }
+  }
+
+  private void copyColumn(Panel panel, int column, int centroid) {
+    copyWords(panel, column, centroid);
     if (panel.remainder != null) {
-      copyWords(panel.remainder, column, rows, count + centroid);
+      copyWords(panel.remainder, column, capacity + centroid);
       remainderFactors[centroid] = -2 * panel.remainder.scales[column];
       remainderResiduals[centroid] = panel.remainder.residuals[column];
     }
     float norm = panel.norms[column];
-    squaredNorms[centroid] = encoder.squaredNorms[column] - 2 * roundingMargin * norm * norm;
+    squaredNorms[centroid] = panel.squaredNorms[column] - 2 * roundingMargin * norm * norm;
     factors[centroid] = -2 * panel.scales[column];
     norms[centroid] = norm;
     residuals[centroid] = panel.residuals[column];

@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
 
 /** Checks oneDNN's products once. Without VNNI, it saturates silently unless rows have 7 bits. */
 final class Int8SelfTest {
-  private static final int ROW_COUNT = Multiplier.ROW_STEP;
+  private static final int ROW_COUNT = Multiplier.MAX_ROW_COUNT;
   private static final int DIMENSION_COUNT = 20;
 
   /** The largest magnitude in a row for which products are exact, or 0 if oneDNN is unusable. */
@@ -56,11 +56,16 @@ final class Int8SelfTest {
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment products = arena.allocate(JAVA_INT, expected.length);
+      OneDnn.Kernel kernel = OneDnn.createKernel(ROW_COUNT, DIMENSION_COUNT, DIMENSION_COUNT);
+      if (OneDnn.USES_TILES) {
+        OneDnn.configureTiles(kernel.tileConfiguration().address());
+      }
       OneDnn.executeKernel(
-          OneDnn.createKernel(ROW_COUNT, DIMENSION_COUNT, DIMENSION_COUNT),
+          kernel.address(),
           arena.allocateFrom(JAVA_BYTE, rows).address(),
           arena.allocateFrom(JAVA_BYTE, panel).address(),
-          products.address());
+          products.address(),
+          arena.allocate(RowBatch.WORKSPACE_BYTES).address());
       return Arrays.equals(products.toArray(JAVA_INT), expected);
     }
   }

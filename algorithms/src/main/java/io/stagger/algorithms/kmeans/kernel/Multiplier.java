@@ -6,9 +6,6 @@ public sealed interface Multiplier
   /** The most rows in one call of {@link #multiplyRows}. They fit in the L1 cache with a panel. */
   int MAX_ROW_COUNT = 48;
 
-  /** Row counts are rounded up to a multiple of this. */
-  int ROW_STEP = 4;
-
   /** With fewer dimensions, int8 is no faster than float32, and excludes fewer centroids. */
   int MIN_INT8_DIMENSION_COUNT = 8;
 
@@ -44,14 +41,12 @@ public sealed interface Multiplier
   }
 
   /** Puts {@code panel} in {@code buffer}, in the form that {@link #multiplyRows} reads. */
-  default void loadPanel(Panel panel, ProductBuffer buffer) {
+  default void loadPanel(Panel panel, PanelBuffer buffer) {
     buffer.putWords(panel.words);
   }
 
-  /** Returns {@link EncodedCentroids#packedRows}. */
-  default double[][] packRows(int[] words, int rowLength) {
-    return new double[0][];
-  }
+  /** Must precede the calling thread's products, if it has used another multiplier since. */
+  default void prepareThread() {}
 
   /**
    * Sets the words, scales, offsets and squared residuals of {@code target} and its remainder. May
@@ -61,14 +56,15 @@ public sealed interface Multiplier
    */
   void encodeColumns(PanelEncoder source, boolean isRow, Panel target);
 
-  /**
-   * Computes the products of the panel in {@code buffer} with {@code rowCount} of the selected
-   * centroids, from {@code fromIndex} on.
-   */
+  /** Prepares {@code rowCount} of the selected centroids, from {@code fromIndex} on. */
+  default void loadRows(EncodedCentroids centroids, RowBatch rows, int fromIndex, int rowCount) {}
+
+  /** Stores the products of {@code panel} and the loaded rows at {@code productAddress}. */
   void multiplyRows(
       EncodedCentroids centroids,
-      ScoreBatch batch,
-      ProductBuffer buffer,
+      RowBatch rows,
       int fromIndex,
-      int rowCount);
+      int rowCount,
+      PanelBuffer panel,
+      long productAddress);
 }

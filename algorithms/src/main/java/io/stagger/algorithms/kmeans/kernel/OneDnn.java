@@ -22,12 +22,17 @@ import java.nio.file.Path;
  */
 @SuppressWarnings("restricted")
 final class OneDnn {
+  /** The words in one row of an AMX tile. */
+  static final int TILE_WORD_COUNT = 16;
+
   private static final int S8 = 5;
   private static final int U8 = 6;
   private static final int STRIDED_BATCH = 3;
   private static final int ROW_MAJOR = 2;
   private static final int ISA_AVX2_VNNI = 0xf;
   private static final int ISA_AVX512_VNNI = 0x67;
+  private static final int ISA_AMX = 0xfef;
+  private static final int TILE_CONFIGURATION_BYTES = 64;
 
   /** Far above the size of brgemm_desc_t. */
   private static final int DESCRIPTOR_BYTES = 16_384;
@@ -37,6 +42,14 @@ final class OneDnn {
       SymbolLookup.libraryLookup(findLibrary(), Arena.global());
   private static final MethodHandle SET_MAX_ISA =
       bindFunction("dnnl_set_max_cpu_isa", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+  private static final MethodHandle GET_ISA =
+      bindFunction("dnnl_get_effective_cpu_isa", FunctionDescriptor.of(JAVA_INT));
+  private static final MethodHandle INITIALIZE_TILES =
+      bindFunction(
+          NAMESPACE + "17brgemm_init_tilesERKNS2_13brgemm_desc_tEPc",
+          FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+  private static final MethodHandle CONFIGURE_TILES =
+      bindFunction(NAMESPACE + "18amx_tile_configureEPKc", FunctionDescriptor.ofVoid(JAVA_LONG));
   private static final MethodHandle INITIALIZE_DESCRIPTOR =
       bindFunction(
           NAMESPACE
@@ -63,10 +76,11 @@ final class OneDnn {
               .appendArgumentLayouts(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
           Linker.Option.critical(false));
 
-  static {
-    // An AMX kernel would need its tiles configured on each thread.
-    callFunction(SET_MAX_ISA, VectorShapes.LANES == 16 ? ISA_AVX512_VNNI : ISA_AVX2_VNNI);
-  }
+  /** Whether the kernels use AMX. oneDNN asks the operating system for the permission. */
+  static final boolean USES_TILES = selectInstructionSet() == ISA_AMX;
+
+  /** {@code tileConfiguration} is zero without AMX. */
+  record Kernel(long address, MemorySegment tileConfiguration) {}
 
   private OneDnn() {}
 
@@ -74,7 +88,7 @@ final class OneDnn {
    * Generates code that multiplies {@code rowCount} rows of uint8, {@code rowStride} bytes apart,
    * by a {@link Panel} of int8. The kernel is thread-safe, and is never freed.
    */
-  static long createKernel(long rowCount, long rowStride, long dimensionCount) {
+  static Kernel createKernel(long rowCount, long rowStride, long dimensionCount) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment descriptor = arena.allocate(DESCRIPTOR_BYTES, 64);
       MemorySegment strides = arena.allocate(JAVA_LONG, 2);
@@ -102,13 +116,28 @@ final class OneDnn {
           false);
       callFunction(FINALIZE_DESCRIPTOR, descriptor);
       callFunction(CREATE_KERNEL, kernel, descriptor);
-      return kernel.get(JAVA_LONG, 0);
+      MemorySegment tileConfiguration = Arena.global().allocate(TILE_CONFIGURATION_BYTES, 64);
+      if (USES_TILES) {
+        callFunction(INITIALIZE_TILES, descriptor, tileConfiguration);
+      }
+      return new Kernel(kernel.get(JAVA_LONG, 0), tileConfiguration);
     }
   }
 
-  static void executeKernel(long kernel, long rowAddress, long panelAddress, long productAddress) {
+  /** Configures the AMX tiles of the calling thread. */
+  static void configureTiles(long configurationAddress) {
     try {
-      EXECUTE_KERNEL.invokeExact(kernel, 1, rowAddress, panelAddress, 0L, productAddress, 0L, 0L);
+      CONFIGURE_TILES.invokeExact(configurationAddress);
+    } catch (Throwable e) {
+      throw new IllegalStateException("the configuration of AMX tiles failed", e);
+    }
+  }
+
+  static void executeKernel(
+      long kernel, long rowAddress, long panelAddress, long productAddress, long workspaceAddress) {
+    try {
+      EXECUTE_KERNEL.invokeExact(
+          kernel, 1, rowAddress, panelAddress, 0L, productAddress, workspaceAddress, 0L);
     } catch (Throwable e) {
       throw new IllegalStateException("the call of a oneDNN kernel failed", e);
     }
@@ -125,15 +154,25 @@ final class OneDnn {
     return Linker.nativeLinker().downcallHandle(LIBRARY.findOrThrow(name), descriptor, options);
   }
 
+  /** The system property exists for tests and measurements of the VNNI kernels. */
+  private static int selectInstructionSet() {
+    int wideIsa = Boolean.getBoolean("stagger.kmeans.withoutAmx") ? ISA_AVX512_VNNI : ISA_AMX;
+    callFunction(SET_MAX_ISA, VectorShapes.LANES == 16 ? wideIsa : ISA_AVX2_VNNI);
+    return invokeFunction(GET_ISA);
+  }
+
   private static void callFunction(MethodHandle function, Object... arguments) {
-    int status;
-    try {
-      status = (int) function.invokeWithArguments(arguments);
-    } catch (Throwable e) {
-      throw new IllegalStateException("the call of oneDNN's " + function + " failed", e);
-    }
+    int status = invokeFunction(function, arguments);
     if (status != 0) {
       throw new IllegalStateException("oneDNN's " + function + " returned status " + status);
+    }
+  }
+
+  private static int invokeFunction(MethodHandle function, Object... arguments) {
+    try {
+      return (int) function.invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new IllegalStateException("the call of oneDNN's " + function + " failed", e);
     }
   }
 }

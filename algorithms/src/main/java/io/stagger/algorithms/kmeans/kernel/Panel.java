@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
 public final class Panel {
   public static final int WIDTH = Math.max(16, 2 * VectorShapes.LANES);
 
+  /** The width on any CPU divides this. */
+  public static final int MAX_WIDTH = 32;
+
+  /** The size of a row of words or of products. */
+  static final long ROW_BYTES = (long) WIDTH * Integer.BYTES;
+
   /** Word w of a column is at {@code w * WIDTH + column}. */
   final int[] words;
 
@@ -23,6 +29,10 @@ public final class Panel {
   final float[] norms = new float[WIDTH];
 
   final float[] residuals = new float[WIDTH];
+
+  /** As computed, within the rounding margin of {@link PanelEncoder}. */
+  final float[] squaredNorms = new float[WIDTH];
+
   float maxNorm;
   float maxResidual;
 
@@ -35,11 +45,7 @@ public final class Panel {
   }
 
   public static long estimateBytes(Multiplier multiplier, boolean hasRemainder) {
-    return (multiplier.getWordCount() + 5L) * Integer.BYTES * WIDTH * (hasRemainder ? 2 : 1);
-  }
-
-  public float getMaxNorm() {
-    return maxNorm;
+    return (multiplier.getWordCount() + 6L) * Integer.BYTES * WIDTH * (hasRemainder ? 2 : 1);
   }
 
   /**
@@ -86,6 +92,7 @@ public final class Panel {
     target.offsets[targetColumn] = offsets[column];
     target.norms[targetColumn] = norms[column];
     target.residuals[targetColumn] = residuals[column];
+    target.squaredNorms[targetColumn] = squaredNorms[column];
     if (remainder != null) {
       remainder.copyColumn(column, Objects.requireNonNull(target.remainder), targetColumn);
     }

@@ -15,20 +15,23 @@ public final class PanelEncoder {
   /** Added to every norm. Its margin exceeds all errors from underflow. */
   static final float MIN_NORM = 0x1p-50f;
 
-  /** Coordinate i of a column is at {@code i * WIDTH + column}. Zeros fill the last word. */
+  /** Coordinate i of a column is at {@code i * WIDTH + column}. Zeros fill the last words. */
   final float[] coordinates;
 
-  final float[] squaredNorms = new float[WIDTH];
-
-  final float roundingMargin;
+  private final float roundingMargin;
   private final float scale;
   private final float[] origin;
 
   public PanelEncoder(float scale, float[] origin) {
     this.scale = scale;
     this.origin = origin;
-    coordinates = new float[(origin.length + 3) * WIDTH];
-    roundingMargin = (origin.length + 128) * 0x1p-24f;
+    int paddingCount = Math.max(3, -origin.length & (OneDnn.TILE_WORD_COUNT * Integer.BYTES - 1));
+    coordinates = new float[(origin.length + paddingCount) * WIDTH];
+    roundingMargin = computeRoundingMargin(origin.length);
+  }
+
+  static float computeRoundingMargin(int dimensionCount) {
+    return (dimensionCount + 128) * 0x1p-24f;
   }
 
   /** Loads the point at {@code offset} in {@code values}. Every column needs one. */
@@ -41,9 +44,9 @@ public final class PanelEncoder {
   public void encodePanel(Multiplier multiplier, boolean isRow, Panel target) {
     float[] norms = target.norms;
     float[] residuals = target.residuals;
-    VectorColumns.centerColumns(coordinates, scale, origin, squaredNorms);
+    VectorColumns.centerColumns(coordinates, scale, origin, target.squaredNorms);
     for (int column = 0; column < WIDTH; column++) {
-      norms[column] = computeRoot(squaredNorms[column]) + MIN_NORM;
+      norms[column] = computeRoot(target.squaredNorms[column]) + MIN_NORM;
     }
     multiplier.encodeColumns(this, isRow, target);
     for (int column = 0; column < WIDTH; column++) {

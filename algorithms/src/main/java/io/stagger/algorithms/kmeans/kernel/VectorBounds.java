@@ -1,12 +1,19 @@
 package io.stagger.algorithms.kmeans.kernel;
 
+import static io.stagger.algorithms.kmeans.kernel.GroupBounds.DROPPED_BIT_COUNT;
+import static io.stagger.algorithms.kmeans.kernel.GroupBounds.MAX_LEVEL;
+import static io.stagger.algorithms.kmeans.kernel.GroupBounds.SLOT_BITS;
+import static io.stagger.algorithms.kmeans.kernel.GroupBounds.SLOT_COUNT;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HAS_COMPRESS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.INTS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
-import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ROUNDING_OFFSET;
-import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ROUNDING_OFFSET_BITS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.SHORTS;
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.EQ;
+import static jdk.incubator.vector.VectorOperators.LE;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.NE;
 
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
@@ -14,142 +21,166 @@ import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 
-/** Tests and renews {@link PanelBounds}. Both use the same float32 value of X D - |c|^2 + G. */
+/** Tests and renews {@link GroupBounds}. */
 final class VectorBounds {
   private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
 
+  /** Lowers a level by at least 2^-20 of its value. */
+  private static final int SPARE_UNIT_COUNT = 32;
+
   private VectorBounds() {}
 
-  /** Selects the centroids whose bound fails in {@code batch}, and returns their count. */
-  static int selectCentroids(
-      ScoreBatch batch,
-      Panel panel,
-      EncodedCentroids centroids,
-      PanelBounds bounds,
-      float[] drifts) {
-    int count = findFailures(batch, panel, centroids, bounds, drifts);
-    return HAS_COMPRESS ? count : listFailures(batch, panel, centroids);
+  /**
+   * Sets the failure masks, and returns the number of failures. Rebases the other bounds of {@code
+   * rebasedSlot}. Blends select among the slots, since gathers are slow on many CPUs.
+   */
+  static int findFailures(
+      GroupScreen screen, GroupBounds bounds, int rebasedSlot, int centroidCount) {
+    short[] entries = bounds.entries;
+    int[] failureMasks = screen.rows.failureMasks;
+    int[] growths = screen.growthBits;
+    int[] drifts0 = screen.drifts[0];
+    int[] drifts1 = screen.drifts[1];
+    int[] drifts2 = screen.drifts[2];
+    int[] drifts3 = screen.drifts[3];
+    int[] drifts4 = screen.drifts[4];
+    int[] drifts5 = screen.drifts[5];
+    int[] drifts6 = screen.drifts[6];
+    int[] drifts7 = screen.drifts[7];
+    int baseBits = bounds.baseBits;
+    float maxNorm = screen.maxNorm;
+    int vectorCount = Math.ceilDiv(centroidCount, LANES);
+    int count = 0;
+    for (int vector = 0; vector < vectorCount; vector++) {
+      int first = vector * LANES;
+      IntVector oldEntries =
+          IntVector.broadcast(INTS, 0xffff)
+              .and(
+                  ShortVector.fromArray(SHORTS, entries, first)
+                      .convertShape(VectorOperators.S2I, INTS, 0));
+      VectorMask<Integer> bit0 = oldEntries.and(1).compare(NE, 0);
+      VectorMask<Integer> bit1 = oldEntries.and(2).compare(NE, 0);
+      VectorMask<Integer> bit2 = oldEntries.and(4).compare(NE, 0);
+      IntVector lowDrifts =
+          IntVector.fromArray(INTS, drifts0, first)
+              .blend(IntVector.fromArray(INTS, drifts1, first), bit0)
+              .blend(
+                  IntVector.fromArray(INTS, drifts2, first)
+                      .blend(IntVector.fromArray(INTS, drifts3, first), bit0),
+                  bit1);
+      IntVector highDrifts =
+          IntVector.fromArray(INTS, drifts4, first)
+              .blend(IntVector.fromArray(INTS, drifts5, first), bit0)
+              .blend(
+                  IntVector.fromArray(INTS, drifts6, first)
+                      .blend(IntVector.fromArray(INTS, drifts7, first), bit0),
+                  bit1);
+      IntVector drifts = lowDrifts.blend(highDrifts, bit2);
+      IntVector lowGrowths =
+          IntVector.fromArray(INTS, growths, 0)
+              .blend(IntVector.fromArray(INTS, growths, LANES), bit0)
+              .blend(
+                  IntVector.fromArray(INTS, growths, 2 * LANES)
+                      .blend(IntVector.fromArray(INTS, growths, 3 * LANES), bit0),
+                  bit1);
+      IntVector highGrowths =
+          IntVector.fromArray(INTS, growths, 4 * LANES)
+              .blend(IntVector.fromArray(INTS, growths, 5 * LANES), bit0)
+              .blend(
+                  IntVector.fromArray(INTS, growths, 6 * LANES)
+                      .blend(IntVector.fromArray(INTS, growths, 7 * LANES), bit0),
+                  bit1);
+      IntVector levels = oldEntries.lanewise(ASHR, SLOT_BITS);
+      IntVector gapBits =
+          levels
+              .lanewise(LSHL, DROPPED_BIT_COUNT)
+              .add(baseBits - SPARE_UNIT_COUNT)
+              .reinterpretAsFloats()
+              .add(drifts.and(0xffff0000).reinterpretAsFloats())
+              .sub(drifts.lanewise(LSHL, Short.SIZE).reinterpretAsFloats().mul(maxNorm))
+              .sub(lowGrowths.blend(highGrowths, bit2).reinterpretAsFloats())
+              .reinterpretAsInts();
+      int mask = (int) gapBits.min(levels).compare(LE, 0).toLong();
+      failureMasks[vector] = mask;
+      count += Integer.bitCount(mask);
+      IntVector newEntries =
+          gapBits
+              .max(baseBits)
+              .sub(baseBits)
+              .lanewise(ASHR, DROPPED_BIT_COUNT)
+              .min(MAX_LEVEL)
+              .lanewise(LSHL, SLOT_BITS)
+              .or(rebasedSlot);
+      ShortVector.zero(SHORTS)
+          .or(
+              oldEntries
+                  .blend(newEntries, oldEntries.and(SLOT_COUNT - 1).compare(EQ, rebasedSlot))
+                  .convertShape(VectorOperators.I2S, SHORTS, 0))
+          .intoArray(entries, first);
+    }
+    int lastLaneCount = centroidCount - (vectorCount - 1) * LANES;
+    int padding = failureMasks[vectorCount - 1] & (-1 << lastLaneCount);
+    failureMasks[vectorCount - 1] ^= padding;
+    return count - Integer.bitCount(padding);
   }
 
-  /**
-   * Sets the failure masks. With {@link VectorShapes#HAS_COMPRESS}, also selects and counts the
-   * failures.
-   */
-  private static int findFailures(
-      ScoreBatch batch,
-      Panel panel,
-      EncodedCentroids centroids,
-      PanelBounds bounds,
-      float[] drifts) {
-    short[] levels = bounds.levels;
-    FloatVector norms = FloatVector.broadcast(FLOATS, panel.maxNorm);
-    FloatVector doubleResidual = FloatVector.broadcast(FLOATS, 2 * panel.maxResidual);
-    FloatVector doubleNorm = FloatVector.broadcast(FLOATS, 2 * panel.maxNorm);
-    FloatVector growth = FloatVector.broadcast(FLOATS, bounds.growth);
-    FloatVector inverseStep = FloatVector.broadcast(FLOATS, bounds.inverseStep);
+  /** Selects the failures of a range of vectors. */
+  static void listFailures(
+      GroupScreen screen, EncodedCentroids centroids, int fromVector, int toVector) {
+    RowBatch rows = screen.rows;
+    float doubleResidual = 2 * screen.maxResidual;
+    float doubleNorm = 2 * screen.maxNorm;
     int count = 0;
-    for (int vector = 0; vector < levels.length / LANES; vector++) {
+    for (int vector = fromVector; vector < toVector; vector++) {
       int first = vector * LANES;
-      FloatVector squaredNorms = FloatVector.fromArray(FLOATS, centroids.squaredNorms, first);
-      VectorMask<Integer> failures =
-          FloatVector.fromArray(FLOATS, drifts, first)
-              .mul(norms)
-              .sub(squaredNorms)
-              .add(growth)
-              .mul(inverseStep)
-              .add(ROUNDING_OFFSET)
-              .reinterpretAsInts()
-              .max(PanelBounds.MIN_LEVEL_BITS)
-              .min(PanelBounds.MAX_LEVEL_BITS)
-              .sub(ROUNDING_OFFSET_BITS)
-              .compare(
-                  VectorOperators.GE,
-                  ShortVector.fromArray(SHORTS, levels, first)
-                      .convertShape(VectorOperators.S2I, INTS, 0));
-      int mask = (int) failures.toLong();
-      batch.failureMasks[vector] = mask;
+      int mask = rows.failureMasks[vector];
       if (HAS_COMPRESS) {
+        VectorMask<Float> failures = VectorMask.fromLong(FLOATS, mask);
         FloatVector errors =
             FloatVector.fromArray(FLOATS, centroids.norms, first)
                 .mul(doubleResidual)
                 .add(FloatVector.fromArray(FLOATS, centroids.residuals, first).mul(doubleNorm));
-        squaredNorms.sub(errors).compress(failures.cast(FLOATS)).intoArray(batch.bases, count);
+        FloatVector.fromArray(FLOATS, centroids.squaredNorms, first)
+            .sub(errors)
+            .compress(failures)
+            .intoArray(rows.bases, count);
         FloatVector.fromArray(FLOATS, centroids.factors, first)
-            .compress(failures.cast(FLOATS))
-            .intoArray(batch.factors, count);
-        LANE_INDEXES.add(first).compress(failures).intoArray(batch.selected, count);
+            .compress(failures)
+            .intoArray(rows.factors, count);
+        LANE_INDEXES.add(first).compress(failures.cast(INTS)).intoArray(rows.selected, count);
         count += Integer.bitCount(mask);
+      } else {
+        for (; mask != 0; mask &= mask - 1) {
+          int centroid = first + Integer.numberOfTrailingZeros(mask);
+          float error =
+              doubleResidual * centroids.norms[centroid]
+                  + doubleNorm * centroids.residuals[centroid];
+          rows.bases[count] = centroids.squaredNorms[centroid] - error;
+          rows.factors[count] = centroids.factors[centroid];
+          rows.selected[count++] = centroid;
+        }
       }
     }
-    return count;
   }
 
-  private static int listFailures(ScoreBatch batch, Panel panel, EncodedCentroids centroids) {
-    int count = 0;
-    for (int vector = 0; vector < centroids.factors.length / LANES; vector++) {
-      for (int mask = batch.failureMasks[vector]; mask != 0; mask &= mask - 1) {
-        int centroid = vector * LANES + Integer.numberOfTrailingZeros(mask);
-        batch.bases[count] =
-            centroids.squaredNorms[centroid] - centroids.computeError(centroid, panel);
-        batch.factors[count] = centroids.factors[centroid];
-        batch.selected[count++] = centroid;
-      }
+  /** Converts the gap of each selected centroid to its level in {@code slot}. */
+  static void storeGaps(RowBatch rows, GroupBounds bounds, int slot, int selectedCount) {
+    int[] gapBits = rows.gapBits;
+    int baseBits = bounds.baseBits;
+    for (int index = 0; index < selectedCount; index += LANES) {
+      IntVector.fromArray(INTS, gapBits, index)
+          .max(baseBits)
+          .sub(baseBits)
+          .lanewise(ASHR, DROPPED_BIT_COUNT)
+          .min(MAX_LEVEL)
+          .lanewise(LSHL, SLOT_BITS)
+          .or(slot)
+          .intoArray(gapBits, index);
     }
-    return count;
-  }
-
-  /** Converts the gap of each selected centroid to its level. */
-  static void storeGaps(
-      ScoreBatch batch,
-      Panel panel,
-      EncodedCentroids centroids,
-      PanelBounds bounds,
-      float[] drifts,
-      int selectedCount) {
-    if (HAS_COMPRESS) {
-      expandGaps(batch, panel.maxNorm, centroids.squaredNorms, bounds, drifts);
-      return;
-    }
+    short[] entries = bounds.entries;
+    int[] selected = rows.selected;
     for (int index = 0; index < selectedCount; index++) {
-      int centroid = batch.selected[index];
-      float offset =
-          panel.maxNorm * drifts[centroid] - centroids.squaredNorms[centroid] + bounds.growth;
-      float level = (offset + Float.intBitsToFloat(batch.gapBits[index])) * bounds.inverseStep;
-      int bits =
-          Float.floatToRawIntBits(level + (ROUNDING_OFFSET - 1)) | (batch.gapBits[index] >> 31);
-      bounds.levels[centroid] =
-          (short) Math.clamp(bits, PanelBounds.MIN_LEVEL_BITS, PanelBounds.MAX_LEVEL_BITS);
-    }
-  }
-
-  private static void expandGaps(
-      ScoreBatch batch, float maxNorm, float[] squaredNorms, PanelBounds bounds, float[] drifts) {
-    short[] levels = bounds.levels;
-    FloatVector norms = FloatVector.broadcast(FLOATS, maxNorm);
-    FloatVector growth = FloatVector.broadcast(FLOATS, bounds.growth);
-    FloatVector inverseStep = FloatVector.broadcast(FLOATS, bounds.inverseStep);
-    int count = 0;
-    for (int vector = 0; vector < levels.length / LANES; vector++) {
-      int first = vector * LANES;
-      int mask = batch.failureMasks[vector];
-      VectorMask<Integer> failures = VectorMask.fromLong(INTS, mask);
-      IntVector gapBits = IntVector.fromArray(INTS, batch.gapBits, count).expand(failures);
-      IntVector newLevels =
-          FloatVector.fromArray(FLOATS, drifts, first)
-              .mul(norms)
-              .sub(FloatVector.fromArray(FLOATS, squaredNorms, first))
-              .add(growth)
-              .add(gapBits.reinterpretAsFloats())
-              .mul(inverseStep)
-              .add(ROUNDING_OFFSET - 1)
-              .reinterpretAsInts()
-              .or(gapBits.lanewise(VectorOperators.ASHR, 31))
-              .max(PanelBounds.MIN_LEVEL_BITS)
-              .min(PanelBounds.MAX_LEVEL_BITS);
-      ShortVector.fromArray(SHORTS, levels, first)
-          .blend(newLevels.convertShape(VectorOperators.I2S, SHORTS, 0), failures.cast(SHORTS))
-          .intoArray(levels, first);
-      count += Integer.bitCount(mask);
+      entries[selected[index]] = (short) gapBits[index];
     }
   }
 }

@@ -55,6 +55,13 @@ public final class VectorDistance {
     }
   }
 
+  /** Converts float16 values to {@code target[offset...]}. C2 vectorizes this loop. */
+  public static void widenHalves(short[] halves, float[] target, int offset) {
+    for (int index = 0; index < halves.length; index++) {
+      target[offset + index] = Float.float16ToFloat(halves[index]);
+    }
+  }
+
   /** Sums each row in dimension order. */
   public static void sumFourRows(double[][] squares, double[] sums) {
     double sum0 = 0;

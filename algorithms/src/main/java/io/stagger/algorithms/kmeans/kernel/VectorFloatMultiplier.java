@@ -1,7 +1,7 @@
 package io.stagger.algorithms.kmeans.kernel;
 
+import static io.stagger.algorithms.kmeans.kernel.Panel.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
-import static io.stagger.algorithms.kmeans.kernel.ProductBuffer.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HAS_FMA;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
@@ -19,6 +19,7 @@ record VectorFloatMultiplier(int dimensionCount) implements Multiplier {
   private static final float PRODUCT_OFFSET = 6;
 
   private static final float PRODUCT_UNIT = Math.ulp(PRODUCT_OFFSET);
+  private static final int TILE_ROW_COUNT = 4;
 
   @Override
   public int getWordCount() {
@@ -48,19 +49,20 @@ record VectorFloatMultiplier(int dimensionCount) implements Multiplier {
   @Override
   public void multiplyRows(
       EncodedCentroids centroids,
-      ScoreBatch batch,
-      ProductBuffer buffer,
+      RowBatch rows,
       int fromIndex,
-      int rowCount) {
-    for (int row = 0; row < rowCount; row += ROW_STEP) {
+      int rowCount,
+      PanelBuffer panel,
+      long productAddress) {
+    for (int row = 0; row < rowCount; row += TILE_ROW_COUNT) {
       for (int offset = 0; offset < ROW_BYTES; offset += 2 * VECTOR_BYTES) {
         multiplyTile(
             centroids,
-            batch.selected,
+            rows.selected,
             fromIndex + row,
             fromIndex + rowCount - 1,
-            buffer.panelAddress + offset,
-            buffer.productAddress + row * ROW_BYTES + offset);
+            panel.address + offset,
+            productAddress + row * ROW_BYTES + offset);
       }
     }
   }

@@ -1,7 +1,7 @@
 package io.stagger.algorithms.kmeans.kernel;
 
+import static io.stagger.algorithms.kmeans.kernel.Panel.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
-import static io.stagger.algorithms.kmeans.kernel.ProductBuffer.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ADDRESS_MASK;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HAS_FMA;
@@ -18,7 +18,7 @@ import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShuffle;
 
 /**
- * Reduces each row of products to its gap: the least score less threshold over the panel.
+ * Reduces each row of products to its gap: the least score less threshold over a group of panels.
  *
  * <p>Minima are taken of the bits, which is several times faster than for floats. That is exact for
  * positive gaps, and keeps the sign of the others. Rows are reduced together, in a binary tree
@@ -29,18 +29,16 @@ final class VectorGaps {
 
   private VectorGaps() {}
 
-  /** Sets {@link ScoreBatch#gapBits}, and returns a bit for each row with a negative gap. */
-  static long computeGaps(ScoreBatch batch, Panel panel, int fromIndex, int rowCount) {
-    computeLaneMinima(batch, panel, fromIndex, rowCount);
-    return reduceRows(batch.rowAddress, rowCount, batch.gapBits, fromIndex);
-  }
-
-  /** Overwrites the gathered rows with one vector for each row of products. */
-  private static void computeLaneMinima(
-      ScoreBatch batch, Panel panel, int fromIndex, int rowCount) {
-    float[] factors = batch.factors;
-    float[] bases = batch.bases;
-    long minimaAddress = batch.rowAddress & ADDRESS_MASK;
+  /**
+   * Lowers one vector of minima for each row of products, or sets it if {@code isFirstPanel}.
+   * Returns a bit for each row with a negative gap in {@code panel}.
+   */
+  static long lowerLaneMinima(
+      ScoreBatch batch, Panel panel, int fromIndex, int rowCount, boolean isFirstPanel) {
+    float[] factors = batch.rows.factors;
+    float[] bases = batch.rows.bases;
+    long minimaAddress = batch.rows.minimaAddress & ADDRESS_MASK;
+    long negativeRows = 0;
     for (int left = 0; left < WIDTH; left += 2 * LANES) {
       int right = left + LANES;
       FloatVector leftOffsets = FloatVector.fromArray(FLOATS, panel.offsets, left);
@@ -49,8 +47,7 @@ final class VectorGaps {
       FloatVector rightScales = FloatVector.fromArray(FLOATS, panel.scales, right);
       FloatVector leftThresholds = FloatVector.fromArray(FLOATS, batch.thresholds, left);
       FloatVector rightThresholds = FloatVector.fromArray(FLOATS, batch.thresholds, right);
-      long firstAddress =
-          (batch.buffer.productAddress + (long) left * Integer.BYTES) & ADDRESS_MASK;
+      long firstAddress = (batch.rows.productAddress + (long) left * Integer.BYTES) & ADDRESS_MASK;
       for (int row = 0; row < rowCount; row++) {
         long address = firstAddress + row * ROW_BYTES;
         FloatVector factor = FloatVector.broadcast(FLOATS, factors[fromIndex + row]);
@@ -77,7 +74,8 @@ final class VectorGaps {
                 .reinterpretAsInts()
                 .min(rightScores.sub(rightThresholds).reinterpretAsInts());
         long target = minimaAddress + row * (long) VECTOR_BYTES;
-        if (WIDTH > 2 * LANES && left > 0) {
+        negativeRows |= (-minima.lt(0).toLong() >>> (Long.SIZE - 1)) << row;
+        if (!isFirstPanel || (WIDTH > 2 * LANES && left > 0)) {
           minima
               .min(IntVector.fromMemorySegment(INTS, MEMORY, target, ORDER))
               .intoMemorySegment(MEMORY, target, ORDER);
@@ -86,10 +84,12 @@ final class VectorGaps {
         }
       }
     }
+    return negativeRows;
   }
 
-  private static long reduceRows(long rowAddress, int rowCount, int[] gapBits, int fromIndex) {
-    long address = rowAddress & ADDRESS_MASK;
+  /** Sets {@link RowBatch#gapBits} from the minima. */
+  static void reduceRows(RowBatch rows, int fromIndex, int rowCount) {
+    long address = rows.minimaAddress & ADDRESS_MASK;
     int nodeCount = rowCount;
     for (int distance = 1; distance < LANES; distance *= 2) {
       VectorMask<Integer> highLanes = LANE_INDEXES.and(distance).compare(VectorOperators.NE, 0);
@@ -105,13 +105,9 @@ final class VectorGaps {
             .intoMemorySegment(MEMORY, address + node * (long) VECTOR_BYTES, ORDER);
       }
     }
-    long negativeRows = 0;
     for (int node = 0; node < nodeCount; node++) {
-      IntVector bits =
-          IntVector.fromMemorySegment(INTS, MEMORY, address + node * (long) VECTOR_BYTES, ORDER);
-      bits.intoArray(gapBits, fromIndex + node * LANES);
-      negativeRows |= bits.lt(0).toLong() << (node * LANES);
+      IntVector.fromMemorySegment(INTS, MEMORY, address + node * (long) VECTOR_BYTES, ORDER)
+          .intoArray(rows.gapBits, fromIndex + node * LANES);
     }
-    return negativeRows & ((1L << rowCount) - 1);
   }
 }

@@ -19,28 +19,16 @@ import jdk.incubator.vector.IntVector;
  * Rows must be unsigned, so their digits have an offset.
  */
 final class VectorInt8Multiplier implements Multiplier {
-  private static final Map<Integer, long[]> KERNELS_BY_WORD_COUNT = new ConcurrentHashMap<>();
+  private static final Map<Integer, Int8Kernels> KERNELS_BY_WORD_COUNT = new ConcurrentHashMap<>();
 
   private final int wordCount;
   private final int maxRowDigit;
-
-  /** Kernel i multiplies {@code (i + 1) * ROW_STEP} rows. */
-  private final long[] kernels;
+  private final Int8Kernels kernels;
 
   VectorInt8Multiplier(int dimensionCount, int maxRowDigit) {
     this.maxRowDigit = maxRowDigit;
-    wordCount = Math.ceilDiv(dimensionCount, Integer.BYTES);
-    kernels = KERNELS_BY_WORD_COUNT.computeIfAbsent(wordCount, VectorInt8Multiplier::createKernels);
-  }
-
-  private static long[] createKernels(int wordCount) {
-    long[] kernels = new long[MAX_ROW_COUNT / ROW_STEP];
-    long rowStride = (long) EncodedCentroids.getRowLength(wordCount) * Integer.BYTES;
-    for (int index = 0; index < kernels.length; index++) {
-      kernels[index] =
-          OneDnn.createKernel((index + 1L) * ROW_STEP, rowStride, (long) wordCount * Integer.BYTES);
-    }
-    return kernels;
+    wordCount = Int8Kernels.padWordCount(Math.ceilDiv(dimensionCount, Integer.BYTES));
+    kernels = KERNELS_BY_WORD_COUNT.computeIfAbsent(wordCount, Int8Kernels::new);
   }
 
   @Override
@@ -82,44 +70,37 @@ final class VectorInt8Multiplier implements Multiplier {
   }
 
   @Override
-  public void multiplyRows(
-      EncodedCentroids centroids,
-      ScoreBatch batch,
-      ProductBuffer buffer,
-      int fromIndex,
-      int rowCount) {
-    long rowBytes = (long) centroids.rowLength * Integer.BYTES;
-    long centroidAddress = batch.loadCentroids(centroids);
-    int first = batch.selected[fromIndex];
-    long rowAddress = centroidAddress + first * rowBytes;
-    // Labels and candidates, which are selected at index 0, are in no order.
-    if (fromIndex == 0 || batch.selected[fromIndex + rowCount - 1] - first >= rowCount) {
-      rowAddress = batch.rowAddress;
-      gatherRows(centroidAddress, rowBytes, batch.selected, fromIndex, rowCount, rowAddress);
-    }
-    OneDnn.executeKernel(
-        kernels[(rowCount - 1) / ROW_STEP], rowAddress, buffer.panelAddress, buffer.productAddress);
+  public void prepareThread() {
+    kernels.prepareThread();
   }
 
-  private static void gatherRows(
-      long sourceAddress,
-      long rowBytes,
-      int[] selected,
+  @Override
+  public void loadRows(EncodedCentroids centroids, RowBatch rows, int fromIndex, int rowCount) {
+    int[] words = centroids.words;
+    int rowLength = centroids.rowLength;
+    long address = rows.rowAddress;
+    for (int index = fromIndex; index < fromIndex + rowCount; index++) {
+      int word = rows.selected[index] * rowLength;
+      int endWord = word + rowLength;
+      do {
+        long target = address & ADDRESS_MASK;
+        IntVector.fromArray(INTS, words, word).intoMemorySegment(MEMORY, target, ORDER);
+        IntVector.fromArray(INTS, words, word + LANES)
+            .intoMemorySegment(MEMORY, target + VECTOR_BYTES, ORDER);
+        address += 2L * VECTOR_BYTES;
+        word += 2 * LANES;
+      } while (word != endWord);
+    }
+  }
+
+  @Override
+  public void multiplyRows(
+      EncodedCentroids centroids,
+      RowBatch rows,
       int fromIndex,
       int rowCount,
-      long targetAddress) {
-    long target = targetAddress;
-    for (int index = fromIndex; index < fromIndex + rowCount; index++) {
-      long distance = sourceAddress + selected[index] * rowBytes - target;
-      long endAddress = target + rowBytes;
-      do {
-        long source = (target + distance) & ADDRESS_MASK;
-        IntVector.fromMemorySegment(INTS, MEMORY, source, ORDER)
-            .intoMemorySegment(MEMORY, target & ADDRESS_MASK, ORDER);
-        IntVector.fromMemorySegment(INTS, MEMORY, source + VECTOR_BYTES, ORDER)
-            .intoMemorySegment(MEMORY, (target & ADDRESS_MASK) + VECTOR_BYTES, ORDER);
-        target += 2L * VECTOR_BYTES;
-      } while (target != endAddress);
-    }
+      PanelBuffer panel,
+      long productAddress) {
+    kernels.multiplyRows(rowCount, rows, panel, productAddress);
   }
 }

@@ -1,7 +1,7 @@
 package io.stagger.algorithms.kmeans.kernel;
 
+import static io.stagger.algorithms.kmeans.kernel.Panel.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
-import static io.stagger.algorithms.kmeans.kernel.ProductBuffer.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ADDRESS_MASK;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.DOUBLES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
@@ -105,23 +105,21 @@ record VectorPackedMultiplier(int dimensionCount) implements Multiplier {
         .intoArray(target.scales, column);
   }
 
-  @Override
-  public double[][] packRows(int[] words, int rowLength) {
-    double[][] rows = new double[words.length / rowLength][getWordCount()];
-    for (int row = 0; row < rows.length; row++) {
-      for (int word = 0; word < rows[row].length; word++) {
-        for (int shift = 0; shift < DIGITS_PER_WORD * DIGIT_BITS; shift += DIGIT_BITS) {
-          int digit = (words[row * rowLength + word] << shift) >> (Integer.SIZE - DIGIT_BITS);
-          rows[row][word] = rows[row][word] / (1 << BASE_BITS) + digit;
-        }
+  /** Returns one of {@link EncodedCentroids#packedRows}. */
+  double[] packColumn(Panel panel, int column) {
+    double[] row = new double[getWordCount()];
+    for (int word = 0; word < row.length; word++) {
+      for (int shift = 0; shift < DIGITS_PER_WORD * DIGIT_BITS; shift += DIGIT_BITS) {
+        int digit = (panel.words[word * WIDTH + column] << shift) >> (Integer.SIZE - DIGIT_BITS);
+        row[word] = row[word] / (1 << BASE_BITS) + digit;
       }
     }
-    return rows;
+    return row;
   }
 
   /** Each vector of words becomes one of its even columns and one of its odd columns. */
   @Override
-  public void loadPanel(Panel panel, ProductBuffer buffer) {
+  public void loadPanel(Panel panel, PanelBuffer buffer) {
     for (int vector = 0; vector < 2 * panel.words.length / LANES; vector++) {
       LongVector digits =
           IntVector.fromArray(INTS, panel.words, (vector >> 1) * LANES)
@@ -138,33 +136,34 @@ record VectorPackedMultiplier(int dimensionCount) implements Multiplier {
           .reinterpretAsDoubles()
           .sub(Double.longBitsToDouble(OFFSET_BITS))
           .intoMemorySegment(
-              MEMORY, (buffer.panelAddress & ADDRESS_MASK) + (long) vector * VECTOR_BYTES, ORDER);
+              MEMORY, (buffer.address & ADDRESS_MASK) + (long) vector * VECTOR_BYTES, ORDER);
     }
   }
 
   @Override
   public void multiplyRows(
       EncodedCentroids centroids,
-      ScoreBatch batch,
-      ProductBuffer buffer,
+      RowBatch rows,
       int fromIndex,
-      int rowCount) {
+      int rowCount,
+      PanelBuffer panel,
+      long productAddress) {
     int wordCount = getWordCount();
     for (int word = 0; word < wordCount; word += CHUNK_WORD_COUNT) {
       for (int row = 0; row < rowCount; row += TILE_ROW_COUNT) {
         for (int offset = 0; offset < 2 * ROW_BYTES; offset += 2 * VECTOR_BYTES) {
           multiplyTile(
               centroids.packedRows,
-              batch.selected,
+              rows.selected,
               fromIndex + row,
               fromIndex + rowCount - 1,
               word,
               Math.min(wordCount, word + CHUNK_WORD_COUNT),
-              buffer.panelAddress + offset,
-              batch.rowAddress + 2 * ROW_BYTES * row + offset);
+              panel.address + offset,
+              rows.rowAddress + 2 * ROW_BYTES * row + offset);
         }
       }
-      addChunkSums(batch.rowAddress, buffer.productAddress, rowCount, word == 0 ? 0 : -1);
+      addChunkSums(rows.rowAddress, productAddress, rowCount, word == 0 ? 0 : -1);
     }
   }
 

@@ -1,7 +1,7 @@
 package io.stagger.algorithms.kmeans.kernel;
 
+import static io.stagger.algorithms.kmeans.kernel.Panel.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
-import static io.stagger.algorithms.kmeans.kernel.ProductBuffer.ROW_BYTES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ADDRESS_MASK;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.INTS;
@@ -9,6 +9,7 @@ import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.MEMORY;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ORDER;
 
+import java.lang.foreign.ValueLayout;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
@@ -19,39 +20,60 @@ import jdk.incubator.vector.VectorOperators;
  *
  * <p>Let x' and c' be the encoded forms of x and c. Then x.c - x'.c' = (x - x').c + x'.(c - c'), so
  * by Cauchy-Schwarz a score's error is at most {@code e = 2 (R |c| + X r)}. R and X are the point's
- * residual and norm, or for a gap the panel's largest, and r is the centroid's residual. Residuals
+ * residual and norm, or for a gap the group's largest, and r is the centroid's residual. Residuals
  * include all roundings; see {@link PanelEncoder}.
  */
 final class VectorScores {
-  /**
-   * Times X^2, exceeds the rounding error of the float64 rule that the margin of |c|^2 does not.
-   */
-  private static final float REFERENCE_MARGIN = 0x1p-35f;
+  // An upper bound on a score adds these multiples of g X^2 and of g |c|^2. The computed |c|^2 is a
+  // lower bound by up to 3g. The rest exceeds twice the error of a float32 distance, (d/4 + 48) u
+  // (X + |c|)^2, so the candidates include the nearest centroid by that or by the float64 rule.
+  private static final float POINT_MARGIN = 1.5f;
+  private static final float CENTROID_MARGIN = 5.5f;
 
   private VectorScores() {}
+
+  /** Sets each column's threshold from its product with the row of the same index. */
+  static void setThresholds(ScoreBatch batch, Panel panel, EncodedCentroids centroids) {
+    float pointMargin = POINT_MARGIN * centroids.roundingMargin * panel.maxNorm * panel.maxNorm;
+    float centroidMargin = CENTROID_MARGIN * centroids.roundingMargin;
+    for (int column = 0; column < WIDTH; column++) {
+      int centroid = batch.labels[column];
+      long address = batch.rows.productAddress + column * (ROW_BYTES + Integer.BYTES);
+      int product = MEMORY.get(ValueLayout.JAVA_INT_UNALIGNED, address & ADDRESS_MASK);
+      float norm = centroids.norms[centroid];
+      float score =
+          (panel.scales[column] * product + panel.offsets[column]) * centroids.factors[centroid]
+              + centroids.squaredNorms[centroid];
+      float error =
+          2
+              * (panel.residuals[column] * norm
+                  + panel.norms[column] * centroids.residuals[centroid]);
+      batch.thresholds[column] = score + error + (centroidMargin * norm * norm + pointMargin);
+    }
+  }
 
   /**
    * Appends the multiplied rows in {@code rowMask} to the candidates, and lowers the thresholds.
    */
   static void addCandidates(
       ScoreBatch batch, Panel panel, EncodedCentroids centroids, int fromIndex, long rowMask) {
-    float referenceError = REFERENCE_MARGIN * panel.maxNorm * panel.maxNorm;
+    float pointMargin = POINT_MARGIN * centroids.roundingMargin * panel.maxNorm * panel.maxNorm;
+    float centroidMargin = CENTROID_MARGIN * centroids.roundingMargin;
     int count = batch.candidateCount;
     for (long mask = rowMask; mask != 0; mask &= mask - 1) {
       int row = Long.numberOfTrailingZeros(mask);
-      int centroid = batch.selected[fromIndex + row];
-      if (centroids.canonical[centroid] != centroid) {
+      int centroid = batch.rows.selected[fromIndex + row];
+      if (centroids.isDuplicate[centroid]) {
         continue;
       }
-      long address = (batch.buffer.productAddress + row * ROW_BYTES) & ADDRESS_MASK;
+      long address = (batch.rows.productAddress + row * ROW_BYTES) & ADDRESS_MASK;
       float norm = centroids.norms[centroid];
       FloatVector doubleNorm = FloatVector.broadcast(FLOATS, 2 * norm);
       FloatVector doubleResidual = FloatVector.broadcast(FLOATS, 2 * centroids.residuals[centroid]);
       FloatVector factor = FloatVector.broadcast(FLOATS, centroids.factors[centroid]);
       FloatVector squaredNorm = FloatVector.broadcast(FLOATS, centroids.squaredNorms[centroid]);
       FloatVector margin =
-          FloatVector.broadcast(
-              FLOATS, 4 * centroids.roundingMargin * norm * norm + referenceError);
+          FloatVector.broadcast(FLOATS, centroidMargin * norm * norm + pointMargin);
       for (int column = 0; column < WIDTH; column += LANES) {
         FloatVector errors =
             FloatVector.fromArray(FLOATS, panel.residuals, column)
@@ -90,7 +112,8 @@ final class VectorScores {
       EncodedCentroids centroids,
       int[] indexes,
       int count) {
-    float referenceError = REFERENCE_MARGIN * panel.maxNorm * panel.maxNorm;
+    float pointMargin = POINT_MARGIN * centroids.roundingMargin * panel.maxNorm * panel.maxNorm;
+    float centroidMargin = CENTROID_MARGIN * centroids.roundingMargin;
     float[] lowerBounds = batch.candidateScores;
     for (int column = 0; column < WIDTH; column += LANES) {
       FloatVector offsets = FloatVector.fromArray(FLOATS, panel.offsets, column);
@@ -102,9 +125,9 @@ final class VectorScores {
       FloatVector residuals = FloatVector.fromArray(FLOATS, panel.residuals, column).mul(2);
       FloatVector remainderResiduals =
           FloatVector.fromArray(FLOATS, remainder.residuals, column).mul(2);
-      long address = (batch.buffer.productAddress + (long) column * Integer.BYTES) & ADDRESS_MASK;
+      long address = (batch.rows.productAddress + (long) column * Integer.BYTES) & ADDRESS_MASK;
       long remainderAddress =
-          (batch.remainderBuffer.productAddress + (long) column * Integer.BYTES) & ADDRESS_MASK;
+          (batch.rows.remainderProductAddress + (long) column * Integer.BYTES) & ADDRESS_MASK;
       for (int row = 0; row < count; row++) {
         int centroid = batch.candidates[batch.candidateCount + row];
         float norm = centroids.norms[centroid];
@@ -135,8 +158,7 @@ final class VectorScores {
                 .mul(norm)
                 .add(norms.mul(centroids.remainderResiduals[centroid]))
                 .add(residuals.mul(residual));
-        FloatVector upper =
-            scores.add(errors).add(4 * centroids.roundingMargin * norm * norm + referenceError);
+        FloatVector upper = scores.add(errors).add(centroidMargin * norm * norm + pointMargin);
         thresholds = upper.blend(thresholds, upper.compare(VectorOperators.GT, thresholds));
         scores.sub(errors).intoArray(lowerBounds, (batch.candidateCount + row) * WIDTH + column);
       }
@@ -171,14 +193,34 @@ final class VectorScores {
     return ambiguousColumns & columns;
   }
 
+  /**
+   * Sets {@code limits[offset...]} to the thresholds plus |x|^2, with a margin times {@code sign}
+   * for the errors of |x|^2 and of this sum.
+   */
+  static void addSquaredNorms(
+      ScoreBatch batch, Panel panel, int sign, float roundingMargin, float[] limits, int offset) {
+    for (int column = 0; column < WIDTH; column += LANES) {
+      FloatVector thresholds = FloatVector.fromArray(FLOATS, batch.thresholds, column);
+      FloatVector norms = FloatVector.fromArray(FLOATS, panel.norms, column);
+      norms
+          .mul(norms)
+          .mul(sign * 2 * roundingMargin)
+          .add(thresholds.abs().mul(sign * 0x1p-21f))
+          .add(thresholds.add(FloatVector.fromArray(FLOATS, panel.squaredNorms, column)))
+          .intoArray(limits, offset + column);
+    }
+  }
+
+  /** Returns the largest increase of any of {@code oldValues}, with a spare margin of 2^-20. */
   static float computeMaxRise(float[] oldValues, float[] newValues) {
     FloatVector rises = FloatVector.broadcast(FLOATS, Float.NEGATIVE_INFINITY);
-    for (int column = 0; column < WIDTH; column += LANES) {
-      rises =
+    for (int column = 0; column < oldValues.length; column += LANES) {
+      FloatVector differences =
           FloatVector.fromArray(FLOATS, newValues, column)
-              .sub(FloatVector.fromArray(FLOATS, oldValues, column))
-              .max(rises);
+              .sub(FloatVector.fromArray(FLOATS, oldValues, column));
+      rises = differences.blend(rises, differences.compare(VectorOperators.LT, rises));
     }
-    return rises.reduceLanes(VectorOperators.MAX);
+    float rise = FloatVector.zero(FLOATS).add(rises).reduceLanes(VectorOperators.MAX);
+    return rise + 0x1p-19f * Math.abs(rise);
   }
 }

@@ -66,6 +66,8 @@ final class VectorShapes {
     var _ = floats.fma(floats, floats).add(floats).reduceLanes(VectorOperators.ADD);
 
     var _ = IntVector.zero(INTS).lanewise(VectorOperators.LSHL, 1).reduceLanes(VectorOperators.MIN);
+    var _ = IntVector.zero(INTS).or(1).reduceLanes(VectorOperators.MAX);
+    var _ = floats.reduceLanes(VectorOperators.MAX);
   }
 
   private VectorShapes() {}

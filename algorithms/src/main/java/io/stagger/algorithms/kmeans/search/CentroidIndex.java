@@ -4,59 +4,102 @@ import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.kernel.DistanceEstimator;
 import io.stagger.algorithms.kmeans.kernel.EncodedCentroids;
 import io.stagger.algorithms.kmeans.kernel.Multiplier;
+import io.stagger.algorithms.kmeans.kernel.NetDrifts;
 import io.stagger.algorithms.kmeans.kernel.PanelEncoder;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** What all searches on one worker derive from a set of centroids. Thread-safe. */
+/**
+ * What all searches on one worker derive from a set of centroids. The threads that first need a
+ * part compute it together. Thread-safe.
+ */
 final class CentroidIndex {
   private static final int NORM_SAMPLE_SIZE = 31;
+  private static final int CHUNK_SIZE = 128;
 
+  final long modelId;
   final Centroids centroids;
-
-  private final int[] canonical;
-
-  /**
-   * The scaled length of each centroid's path through all indexes so far, rounded up. The
-   * difference between any two indexes bounds its movement, so bounds need no history of centroids.
-   */
-  final double[] pathLengths;
-
   final float medianSquaredNorm;
-  private final IdentityHashMap<Multiplier, EncodedCentroids> encodings = new IdentityHashMap<>();
 
+  private final boolean[] isDuplicate;
+  private final NetDrifts drifts;
+  private final SharedTask driftTask;
+  private final IdentityHashMap<Multiplier, Encoding> encodings = new IdentityHashMap<>();
+
+  /** Released once the drifts are complete. */
+  private volatile @Nullable CentroidIndex previous;
+
+  private record Encoding(EncodedCentroids centroids, SharedTask task) {}
+
+  /** {@code previous} must have as many centroids. */
   CentroidIndex(
+      long modelId,
       Centroids centroids,
       @Nullable CentroidIndex previous,
       float[] origin,
       DistanceEstimator estimator) {
+    this.modelId = modelId;
     this.centroids = centroids;
-    canonical = centroids.findCanonicalRows();
-    float[] values = centroids.getValues();
-    pathLengths = new double[centroids.getCount()];
-    if (previous != null && previous.pathLengths.length == pathLengths.length) {
-      for (int row = 0; row < pathLengths.length; row++) {
-        float estimate =
-            estimator.estimateDistance(values, row, previous.centroids.getValues(), row);
-        pathLengths[row] =
-            Math.nextUp(
-                previous.pathLengths[row] + Math.sqrt(estimator.computeUpperBound(estimate)));
-      }
-    }
+    this.previous = previous;
+    int count = centroids.getCount();
+    isDuplicate = centroids.findDuplicateRows();
+    drifts =
+        previous == null
+            ? new NetDrifts(modelId, count, estimator, origin)
+            : new NetDrifts(modelId, previous.drifts);
+    driftTask = createTask();
     float[] squaredNorms = new float[NORM_SAMPLE_SIZE];
     for (int index = 0; index < NORM_SAMPLE_SIZE; index++) {
       squaredNorms[index] =
           estimator.estimateDistance(
-              values, index * pathLengths.length / NORM_SAMPLE_SIZE, origin, 0);
+              centroids.getValues(), index * count / NORM_SAMPLE_SIZE, origin, 0);
     }
     Arrays.sort(squaredNorms);
     medianSquaredNorm = squaredNorms[NORM_SAMPLE_SIZE / 2];
   }
 
-  synchronized EncodedCentroids getEncoding(Multiplier multiplier, PanelEncoder encoder) {
-    return encodings.computeIfAbsent(
-        multiplier,
-        _ -> new EncodedCentroids(centroids.getValues(), canonical, multiplier, encoder));
+  NetDrifts getDrifts() {
+    CentroidIndex start = previous;
+    if (start != null) {
+      start.getDrifts();
+    }
+    float[] previousValues = start == null ? new float[0] : start.centroids.getValues();
+    driftTask.completeChunks(chunk ->
+        drifts.computeRange(
+            centroids.getValues(), previousValues, chunk * CHUNK_SIZE, getChunkEnd(chunk)));
+    previous = null;
+    return drifts;
+  }
+
+  /** {@code hasRemainders} must be the same in every call with one {@code multiplier}. */
+  EncodedCentroids getEncoding(Multiplier multiplier, boolean hasRemainders, PanelEncoder encoder) {
+    Encoding encoding;
+    synchronized (this) {
+      encoding =
+          encodings.computeIfAbsent(
+              multiplier,
+              _ ->
+                  new Encoding(
+                      new EncodedCentroids(
+                          isDuplicate, centroids.getDimensionCount(), multiplier, hasRemainders),
+                      createTask()));
+    }
+    encoding
+        .task()
+        .completeChunks(chunk ->
+            encoding
+                .centroids()
+                .encodeRange(
+                    centroids.getValues(), chunk * CHUNK_SIZE, getChunkEnd(chunk), encoder));
+    return encoding.centroids();
+  }
+
+  private SharedTask createTask() {
+    return new SharedTask(Math.ceilDiv(centroids.getCount(), CHUNK_SIZE));
+  }
+
+  private int getChunkEnd(int chunk) {
+    return Math.min(centroids.getCount(), (chunk + 1) * CHUNK_SIZE);
   }
 }

@@ -43,7 +43,6 @@ final class NearestCentroids {
       PointRows rows,
       int[] order,
       int firstIndex) {
-
     if (ambiguousColumns == 0) {
       return 0;
     }

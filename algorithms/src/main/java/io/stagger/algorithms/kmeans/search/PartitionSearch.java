@@ -5,11 +5,15 @@ import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.kernel.EncodedCentroids;
+import io.stagger.algorithms.kmeans.kernel.GroupBounds;
+import io.stagger.algorithms.kmeans.kernel.GroupScreen;
 import io.stagger.algorithms.kmeans.kernel.Multiplier;
 import io.stagger.algorithms.kmeans.kernel.Panel;
-import io.stagger.algorithms.kmeans.kernel.PanelBounds;
 import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
 import java.lang.ref.SoftReference;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +21,7 @@ import org.jspecify.annotations.Nullable;
  * caches: it recomputes whichever is missing. Not thread-safe.
  */
 public final class PartitionSearch {
-  /**
-   * Bounds that fail for a larger share of the centroids are cleared, which restores their range.
-   */
+  /** Bounds that fail for a larger share of the centroids are given up for a better row order. */
   private static final double MAX_FAILED_SHARE = 0.85;
 
   /** An unblocked distance costs as much as computing this many scores in float32, not in int8. */
@@ -41,32 +43,41 @@ public final class PartitionSearch {
   private final PointRows rows;
   private final SearchContext context;
   private final int[] labels;
-  private final int panelCount;
+  private final int groupRowCount;
+  private final int groupCount;
+  private final boolean cachesPanels;
 
   /** The row of each column of each panel. Repetitions of one row fill whole panels. */
   private final int[] order;
 
   private Multiplier multiplier;
   private SoftReference<Panel[]> cachedPanels = new SoftReference<>(null);
-  private SoftReference<PanelBounds[]> cachedBounds = new SoftReference<>(null);
-
-  /** The path lengths of the last search, and the drifts of {@link PanelBounds} up to it. */
-  private double[] pathLengths = new double[0];
-
-  private float[] drifts = new float[0];
+  private SoftReference<@Nullable GroupBounds[]> cachedBounds = new SoftReference<>(null);
   private boolean hasLabels;
   private boolean isSorted;
 
   public PartitionSearch(PointRows rows, SearchContext context) {
+    this(rows, context, true);
+  }
+
+  private PartitionSearch(PointRows rows, SearchContext context, boolean cachesPanels) {
+    this.cachesPanels = cachesPanels;
     this.rows = rows;
     this.context = context;
     labels = new int[rows.getRowCount()];
-    panelCount = Math.ceilDiv(labels.length, WIDTH);
-    order = new int[panelCount * WIDTH];
-    for (int index = 0; index < order.length; index++) {
-      order[index] = Math.min(index, labels.length - 1);
-    }
+    order = new int[Math.ceilDiv(labels.length, Panel.MAX_WIDTH) * Panel.MAX_WIDTH];
+    Arrays.setAll(order, index -> Math.min(index, labels.length - 1));
+    groupRowCount = context.shape.getGroupRowCount();
+    groupCount = Math.ceilDiv(order.length, groupRowCount);
     multiplier = context.fastestMultiplier;
+  }
+
+  /** Returns the labels of {@code rows}, as {@link #updateLabels} would, without any cache. */
+  public static int[] findLabelsOnce(
+      PointRows rows, SearchContext context, long modelId, Centroids centroids) {
+    PartitionSearch search = new PartitionSearch(rows, context, false);
+    search.updateLabels(modelId, centroids, Pruning.OFF);
+    return search.labels;
   }
 
   /** Returns the labels without copying them. */
@@ -84,144 +95,174 @@ public final class PartitionSearch {
     }
   }
 
-  /** Returns the share of all scores that it computed. */
-  public double updateLabels(Centroids centroids, Pruning pruning) {
+  /**
+   * Returns the share of all scores that it computed.
+   *
+   * @param modelId identifies {@code centroids} on every worker, and is greater for a later round
+   */
+  public double updateLabels(long modelId, Centroids centroids, Pruning pruning) {
     if (labels.length == 0 || centroids.getCount() == 1) {
       return 0;
     }
-    CentroidIndex index = context.getIndex(centroids, rows);
-    SearchScratch scratch = context.acquireScratch();
+    boolean isPruned = pruning != Pruning.OFF && context.shape.canPrune();
+    CentroidIndex index = context.getIndex(modelId, centroids, isPruned, rows);
+    SearchScratch scratch = context.acquireScratch(rows);
     Pass pass = new Pass(index, scratch);
-    pass.prepareCaches(pruning);
-    for (int panel = 0; panel < panelCount; panel++) {
-      pass.searchPanel(panel);
+    pass.prepareCaches(isPruned ? pruning : Pruning.OFF);
+    for (int group = 0; group < groupCount; group++) {
+      pass.searchGroup(group);
       if (pass.isTooCoarse()) {
         multiplier = context.floatMultiplier;
         cachedPanels.clear();
-        cachedBounds.clear();
         context.releaseScratch(scratch);
-        return updateLabels(centroids, pruning);
+        return updateLabels(modelId, centroids, pruning);
       }
     }
     hasLabels = true;
     context.releaseScratch(scratch);
-
     return (double) pass.scoreCount / order.length / centroids.getCount();
+  }
+
+  /** Returns the size of the row order and the bounds. */
+  public long computeBoundBytes() {
+    long byteCount = 1 + (long) order.length * Integer.BYTES;
+    for (int group = 0; group < groupCount; group++) {
+      byteCount +=
+          GroupBounds.computeEncodedBytes(context.shape.centroidCount(), getRowCount(group));
+    }
+    return byteCount;
+  }
+
+  /** Appends {@link #computeBoundBytes} to {@code target}, or nothing if there are no bounds. */
+  public void writeBounds(ByteBuffer target) {
+    @Nullable GroupBounds[] bounds = cachedBounds.get();
+    if (bounds == null || Arrays.asList(bounds).contains(null)) {
+      return;
+    }
+    target.put((byte) (isSorted ? 1 : 0)).asIntBuffer().put(order);
+    target.position(target.position() + order.length * Integer.BYTES);
+    for (GroupBounds groupBounds : bounds) {
+      Objects.requireNonNull(groupBounds).writeTo(target);
+    }
+  }
+
+  /** Continues from the bounds of another search of the same rows, on any worker. */
+  public void readBounds(ByteBuffer source) {
+    isSorted = source.get() != 0;
+    int[] oldOrder = order.clone();
+    source.asIntBuffer().get(order);
+    source.position(source.position() + order.length * Integer.BYTES);
+    if (!Arrays.equals(order, oldOrder)) {
+      cachedPanels.clear();
+    }
+    @Nullable GroupBounds[] bounds = findBounds();
+    for (int group = 0; bounds != null && group < groupCount; group++) {
+      GroupBounds restored = new GroupBounds(context.shape.centroidCount(), getRowCount(group), 1);
+      restored.readFrom(source);
+      bounds[group] = restored;
+    }
+  }
+
+  /** Returns null if the budget has no room for bounds. */
+  private @Nullable GroupBounds @Nullable [] findBounds() {
+    @Nullable GroupBounds[] bounds = cachedBounds.get();
+    if (bounds != null) {
+      return bounds;
+    }
+    cachedBounds = context.budget.admitCache(new GroupBounds[groupCount], computeBoundBytes());
+    return cachedBounds.get();
+  }
+
+  private int getRowCount(int group) {
+    return Math.min(groupRowCount, order.length - group * groupRowCount);
   }
 
   /** One search, which keeps the caches reachable. */
   private final class Pass {
     private final CentroidIndex index;
     private final SearchScratch scratch;
+    private final GroupScreen screen;
     private final EncodedCentroids encoding;
     private final int centroidCount;
+    private final int panelCount = order.length / WIDTH;
     private final boolean encodesRemainders;
 
-    // Without a cache, all panels share the one element of these arrays.
-    private @Nullable Panel[] panels = new Panel[1];
-    private @Nullable PanelBounds[] bounds = new PanelBounds[1];
+    /** Without a cache, all groups share the panels of one. */
+    private Panel[] panels = new Panel[groupRowCount / WIDTH];
 
+    private @Nullable GroupBounds @Nullable [] bounds;
+    private boolean isPanelCacheAdmitted;
     private boolean hasPanels;
-    private boolean hasBounds;
     private long scoreCount;
     private long distanceCount;
 
     Pass(CentroidIndex index, SearchScratch scratch) {
       this.index = index;
       this.scratch = scratch;
-      encodesRemainders = multiplier.hasRemainder() && context.budget.isAmple();
+      screen = scratch.screen();
+      boolean hasRemainders = multiplier.hasRemainder() && context.shape.hasRemainders();
+      encodesRemainders = hasRemainders && context.budget.isAmple();
       centroidCount = index.centroids.getCount();
-      encoding = index.getEncoding(multiplier, scratch.encoder());
+      encoding = index.getEncoding(multiplier, hasRemainders, scratch.encoder());
     }
 
     void prepareCaches(Pruning pruning) {
-      if (pruning == Pruning.OFF) {
-        cachedBounds.clear();
-      } else {
-        findBounds();
-      }
+      bounds = pruning == Pruning.OFF ? null : findBounds();
       findPanels();
-      if (hasBounds) {
-        addDrifts();
-        hasBounds = searchPanel(panelCount / 2) <= MAX_FAILED_SHARE * centroidCount;
-      }
-      pathLengths = index.pathLengths;
-      if (hasBounds) {
+      boolean isTiled = rows.getDimensionCount() <= RowOrder.MAX_TILED_DIMENSION_COUNT;
+      boolean canSort = isTiled || (pruning == Pruning.SORTED && hasLabels);
+      if (bounds == null || isSorted || !canSort || centroidCount <= 4 * Panel.MAX_WIDTH) {
         return;
       }
-      drifts = new float[PanelBounds.getPaddedCount(centroidCount)];
-      if (pruning != Pruning.OFF && !isSorted && centroidCount > 4 * WIDTH) {
-        isSorted = sortRows(pruning);
+      GroupBounds sample = bounds[groupCount / 2];
+      if (sample != null
+          && countFailures(groupCount / 2, sample) <= MAX_FAILED_SHARE * centroidCount) {
+        return;
+      }
+      Arrays.fill(bounds, null);
+      isSorted = true;
+      if (isTiled) {
+        RowOrder.sortByPosition(rows, order);
+        hasPanels = false;
+      } else {
+        sortByScore();
       }
     }
 
-    /** Returns whether it could sort. */
-    private boolean sortRows(Pruning pruning) {
-      if (rows.getDimensionCount() <= RowOrder.MAX_TILED_DIMENSION_COUNT) {
-        RowOrder.sortByPosition(rows, order);
-        hasPanels = false;
-        return true;
-      }
-      if (pruning == Pruning.SORTED && hasLabels) {
-        sortByScore();
-        return true;
-      }
-      return false;
+    private int countFailures(int group, GroupBounds groupBounds) {
+      loadGroup(group);
+      screen.scoreLabels(encoding);
+      return screen.countFailures(encoding, index.getDrifts(), groupBounds);
     }
 
     private void sortByScore() {
       float[] scores = new float[order.length];
-      Panel[] encoded = new Panel[panelCount];
-      for (int panel = 0; panel < panelCount; panel++) {
-        encoded[panel] = loadPanel(panel);
-        loadLabels(panel * WIDTH);
-        scratch.batch().scoreLabels(encoded[panel], encoding, scores, panel * WIDTH);
+      for (int group = 0; group < groupCount; group++) {
+        loadGroup(group);
+        screen.scoreLabels(encoding);
+        screen.copyThresholds(scores, group * groupRowCount);
       }
       int[] newIndexes = RowOrder.sortByScore(scores);
       int[] oldOrder = order.clone();
       for (int oldIndex = 0; oldIndex < order.length; oldIndex++) {
         order[newIndexes[oldIndex]] = oldOrder[oldIndex];
       }
-      hasPanels = panels.length == panelCount;
+      hasPanels = isPanelCacheAdmitted;
       if (hasPanels) {
-        Panel.permuteColumns(encoded, newIndexes, multiplier);
-        System.arraycopy(encoded, 0, panels, 0, panelCount);
+        Panel.permuteColumns(panels, newIndexes, multiplier);
       }
-    }
-
-    private void loadLabels(int firstIndex) {
-      for (int column = 0; column < WIDTH; column++) {
-        scratch.batch().labels[column] = labels[order[firstIndex + column]];
-      }
-    }
-
-    private void findBounds() {
-      PanelBounds[] cached = cachedBounds.get();
-      hasBounds = cached != null;
-      if (cached == null) {
-        long byteCount = panelCount * (2L * centroidCount + 8L * WIDTH);
-        cachedBounds = context.budget.admitCache(new PanelBounds[panelCount], byteCount);
-        cached = cachedBounds.get();
-      }
-      bounds = cached == null ? bounds : cached;
     }
 
     private void findPanels() {
       Panel[] cached = cachedPanels.get();
       hasPanels = cached != null;
-      if (cached == null) {
+      if (cached == null && cachesPanels) {
         long byteCount = panelCount * Panel.estimateBytes(multiplier, encodesRemainders);
         cachedPanels = context.budget.admitCache(new Panel[panelCount], byteCount);
         cached = cachedPanels.get();
       }
+      isPanelCacheAdmitted = cached != null;
       panels = cached == null ? panels : cached;
-    }
-
-    private void addDrifts() {
-      for (int centroid = 0; centroid < pathLengths.length; centroid++) {
-        double movement = Math.abs(index.pathLengths[centroid] - pathLengths[centroid]);
-        drifts[centroid] = (float) ((drifts[centroid] + 2 * movement) * (1 + 0x1p-23));
-      }
     }
 
     /** Returns whether int8 leaves so many candidates that float32 would be faster. */
@@ -231,50 +272,61 @@ public final class PartitionSearch {
       return distanceCount > scoreCount / SCORES_PER_DISTANCE + freeCount && multiplier.isCoarse();
     }
 
-    /** Returns the number of centroids that it multiplied. */
-    int searchPanel(int panelIndex) {
-      Panel panel = loadPanel(panelIndex);
-      ScoreBatch batch = scratch.batch();
-      int firstIndex = panelIndex * WIDTH;
-      loadLabels(firstIndex);
-      int count = batch.screenPanel(panel, encoding, loadBounds(panelIndex, panel), drifts);
-      scoreCount += (long) count * WIDTH;
+    void searchGroup(int group) {
+      Panel[] groupPanels = loadGroup(group);
+      int count = centroidCount;
+      if (bounds == null) {
+        screen.screenRange(encoding, 0, centroidCount);
+      } else {
+        GroupBounds groupBounds = bounds[group];
+        if (groupBounds == null) {
+          float typicalScore = screen.getMaxNorm() * screen.getMaxNorm() + index.medianSquaredNorm;
+          groupBounds = new GroupBounds(centroidCount, getRowCount(group), typicalScore);
+          bounds[group] = groupBounds;
+        }
+        screen.scoreLabels(encoding);
+        count = screen.screenFailures(encoding, index.getDrifts(), groupBounds);
+      }
+      scoreCount += (long) count * getRowCount(group);
+      for (int panel = 0; panel < groupPanels.length; panel++) {
+        chooseLabels(
+            screen.getBatch(panel), groupPanels[panel], group * groupRowCount + panel * WIDTH);
+      }
+    }
+
+    private void chooseLabels(ScoreBatch batch, Panel panel, int firstIndex) {
       int columns = batch.findAmbiguousColumns(panel, encoding);
       distanceCount +=
           scratch.nearest().chooseLabels(batch, columns, index.centroids, rows, order, firstIndex);
       for (int column = 0; column < WIDTH; column++) {
         labels[order[firstIndex + column]] = batch.labels[column];
       }
-      return count;
     }
 
-    private Panel loadPanel(int panelIndex) {
-      Panel panel = panels[panelIndex % panels.length];
-      if (panel == null) {
-        panel = new Panel(multiplier, encodesRemainders);
-        panels[panelIndex % panels.length] = panel;
+    /** Puts the panels and labels of {@code group} in the screen, and returns the panels. */
+    private Panel[] loadGroup(int group) {
+      Panel[] groupPanels = new Panel[getRowCount(group) / WIDTH];
+      for (int panel = 0; panel < groupPanels.length; panel++) {
+        int firstIndex = group * groupRowCount + panel * WIDTH;
+        groupPanels[panel] = loadPanel(firstIndex);
+        int[] batchLabels = screen.getBatch(panel).labels;
+        for (int column = 0; column < WIDTH; column++) {
+          batchLabels[column] = labels[order[firstIndex + column]];
+        }
+      }
+      screen.loadGroup(groupPanels, multiplier);
+      return groupPanels;
+    }
+
+    private Panel loadPanel(int firstIndex) {
+      int panelIndex = firstIndex / WIDTH % panels.length;
+      if (panels[panelIndex] == null) {
+        panels[panelIndex] = new Panel(multiplier, encodesRemainders);
       }
       if (!hasPanels) {
-        for (int column = 0; column < WIDTH; column++) {
-          rows.copyRow(order[panelIndex * WIDTH + column], scratch.point(), 0);
-          scratch.encoder().setColumn(column, scratch.point(), 0);
-        }
-        scratch.encoder().encodePanel(multiplier, false, panel);
+        scratch.encodePanel(rows, order, firstIndex, multiplier, panels[panelIndex]);
       }
-      return panel;
-    }
-
-    private PanelBounds loadBounds(int panelIndex, Panel panel) {
-      PanelBounds panelBounds = bounds[panelIndex % bounds.length];
-      if (panelBounds == null) {
-        panelBounds = new PanelBounds(centroidCount);
-        bounds[panelIndex % bounds.length] = panelBounds;
-      }
-      if (!hasBounds) {
-        float norm = panel.getMaxNorm();
-        panelBounds.clearBounds(centroidCount, norm * norm + index.medianSquaredNorm);
-      }
-      return panelBounds;
+      return panels[panelIndex];
     }
   }
 }

@@ -3,11 +3,12 @@ package io.stagger.algorithms.kmeans.search;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.kernel.DistanceEstimator;
+import io.stagger.algorithms.kmeans.kernel.GroupScreen;
 import io.stagger.algorithms.kmeans.kernel.Multiplier;
 import io.stagger.algorithms.kmeans.kernel.PanelEncoder;
-import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 
 /**
@@ -21,16 +22,20 @@ public final class SearchContext {
   private static final int ORIGIN_GROUP_COUNT = 15;
   private static final int ORIGIN_GROUP_SIZE = 16;
 
-  private final int centroidCount;
+  final SearchShape shape;
   final DistanceEstimator estimator;
   final Multiplier fastestMultiplier;
   final Multiplier floatMultiplier;
   final CacheBudget budget;
 
-  /** The unscaled point that coordinates are relative to. Constant once an index exists. */
-  final float[] origin;
+  /** The unscaled point that coordinates are relative to. The first search chooses it. */
+  private final float[] origin;
 
-  private final Deque<CentroidIndex> newestIndexes = new ArrayDeque<>();
+  private boolean hasOrigin;
+
+  /** The most recently used first. */
+  private final Deque<CentroidIndex> indexes = new ArrayDeque<>();
+
   private final Deque<SearchScratch> idleScratch = new ArrayDeque<>();
 
   public SearchContext(
@@ -38,7 +43,7 @@ public final class SearchContext {
       DistanceEstimator estimator,
       Multiplier fastestMultiplier,
       CacheBudget budget) {
-    this.centroidCount = centroidCount;
+    shape = new SearchShape(centroidCount, estimator.dimensionCount());
     this.estimator = estimator;
     this.fastestMultiplier = fastestMultiplier;
     this.budget = budget;
@@ -47,25 +52,38 @@ public final class SearchContext {
         fastestMultiplier.isCoarse() ? Multiplier.createFloat(origin.length) : fastestMultiplier;
   }
 
-  /** The first call chooses the origin among {@code rows}. */
-  synchronized CentroidIndex getIndex(Centroids centroids, PointRows rows) {
-    for (CentroidIndex index : newestIndexes) {
-      if (index.centroids.equals(centroids)) {
-        return index;
-      }
-    }
-    if (newestIndexes.isEmpty()) {
-      chooseOrigin(rows);
-    } else if (newestIndexes.size() == MAX_INDEX_COUNT) {
-      newestIndexes.removeLast();
-    }
-    newestIndexes.addFirst(
-        new CentroidIndex(centroids, newestIndexes.peekFirst(), origin, estimator));
-    return newestIndexes.getFirst();
+  /** Frees the indexes and the scratch memory that no search is using. */
+  public synchronized void releaseMemory() {
+    indexes.clear();
+    idleScratch.clear();
   }
 
-  /** Requires an earlier call of {@link #getIndex}. */
-  synchronized SearchScratch acquireScratch() {
+  /** A new index that {@code hasHistory} continues the drifts of the latest earlier model. */
+  synchronized CentroidIndex getIndex(
+      long modelId, Centroids centroids, boolean hasHistory, PointRows rows) {
+    CentroidIndex index =
+        indexes.stream().filter(cached -> cached.modelId == modelId).findAny().orElse(null);
+    if (index != null) {
+      indexes.remove(index);
+    } else {
+      chooseOrigin(rows);
+      CentroidIndex previous =
+          indexes.stream()
+              .filter(cached -> cached.modelId < modelId)
+              .max(Comparator.comparingLong(cached -> cached.modelId))
+              .orElse(indexes.peekFirst());
+      if (indexes.size() == MAX_INDEX_COUNT) {
+        indexes.remove(indexes.getLast().equals(previous) ? indexes.getFirst() : indexes.getLast());
+      }
+      index =
+          new CentroidIndex(modelId, centroids, hasHistory ? previous : null, origin, estimator);
+    }
+    indexes.addFirst(index);
+    return index;
+  }
+
+  synchronized SearchScratch acquireScratch(PointRows rows) {
+    chooseOrigin(rows);
     if (!idleScratch.isEmpty()) {
       return idleScratch.pop();
     }
@@ -74,7 +92,7 @@ public final class SearchContext {
       scaledOrigin[dimension] = origin[dimension] * estimator.scale();
     }
     return new SearchScratch(
-        new ScoreBatch(centroidCount, origin.length),
+        new GroupScreen(shape.centroidCount(), origin.length),
         new PanelEncoder(estimator.scale(), scaledOrigin),
         new NearestCentroids(estimator),
         new float[origin.length]);
@@ -86,6 +104,10 @@ public final class SearchContext {
 
   /** Takes the median of several sample means, which a few outliers cannot move. */
   private void chooseOrigin(PointRows rows) {
+    if (hasOrigin) {
+      return;
+    }
+    hasOrigin = true;
     int sampleSize = ORIGIN_GROUP_COUNT * ORIGIN_GROUP_SIZE;
     double[][] sums = new double[origin.length][ORIGIN_GROUP_COUNT];
     float[] point = new float[origin.length];

@@ -4,10 +4,8 @@ import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -57,7 +55,7 @@ class ScoreBatchTest {
     }
   }
 
-  /** Each centroid is the label of one column, and so a candidate. */
+  /** Thresholds start infinite, so each centroid of one batch is a candidate. */
   private static ScoreBatch screenAllPairs(
       float[] points, float[] centroids, Multiplier multiplier, Panel panel) {
     int dimensionCount = points.length / WIDTH;
@@ -66,16 +64,12 @@ class ScoreBatchTest {
       encoder.setColumn(column, points, column * dimensionCount);
     }
     encoder.encodePanel(multiplier, false, panel);
-    PanelBounds bounds = new PanelBounds(WIDTH);
-    bounds.clearBounds(WIDTH, 1);
-    ScoreBatch batch = new ScoreBatch(WIDTH, dimensionCount);
-    Arrays.setAll(batch.labels, column -> column);
-    batch.screenPanel(
-        panel,
-        new EncodedCentroids(centroids, IntStream.range(0, WIDTH).toArray(), multiplier, encoder),
-        bounds,
-        new float[WIDTH]);
-    return batch;
+    var encoding = new EncodedCentroids(new boolean[WIDTH], dimensionCount, multiplier, false);
+    encoding.encodeRange(centroids, 0, WIDTH, encoder);
+    GroupScreen screen = new GroupScreen(WIDTH, dimensionCount);
+    screen.loadGroup(new Panel[] {panel}, multiplier);
+    screen.screenRange(encoding, 0, WIDTH);
+    return screen.getBatch(0);
   }
 
   private static float[] sampleRows(int dimensionCount, Random random) {

@@ -1,0 +1,120 @@
+package io.stagger.algorithms.kmeans.kernel;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A lower bound for each centroid over one group of points, and the model that it was computed for.
+ *
+ * <p>Let D be a scaled squared distance. Each <em>slot</em> names a model s, and has a
+ * <em>reference</em> R(x) for each point: at most its threshold in that model, plus |x|^2. A
+ * centroid's entry has a slot and a <em>level</em> L, with D(x, c_s) - R(x) >= L for every point.
+ * None of this depends on the origin, the multiplier or the CPU, so another worker can use it.
+ *
+ * <p>For the current centroid c, D(x, c) - D(x, c_s) = |c|^2 - |c_s|^2 - 2 x.(c - c_s). With the
+ * gain and the drift of {@link NetDrifts}, and the group's largest norm X, that is at least gain -
+ * X drift. The slot's <em>growth</em> G is the largest T(x) - R(x), where T is the current
+ * threshold plus |x|^2. So D(x, c) - T(x) >= L + gain - X drift - G. If that is positive, c is
+ * nearest to no point. Each term has a spare relative margin of 2^-20, which covers the roundings
+ * of this sum.
+ *
+ * <p>A search takes over the oldest slot. The bounds of that slot that hold are <em>rebased</em>:
+ * their sum becomes their level.
+ */
+public final class GroupBounds {
+  static final int SLOT_BITS = 3;
+  static final int SLOT_COUNT = 1 << SLOT_BITS;
+  static final int NO_SLOT = -1;
+
+  /** A level is a float32 with 5 bits of exponent and 8 of mantissa. Level 0 always fails. */
+  static final int DROPPED_BIT_COUNT = 15;
+
+  static final int MAX_LEVEL = (1 << (Short.SIZE - SLOT_BITS)) - 1;
+
+  /** The lowest level is this many powers of two below a typical score. */
+  private static final int LOWER_EXPONENT_COUNT = 24;
+
+  private static final int ENTRIES_PER_CACHE_LINE = 32;
+
+  /** The level, then the slot. Padded to whole vectors of any CPU. */
+  final short[] entries;
+
+  final long[] modelIds = new long[SLOT_COUNT];
+  final float[][] references;
+
+  /** The float32 bits of level 0. */
+  int baseBits;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing prefetches.
+  private int checksum;
+
+  /** Creates bounds that all fail. {@code typicalScore} sets the range of the levels. */
+  public GroupBounds(int centroidCount, int rowCount, float typicalScore) {
+    entries = new short[getPaddedCount(centroidCount)];
+    references = new float[SLOT_COUNT][rowCount];
+    clearBounds(typicalScore);
+  }
+
+  public static int computeEncodedBytes(int centroidCount, int rowCount) {
+    return Integer.BYTES
+        + getPaddedCount(centroidCount) * Short.BYTES
+        + SLOT_COUNT * (Long.BYTES + rowCount * Float.BYTES);
+  }
+
+  static int getPaddedCount(int centroidCount) {
+    return Math.ceilDiv(centroidCount, Panel.MAX_WIDTH) * Panel.MAX_WIDTH;
+  }
+
+  public void clearBounds(float typicalScore) {
+    Arrays.fill(modelIds, NetDrifts.NO_MODEL);
+    baseBits =
+        Float.floatToRawIntBits(
+            Math.max(Float.MIN_NORMAL, Math.scalb(typicalScore, -LOWER_EXPONENT_COUNT)));
+  }
+
+  public void writeTo(ByteBuffer target) {
+    target.putInt(baseBits).asShortBuffer().put(entries);
+    target.position(target.position() + entries.length * Short.BYTES);
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      target.putLong(modelIds[slot]).asFloatBuffer().put(references[slot]);
+      target.position(target.position() + references[slot].length * Float.BYTES);
+    }
+  }
+
+  public void readFrom(ByteBuffer source) {
+    baseBits = source.getInt();
+    source.asShortBuffer().get(entries);
+    source.position(source.position() + entries.length * Short.BYTES);
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      modelIds[slot] = source.getLong();
+      source.asFloatBuffer().get(references[slot]);
+      source.position(source.position() + references[slot].length * Float.BYTES);
+    }
+  }
+
+  /** Returns a slot whose model is unknown, or else the oldest. */
+  int chooseSlot(NetDrifts drifts) {
+    int oldestSlot = 0;
+    int maxAge = 0;
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      int age = drifts.findAge(modelIds[slot]);
+      if (age < 0) {
+        return slot;
+      }
+      if (age > maxAge) {
+        maxAge = age;
+        oldestSlot = slot;
+      }
+    }
+    return oldestSlot;
+  }
+
+  /** Reads each cache line of the entries, in a loop that keeps dozens of misses in flight. */
+  void prefetchLevels() {
+    int sum = 0;
+    for (int index = 0; index < entries.length; index += ENTRIES_PER_CACHE_LINE) {
+      sum += entries[index];
+    }
+    checksum = sum;
+  }
+}

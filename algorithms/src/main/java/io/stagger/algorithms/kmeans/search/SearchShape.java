@@ -1,0 +1,41 @@
+package io.stagger.algorithms.kmeans.search;
+
+import io.stagger.algorithms.kmeans.kernel.GroupScreen;
+import io.stagger.algorithms.kmeans.kernel.Panel;
+
+/**
+ * The choices that depend on the size of the model alone, and so are the same on every worker.
+ * journal/kmeans-large-k.md has their measurements.
+ */
+public record SearchShape(int centroidCount, int dimensionCount) {
+  /** With fewer centroids, the scores of the labels cost about as much as all scores. */
+  private static final int MIN_PRUNED_COUNT = 2 * Panel.MAX_WIDTH;
+
+  /** A group's labels are always multiplied, so they must be a small share of the centroids. */
+  private static final int MIN_CENTROIDS_PER_GROUP_ROW = 24;
+
+  /** Above this many centroid values, float32 rechecks are a small share of a map. */
+  private static final int MAX_REFINED_VALUE_COUNT = 1 << 23;
+
+  /**
+   * Returns the number of rows that share their bounds. A larger group prunes less, but has fewer
+   * bounds and gathers each centroid for more rows.
+   */
+  public int getGroupRowCount() {
+    return dimensionCount <= RowOrder.MAX_TILED_DIMENSION_COUNT
+        ? Panel.MAX_WIDTH
+        : Math.clamp(
+            Integer.highestOneBit(centroidCount / MIN_CENTROIDS_PER_GROUP_ROW),
+            Panel.MAX_WIDTH,
+            GroupScreen.MAX_GROUP_ROW_COUNT);
+  }
+
+  /** Returns whether points and centroids have a second int8 digit. */
+  public boolean hasRemainders() {
+    return (long) centroidCount * dimensionCount <= MAX_REFINED_VALUE_COUNT;
+  }
+
+  boolean canPrune() {
+    return centroidCount > MIN_PRUNED_COUNT;
+  }
+}
