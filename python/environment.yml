@@ -2,12 +2,17 @@
 dependencies:
   - python=3.12
   - botocore
+  - kubernetes-helm
   - mypy
   - numpy
   - pandas
   - pandas-stubs
+  - pip
+  - polars
   - pyarrow
   - pydantic
   - pytest
+  - pyyaml
   - ruff
+  - setuptools
   - urllib3

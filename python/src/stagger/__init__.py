@@ -1,8 +1,9 @@
-"""Submits jobs to a Stagger cluster, and reads their results into pandas or NumPy."""
+"""Runs PageRank and k-means on this machine or on a Stagger cluster."""
 
 from stagger.client import Client, find_latest_output
 from stagger.errors import JobFailedError, StaggerError
 from stagger.jobs import Input, JobRequest, define_kmeans, define_pagerank
+from stagger.notebook import KMeansResult, kmeans, pagerank
 from stagger.outputs import Output, find_output
 from stagger.status import JobStatus, OutputRecord, Straggler
 
@@ -12,6 +13,7 @@ __all__ = [
     "JobFailedError",
     "JobRequest",
     "JobStatus",
+    "KMeansResult",
     "Output",
     "OutputRecord",
     "StaggerError",
@@ -20,4 +22,6 @@ __all__ = [
     "define_pagerank",
     "find_latest_output",
     "find_output",
+    "kmeans",
+    "pagerank",
 ]

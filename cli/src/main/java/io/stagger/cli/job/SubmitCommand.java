@@ -6,6 +6,10 @@ import io.stagger.api.StaggerException;
 import io.stagger.api.fixedpoint.FixedPointAlgorithm;
 import io.stagger.client.JobRequest;
 import io.stagger.client.model.InputKind;
+import io.stagger.formats.file.ByteSource;
+import io.stagger.formats.file.InputFile;
+import io.stagger.formats.file.SourceInputStream;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.InputProtection;
 import io.stagger.worker.node.ClassLoaderScope;
 import java.io.IOException;
@@ -55,8 +59,8 @@ public final class SubmitCommand extends GraphCommand {
   @Option(
       names = "--attachment",
       paramLabel = "NAME=FILE",
-      description = "A small file that every worker gets. Repeatable.")
-  Map<String, Path> attachments = new TreeMap<>();
+      description = "A file or S3 object that every worker gets. Repeatable.")
+  Map<String, String> attachments = new TreeMap<>();
 
   @Option(
       names = "--vertex-values",
@@ -73,18 +77,30 @@ public final class SubmitCommand extends GraphCommand {
     parameters.forEach(request::putParameter);
     vertexValues.forEach(
         (name, location) -> request.putVertexValues(name, sideOptions.createInput(name, location)));
-    for (Map.Entry<String, Path> attachment : attachments.entrySet()) {
+    for (Map.Entry<String, String> attachment : attachments.entrySet()) {
       request.putAttachment(attachment.getKey(), readAttachment(attachment.getValue()));
     }
     return request;
   }
 
-  private byte[] readAttachment(Path file) throws IOException {
+  private byte[] readAttachment(String location) throws IOException {
     if (outputOptions.location != null) {
-      InputProtection.checkInputSurvives(
-          file.toString(), false, outputOptions.getOutput().location());
+      InputProtection.checkInputSurvives(location, false, outputOptions.getOutput().location());
     }
-    return Files.readAllBytes(file);
+    if (!FileAccess.isS3Location(location)) {
+      return Files.readAllBytes(Path.of(location));
+    }
+    InputFile object =
+        FileAccess.createUnrestricted().listFiles(location).stream()
+            .filter(file -> file.name().equals(location))
+            .findFirst()
+            .orElseThrow(() ->
+                StaggerException.invalidInput(
+                    "the attachment %s is no object".formatted(location)));
+    try (ByteSource source = object.opener().open()) {
+      source.declareSequentialRange(0, object.size());
+      return new SourceInputStream(source).readAllBytes();
+    }
   }
 
   private JobRequest createJarRequest(Path file, Map<String, String> inputOptions)
@@ -98,7 +114,7 @@ public final class SubmitCommand extends GraphCommand {
     try (var loader = new URLClassLoader(new URL[] {file.toUri().toURL()});
         var _ = new ClassLoaderScope(loader)) {
       return createAlgorithmRequest(loader, inputOptions)
-          .putAttachment("jar", readAttachment(file));
+          .putAttachment("jar", readAttachment(file.toString()));
     } catch (ServiceConfigurationError | LinkageError e) {
       throw new StaggerException(
           ErrorCode.INVALID_INPUT,
