@@ -9,5 +9,5 @@ Each was recorded by a developer (model), and examined again by reasoning. Three
 | With one of three down, a second that restarts leaves no leader. | Two failures. The restarted disk may be an old copy that lacks an entry which it committed with the absent one. The two that answer are then identical to a pair that lacks nothing; `RatisLogTest.oldDiskAndLaggingPeerCannotElectALeaderThatLacksACommittedEntry` builds that state. The same holds if the third stops right after the comparison with the longest log, since its last entry may be committed. |
 | Losing the leader's disk while a replacement joins leaves no leader. | Two of three disks are lost, since the replacement is not `UP` yet. The remaining one may lack committed entries. |
 
-The first two used to spread: the lost history's [ids were reused](ids-reused-after-rollback.md), and a reinstalled sole coordinator had [every block deleted](rolled-back-metadata-deleted-blocks.md).
+The first two used to spread: the lost history's [ids were reused](bugs/ids-reused-after-rollback.md), and a reinstalled sole coordinator had [every block deleted](bugs/rolled-back-metadata-deleted-blocks.md).
 Both are fixed, so a backup of the metadata now brings back what it names.

@@ -43,4 +43,4 @@ The reserved generations of [restored-export-generation](restored-export-generat
 
 A machine that no reporting worker has seen is not awaited. A worker remembers only the last 1,000 output paths, and none with a new data directory.
 
-This replaces the rules in [restore-after-deletion-fails-job](restore-after-deletion-fails-job.md), [moved-result-counts-as-released](moved-result-counts-as-released.md) and [restore-hides-night](restore-hides-night.md).
+This replaces the rules in [restore-after-deletion-fails-job](restore-after-deletion-fails-job.md), [moved-result-counts-as-released](bugs/moved-result-counts-as-released.md) and [restore-hides-night](bugs/restore-hides-night.md).

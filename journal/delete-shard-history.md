@@ -14,7 +14,7 @@
 
 **Wrong guess: the probe served only shards.** It also declared down the workers of a replaced machine that still sends heartbeats, although its host name now leads elsewhere. Without that, their unreachable copies would count as replicas and not be repaired. `AddressProbe` now probes a host's other workers when one registers with another disk id. Probing them at every registration would take n² connections when n workers of one host start. A replacement that uses none of the old node ids therefore triggers no probe.
 
-**Wrong guess: a deletion cannot change an unrelated test.** The expected failure for [moves that fill a disk](moves-fill-last-free-disk.md) began to pass, although the planner was unchanged. Whether the five blocks leave room on the target depends on the schedule.
+**Wrong guess: a deletion cannot change an unrelated test.** The expected failure for [moves that fill a disk](bugs/moves-fill-last-free-disk.md) began to pass, although the planner was unchanged. Whether the five blocks leave room on the target depends on the schedule.
 
 | Free space of the target, in % of the dataset | 50 | 60 | 70 | 80 | 90 | 100 |
 |---|---|---|---|---|---|---|

@@ -17,8 +17,8 @@ A slash ends a line.
 The opposite case has the same proof. `ann,bob / eve,joe` is two edges, or a header and one edge, and `0 1 / 0 1 / ...` is a repeated edge, or pandas' header above that edge.
 These valid files are refused with a message that names `--header`, because either choice would silently misread the other writer's file.
 
-Two parts of these findings had evidence, and are fixed: [a rounded number among string ids](rounded-number-among-string-ids.md) and
-[a row counter in an array](row-counter-in-array.md).
+Two parts of these findings had evidence, and are fixed: [a rounded number among string ids](bugs/rounded-number-among-string-ids.md) and
+[a row counter in an array](bugs/row-counter-in-array.md).
 
 ## Tests
 

@@ -16,7 +16,7 @@ The inputs were 5 million hashed edges, and 500,000 points of 16 dimensions with
 | Five random pauses and restarts | 143 | 9 | 0 | 130 |
 
 - **Results:** all 14 matched references in NumPy: PageRank within its `errorBound`, and k-means in every centroid and label. The initial centroids were those of a `--local` run.
-- **False alarms:** none. No node without a fault exited or was declared down, no link counted as broken, no disk as stalled, and no leader stepped down. [A slow jar](slow-algorithm-load-broke-links.md) did cause one, on a small cluster.
+- **False alarms:** none. No node without a fault exited or was declared down, no link counted as broken, no disk as stalled, and no leader stepped down. [A slow jar](bugs/slow-algorithm-load-broke-links.md) did cause one, on a small cluster.
 - **The 298 s** include over three minutes without a leader. The harness killed the leader while another coordinator was still recovering, and the job resumed once the former leader was restarted by hand.
 
 ## What recurred

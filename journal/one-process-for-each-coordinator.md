@@ -1,7 +1,7 @@
 # A coordinator is one process, and restarted coordinators compare with all
 
 Three ways to lose a committed entry had one cause: a member trusted a peer id, or a count of peers, that did not prove what it assumed.
-This replaces the fixes in [cloned-coordinator-leads](cloned-coordinator-leads.md) and [four-of-five-with-two-old-disks](four-of-five-with-two-old-disks.md).
+This replaces the fixes in [cloned-coordinator-leads](bugs/cloned-coordinator-leads.md) and [four-of-five-with-two-old-disks](four-of-five-with-two-old-disks.md).
 
 ## A clone of a coordinator's disk
 

@@ -20,7 +20,7 @@ Five of those leads were from reading only. Each gave the predicted wrong answer
 
 | Option | Result |
 |---|---|
-| Keep the search, and never evict a record | Tried in [evicted-output-record](evicted-output-record.md): with a machine down, each assignment had 10 MB at 100,000 paths, and took 1.4 s to build. |
+| Keep the search, and never evict a record | Tried in [evicted-output-record](bugs/evicted-output-record.md): with a machine down, each assignment had 10 MB at 100,000 paths, and took 1.4 s to build. |
 | One directory for each generation | Not built. It would make the switch atomic, but breaks every reader of `OUTPUT/ranks`. |
 | A catalog that clients read, and against which the leader checks each listing | Chosen. The listing sends the few outputs that it found, so nothing that goes to a worker grows with the catalog. |
 

@@ -101,7 +101,7 @@ counters of code that waits for C2. With raised thresholds and no profiles, that
 ## Ports
 
 Local clusters sometimes failed to start on hosts whose ephemeral port range begins at 16,384, which overlapped the coordinators' ports. Those are now
-chosen below it. The failure was [reproduced later](local-ports-in-ephemeral-range.md).
+chosen below it. The failure was [reproduced later](bugs/local-ports-in-ephemeral-range.md).
 
 ## Overlapping the two jobs
 

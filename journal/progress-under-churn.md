@@ -21,7 +21,7 @@
 | `healthyVersion` | The scan | Yes: set only by a scan that finds nothing | Unchanged |
 | Timeouts under overload | The detection of a failure | Yes: 60 s | Unchanged |
 | A worker's queue of four repair downloads | Copies to it | Yes: in order, with timeouts of 10 and 60 s | Unchanged |
-| Full disks | Third copies | No, deliberately: [they yield to second copies](third-copies-block-repair.md) | Unchanged |
+| Full disks | Third copies | No, deliberately: [they yield to second copies](bugs/third-copies-block-repair.md) | Unchanged |
 | A fixed round count | Checkpoints | No: it has none | Unchanged, see below |
 
 ## Options

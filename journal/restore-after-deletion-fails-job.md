@@ -11,7 +11,7 @@
 | Wait for every worker that is down | Without a restore too, one unrelated dead worker would hide a real loss. |
 | Wait for the workers that this leader has not heard | The same, after any election. |
 
-- **Cost:** one log entry in a term that finds a rollback. After a restore, a real loss is reported only once every member has started or is removed. The wait names those workers. A [released result](lost-result-fails-repeat.md) does not wait.
+- **Cost:** one log entry in a term that finds a rollback. After a restore, a real loss is reported only once every member has started or is removed. The wait names those workers. A [released result](bugs/lost-result-fails-repeat.md) does not wait.
 - **Open:** an added holder that starts later still fails the job: `aRestoredJobWaitsForAnAddedHolderThatStartsLate`. An unbounded wait would hold, for ever, each restored job whose input the lost history has deleted.
 - **Open:** nothing reveals the rollback while all workers that have returned have empty disks. If they were a block's holders in the backup, the job fails with a false `DATA_LOST`: `aRestoredJobWaitsForAHolderIfAllReturnedWorkersHaveEmptyDisks` is expected to fail.
   The leader has the same log and registrations as after a restart that lost two disks, so only the first rejected option could fix it. No block is deleted, and a new job has the right result: `aDatasetSurvivesARestoreWhoseFirstWorkersHaveEmptyDisks`.

@@ -38,7 +38,7 @@ No protocol keeps a whole output at the prefix through an overwrite:
 4. `SIGKILL` or an outage can make that request the last. Another process that finishes the work only shortens the state, and cannot help during an outage.
 
 Unique names do not avoid step 3, since a listing shows the first new part at once. One part for each table does not either: `job.json` is still a second key.
-So that state lacks `job.json`, or shows it beside a foreign file; the first was chosen. The whole new output is then in the owner's staging area, where [Stagger's readers find it](own-warm-start-after-killed-overwrite.md).
+So that state lacks `job.json`, or shows it beside a foreign file; the first was chosen. The whole new output is then in the owner's staging area, where [Stagger's readers find it](bugs/own-warm-start-after-killed-overwrite.md).
 
 A copy that the server has started before its source is deleted can still finish. The successor lists the prefix again before it writes `job.json`, which narrows but does not close that interval for a server that stalls inside one request.
 

@@ -1,6 +1,6 @@
 # A download was reported only if it replaced an original `_GENERATION`
 
-- **Found by:** a developer (model), as a limit of [the record of downloads](download-on-absent-host.md).
+- **Found by:** a developer (model), as a limit of [the record of downloads](bugs/download-on-absent-host.md).
 - **Symptom:** on four machines with separate disks, a download replaced an earlier download, a deleted part, a copy or a `--local` output at the path of an output on the workers.
   After that machine's crash, `--init` elsewhere used the older centroids with exit code 0, in all four cases.
 - **Cause:** the client took the generation and its own host from the replaced directory, and reported nothing without them.
@@ -24,6 +24,6 @@ Treating both as replacements would refuse valid warm starts from every output i
 
 ## A download of the same result after such an output
 
-A download of G's own job was [not recorded](same-result-download-blocks-night.md). After its machine's crash, the lookup took an older, unreported output of another machine.
+A download of G's own job was [not recorded](bugs/same-result-download-blocks-night.md). After its machine's crash, the lookup took an older, unreported output of another machine.
 It is now recorded with `has_same_result`, which advances G's time instead of replacing G. No release's log has such entries. These records count towards the limit of 1,000 downloads.
 `ReplacingDownloadScenarioTest.aDownloadOfTheSameResultOutdatesAnUnreportedOutput` and a script on four machines failed before, and pass.

@@ -1,6 +1,6 @@
 # A job on a stored point dataset with ids was accepted although its result could not fit
 
-- **Found by:** a developer (model), as the remainder of [an earlier fix](string-ids-result-exceeds-disk.md).
+- **Found by:** a developer (model), as the remainder of [an earlier fix](bugs/string-ids-result-exceeds-disk.md).
 - **Symptom:** the job computed, and then waited with "the disks are full" on an otherwise idle cluster.
 - **Cause:** the estimate omitted the ids in two cases. A jar's job may ignore them, and only its last round shows whether it does. A dataset of an earlier release has no `encodedIdBytes`.
 - **Fix for a jar:** if the result fits only without the ids, the job runs unaccepted, with `result_may_exceed_disk` in its record. Its final commit accepts it, or an `admit_result` entry once the ids fit. If its write finds no space, it is refused like any unaccepted job. Entries of earlier releases lack the flag, and keep their outcome.
