@@ -1,125 +1,224 @@
 package io.stagger.worker.fixedpoint.unit;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
- * One value for each position of some target lists. It holds the changes that were not sent yet, or
- * the minima so far with a flag for those that were not sent yet. Not thread-safe.
+ * One value for each position of the target lists of consecutive units. It holds the changes that
+ * were not sent yet, or the minima so far. Thread-safe; the getters never block.
+ *
+ * <p>A <em>flag</em> marks each urgent change and each unsent minimum, so that draining them takes
+ * no pass over all values.
  */
 final class Accumulator {
   /** Above this share of significant changes, a bitmap saves too little for its time. */
   private static final double MIN_DENSE_SHARE = 0.7;
 
   private final UnitJob job;
-  private final double[] values;
+  private final TargetLayout layout;
+  private final boolean holdsChanges;
 
-  /** 1 for each unsent minimum. It is empty for changes. */
-  private final byte[] unsentFlags;
+  /** For each list, the L1 norm of its changes, or the count of its unsent minima. */
+  private final double[] norms;
 
-  Accumulator(UnitJob job, int positionCount) {
+  /** For each list, the L1 norm of the urgent changes since its last drain. */
+  private final double[] urgentNorms;
+
+  /** Both are empty until the first value arrives. */
+  private double[] values = new double[0];
+
+  private long[] flags = new long[0];
+
+  Accumulator(UnitJob job, TargetLayout layout) {
     this.job = job;
-    values = new double[positionCount];
-    unsentFlags = new byte[holdsChanges() ? 0 : positionCount];
-    if (!holdsChanges()) {
+    this.layout = layout;
+    holdsChanges = job.getMode() == ExchangeMode.CHANGES;
+    norms = new double[layout.getListCount()];
+    urgentNorms = new double[norms.length];
+  }
+
+  double getPendingChange(int list) {
+    // Rounding can leave a running sum of differences slightly negative.
+    return Math.abs(norms[list]);
+  }
+
+  double getUrgentChange(int list) {
+    return urgentNorms[list];
+  }
+
+  synchronized void clear() {
+    values = new double[0];
+    flags = new long[0];
+    Arrays.fill(norms, 0);
+    Arrays.fill(urgentNorms, 0);
+  }
+
+  /** Combines {@code count} entries into their positions. It may overwrite the entries. */
+  synchronized void addEntries(
+      double[] entries,
+      int firstEntry,
+      int[] positions,
+      int firstPosition,
+      int count,
+      boolean isUrgent) {
+    if (values.length == 0) {
+      values = new double[layout.getPositionCount()];
+      flags = new long[Math.ceilDiv(values.length, Long.SIZE)];
       Arrays.fill(values, job.getIdentity());
     }
-  }
-
-  private boolean holdsChanges() {
-    return job.getMode() == ExchangeMode.CHANGES;
-  }
-
-  /**
-   * Combines {@code count} entries into their positions, and replaces each by its term of a norm:
-   * the magnitude of a change, or 1 for a new minimum.
-   */
-  void addEntries(double[] entries, int firstEntry, int[] positions, int firstPosition, int count) {
-    if (!holdsChanges()) {
-      job.getKernel()
-          .scatterMinima(entries, firstEntry, positions, firstPosition, count, values, unsentFlags);
-      return;
+    if (holdsChanges) {
+      addChanges(entries, firstEntry, positions, firstPosition, count);
+    } else {
+      job.getKernel().scatterMinima(entries, firstEntry, positions, firstPosition, count, values);
     }
+    if (isUrgent || !holdsChanges) {
+      flagEntries(entries, firstEntry, positions, firstPosition, count);
+    }
+  }
+
+  private void addChanges(
+      double[] entries, int firstEntry, int[] positions, int firstPosition, int count) {
+    double[] changes = values;
     for (int index = 0; index < count; index++) {
-      double change = entries[firstEntry + index];
-      values[positions[firstPosition + index]] += change;
-      entries[firstEntry + index] = Math.abs(change);
+      int position = positions[firstPosition + index];
+      double previous = changes[position];
+      double next = previous + entries[firstEntry + index];
+      changes[position] = next;
+      norms[layout.findList(position)] += Math.abs(next) - Math.abs(previous);
     }
   }
 
-  /**
-   * Encodes the unsent values of the {@code length} positions from {@code start}, or returns null
-   * if there are none. Rounding remainders stay, and so may the changes up to {@code threshold}.
-   *
-   * @param targets the local index of each position, for an explicit section
-   */
-  byte @Nullable [] drainRange(int start, int length, double threshold, int @Nullable [] targets) {
-    SectionCodec codec = SectionCodec.getThreadInstance();
-    codec.reserveEntries(length);
-    int count =
-        holdsChanges()
-            ? selectChanges(start, length, threshold, codec.getPositions())
-            : selectMinima(start, length, codec.getPositions());
-    if (count == 0) {
-      return null;
+  private void flagEntries(
+      double[] entries, int firstEntry, int[] positions, int firstPosition, int count) {
+    double[] flaggedNorms = holdsChanges ? urgentNorms : norms;
+    for (int index = 0; index < count; index++) {
+      int position = positions[firstPosition + index];
+      if (entries[firstEntry + index] != 0) {
+        flags[position >>> 6] |= 1L << position;
+        flaggedNorms[layout.findList(position)] += Math.abs(entries[firstEntry + index]);
+      }
     }
+  }
+
+  /** Moves the flagged values of a list to the codec's entries, and returns their count. */
+  private int takeFlaggedEntries(int list, SectionCodec codec) {
+    int start = layout.getStart(list);
+    int end = layout.getStart(list + 1);
+    codec.reserveEntries(end - start);
     int[] positions = codec.getPositions();
     double[] entries = codec.getValues();
-    if (holdsChanges() && targets == null && count > MIN_DENSE_SHARE * length) {
+    int count = 0;
+    for (int word = start >>> 6; word << 6 < end; word++) {
+      long mask =
+          (word == start >>> 6 ? -1L << start : -1) & (word == end >>> 6 ? ~(-1L << end) : -1);
+      for (long bits = flags[word] & mask; bits != 0; bits &= bits - 1) {
+        int position = word << 6 | Long.numberOfTrailingZeros(bits);
+        positions[count] = position - start;
+        entries[count++] = values[position];
+      }
+      flags[word] &= ~mask;
+    }
+    (holdsChanges ? urgentNorms : norms)[list] = 0;
+    if (holdsChanges) {
+      for (int entry = 0; entry < count; entry++) {
+        values[start + positions[entry]] = 0;
+        norms[list] -= Math.abs(entries[entry]);
+      }
+    }
+    return count;
+  }
+
+  /** Adds a section of the urgent changes of a list to {@code sections}, if it has any. */
+  synchronized void drainUrgentChanges(int list, List<Section> sections) {
+    if (urgentNorms[list] != 0) {
+      SectionCodec codec = SectionCodec.getThreadInstance();
+      int count = takeFlaggedEntries(list, codec);
+      sections.add(encodeSection(list, SectionCodec.URGENT_CHANGES, count, codec));
+      int start = layout.getStart(list);
+      for (int entry = 0; entry < count; entry++) {
+        values[start + codec.getPositions()[entry]] = codec.getValues()[entry];
+        norms[list] += Math.abs(codec.getValues()[entry]);
+      }
+    }
+  }
+
+  /**
+   * Adds the sections of a list's unsent values to {@code sections}. Rounding remainders stay, and
+   * so may the changes up to {@code threshold}.
+   */
+  synchronized void drainList(int list, double threshold, List<Section> sections) {
+    drainUrgentChanges(list, sections);
+    if (norms[list] == 0) {
+      return;
+    }
+    SectionCodec codec = SectionCodec.getThreadInstance();
+    if (holdsChanges) {
+      drainChanges(list, threshold, codec, sections);
+    } else {
+      sections.add(
+          encodeSection(list, SectionCodec.MINIMA, takeFlaggedEntries(list, codec), codec));
+    }
+  }
+
+  private void drainChanges(
+      int list, double threshold, SectionCodec codec, List<Section> sections) {
+    int start = layout.getStart(list);
+    int length = layout.getList(list).getTargetCount();
+    codec.reserveEntries(length);
+    int[] positions = codec.getPositions();
+    double[] entries = codec.getValues();
+    int count = 0;
+    for (int position = 0; position < length; position++) {
+      double change = values[start + position];
+      positions[count] = position;
+      entries[count] = change;
+      count += (int) (Double.doubleToRawLongBits(threshold - Math.abs(change)) >>> 63);
+    }
+    if (count > MIN_DENSE_SHARE * length && !isExplicit(list)) {
       codec.listDensePositions(length);
       System.arraycopy(values, start, entries, 0, length);
-      byte[] bytes = codec.encodeEntries(SectionCodec.CHANGES, length, null);
+      sections.add(encodeSection(list, SectionCodec.CHANGES, length, codec));
       System.arraycopy(entries, 0, values, start, length);
-      return bytes;
+    } else if (count > 0) {
+      sections.add(encodeSection(list, SectionCodec.CHANGES, count, codec));
+      for (int entry = 0; entry < count; entry++) {
+        values[start + positions[entry]] = entries[entry];
+      }
     }
-    for (int entry = 0; entry < count; entry++) {
-      entries[entry] = values[start + positions[entry]];
+    double norm = 0;
+    for (int position = start; position < start + length; position++) {
+      norm += Math.abs(values[position]);
     }
-    byte[] bytes =
-        codec.encodeEntries(
-            holdsChanges() ? SectionCodec.CHANGES : SectionCodec.MINIMA, count, targets);
-    for (int entry = 0; entry < count; entry++) {
-      values[start + positions[entry]] = entries[entry];
-    }
-    return bytes;
+    norms[list] = norm;
   }
 
-  private int selectChanges(int start, int length, double threshold, int[] positions) {
-    int count = 0;
-    for (int position = 0; position < length; position++) {
-      positions[count] = position;
-      count +=
-          (int) (Double.doubleToRawLongBits(threshold - Math.abs(values[start + position])) >>> 63);
-    }
-    return count;
+  private boolean isExplicit(int list) {
+    return layout.getList(list).getSource() == Section.EXPLICIT;
   }
 
-  private int selectMinima(int start, int length, int[] positions) {
-    int count = 0;
-    for (int position = 0; position < length; position++) {
-      positions[count] = position;
-      count += unsentFlags[start + position];
-    }
-    Arrays.fill(unsentFlags, start, start + length, (byte) 0);
-    return count;
+  private Section encodeSection(int list, int kind, int count, SectionCodec codec) {
+    return codec.encodeSection(layout.getList(list), kind, count);
   }
 
-  /** Returns the norm of what {@link #drainRange} has left in a range. */
-  double sumRemainders(int start, int length) {
-    double sum = 0;
-    for (int position = start; holdsChanges() && position < start + length; position++) {
-      sum += Math.abs(values[position]);
-    }
-    return sum;
+  /**
+   * Moves the urgent changes of a list to the entries of {@code codec}, without rounding, and
+   * returns their count.
+   */
+  synchronized int takeUrgentChanges(int list, SectionCodec codec) {
+    return urgentNorms[list] == 0 ? 0 : takeFlaggedEntries(list, codec);
   }
 
-  /** Combines the positions from {@code start} into their {@code targets}, without rounding. */
-  void transferRange(int start, int[] targets, double[] inbound) {
+  /** Combines a list's values into their {@code targets} in {@code inbound}, without rounding. */
+  synchronized void transferList(int list, int[] targets, double[] inbound) {
+    if (values.length == 0) {
+      return;
+    }
+    int start = layout.getStart(list);
     job.getKernel().scatterValues(values, start, targets, 0, targets.length, inbound, 0);
-    if (holdsChanges()) {
+    int _ = takeFlaggedEntries(list, SectionCodec.getThreadInstance());
+    if (holdsChanges) {
       Arrays.fill(values, start, start + targets.length, 0);
-    } else {
-      Arrays.fill(unsentFlags, start, start + targets.length, (byte) 0);
     }
+    norms[list] = 0;
   }
 }

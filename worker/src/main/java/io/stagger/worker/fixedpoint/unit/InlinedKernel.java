@@ -50,6 +50,21 @@ final class InlinedKernel extends Kernel {
     return change;
   }
 
+  @Override
+  double computeUpdate(
+      EdgeBuffer tile,
+      VertexProgram program,
+      int vertex,
+      double value,
+      double inbound,
+      double[] contributions) {
+    int row = vertex - tile.firstVertex;
+    double near =
+        combineLongRow(
+            tile, tile.nearOffsets[row], tile.nearOffsets[row + 1], vertex, contributions);
+    return program.update(vertex, value, job.combine(near, inbound));
+  }
+
   /**
    * The last one to three edges take no branch: the index of a missing one has all bits set, and so
    * selects the identity.
@@ -177,18 +192,14 @@ final class InlinedKernel extends Kernel {
       int[] positions,
       int firstPosition,
       int count,
-      double[] output,
-      byte[] flags) {
+      double[] output) {
     for (int index = 0; index < count; index++) {
       int position = positions[firstPosition + index];
       double previous = output[position];
       double next = job.combine(previous, entries[firstEntry + index]);
       boolean hasChanged = Double.doubleToRawLongBits(previous) != Double.doubleToRawLongBits(next);
       entries[firstEntry + index] = hasChanged ? 1 : 0;
-      if (hasChanged) {
-        output[position] = next;
-        flags[position] = 1;
-      }
+      output[position] = next;
     }
   }
 }

@@ -74,6 +74,15 @@ abstract class Kernel {
       double[] nextContributions,
       @Nullable Runnable onInvalid);
 
+  /** Returns the update of one vertex of the loaded tile. */
+  abstract double computeUpdate(
+      EdgeBuffer tile,
+      VertexProgram program,
+      int vertex,
+      double value,
+      double inbound,
+      double[] contributions);
+
   abstract void mapValues(VertexProgram program, double[] values, double[] contributions);
 
   /**
@@ -99,13 +108,12 @@ abstract class Kernel {
       double[] output,
       int base);
 
-  /** As {@link #scatterValues}, and sets the entry and its flag to 1 if it changes the output. */
+  /** As {@link #scatterValues}, and sets an entry to 1 if it changes the output, or else to 0. */
   abstract void scatterMinima(
       double[] entries,
       int firstEntry,
       int[] positions,
       int firstPosition,
       int count,
-      double[] output,
-      byte[] flags);
+      double[] output);
 }

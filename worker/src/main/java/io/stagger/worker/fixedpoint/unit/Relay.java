@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the sections of several sources for one destination unit into those of one source.
@@ -18,11 +17,8 @@ public final class Relay {
   /** For each input source, the position in {@link #targets} of each of its positions. */
   private final Map<Integer, int[]> positionMaps = new HashMap<>();
 
-  private final List<Section> forwardedSections = new ArrayList<>();
-  private @Nullable Accumulator accumulator;
-
-  /** Written under the monitor. */
-  private volatile double pendingChange;
+  private final Accumulator accumulator;
+  private final SectionQueue forwardedSections = new SectionQueue();
 
   /** The merged list depends only on the union of {@code inputLists}. */
   public Relay(UnitJob job, int source, int destinationUnit, List<TargetList> inputLists) {
@@ -36,6 +32,7 @@ public final class Relay {
     int[] merged =
         ListMerger.mergeLists(ranges, job.getGraph().getUnitVertexCount(destinationUnit));
     targets = TargetList.encodeTargets(destinationUnit, source, merged, 0, merged.length, 0);
+    accumulator = new Accumulator(job, new TargetLayout(targets));
   }
 
   public TargetList listTargets() {
@@ -57,37 +54,39 @@ public final class Relay {
   }
 
   /** Adds a section of changes or minima. */
-  public synchronized void addSection(Section section) {
-    pendingChange = pendingChange + section.getChange();
+  public void addSection(Section section) {
     if (!hasSource(section.getSource())) {
-      forwardedSections.add(section);
+      forwardedSections.addSection(section);
       return;
-    }
-    if (accumulator == null) {
-      accumulator = new Accumulator(job, targets.getTargetCount());
     }
     SectionCodec codec = SectionCodec.getThreadInstance();
     int count = codec.decodeEntries(section, getPositionMap(section));
-    accumulator.addEntries(codec.getValues(), 0, codec.getPositions(), 0, count);
+    accumulator.addEntries(
+        codec.getValues(), 0, codec.getPositions(), 0, count, section.isUrgent());
   }
 
-  /** Has the contract of {@link Outbox#getPendingChange}. */
+  /** Has the contract of {@link Outbox#getPendingChange(int)}. */
   public double getPendingChange() {
-    return pendingChange;
+    return accumulator.getPendingChange(0) + forwardedSections.getChange();
+  }
+
+  /** Has the contract of {@link Outbox#getUrgentChange}. */
+  public double getUrgentChange() {
+    return accumulator.getUrgentChange(0) + forwardedSections.getUrgentChange();
   }
 
   /** Has the contract of {@link Outbox#drainSections}. */
-  public synchronized List<Section> drainSections(double residual) {
-    List<Section> sections = new ArrayList<>(forwardedSections);
-    forwardedSections.clear();
-    if (accumulator == null || pendingChange == 0) {
-      pendingChange = 0;
-      return sections;
-    }
-    int length = targets.getTargetCount();
-    byte[] bytes = accumulator.drainRange(0, length, job.computeSendThreshold(residual), null);
-    pendingChange = accumulator.sumRemainders(0, length);
-    return appendSection(sections, bytes);
+  public List<Section> drainSections(double residual) {
+    List<Section> sections = forwardedSections.takeSections();
+    accumulator.drainList(0, job.computeSendThreshold(residual), sections);
+    return sections;
+  }
+
+  /** Has the contract of {@link Outbox#drainUrgentSections}. */
+  public List<Section> drainUrgentSections() {
+    List<Section> sections = forwardedSections.takeUrgentSections();
+    accumulator.drainUrgentChanges(0, sections);
+    return sections;
   }
 
   /** Returns sections that equal {@code totals} in sum. It changes no state. */
@@ -105,20 +104,13 @@ public final class Relay {
             .scatterValues(codec.getValues(), 0, codec.getPositions(), 0, count, combined, 0);
       }
     }
-    return appendSection(sections, TotalsOutbox.encodeTotals(job, combined, combined.length, null));
-  }
-
-  private List<Section> appendSection(List<Section> sections, byte @Nullable [] bytes) {
-    if (bytes != null) {
-      sections.add(new Section(targets.getUnit(), targets.getSource(), bytes));
-    }
+    TotalsOutbox.encodeTotals(job, combined, targets, sections);
     return sections;
   }
 
   /** Discards all changes or minima, for a new epoch. */
-  public synchronized void clear() {
-    forwardedSections.clear();
-    accumulator = null;
-    pendingChange = 0;
+  public void clear() {
+    List<Section> _ = forwardedSections.takeSections();
+    accumulator.clear();
   }
 }

@@ -30,6 +30,11 @@ public final class Section extends Payload {
     return SectionCodec.readKind(getBytes()) == SectionCodec.TOTALS;
   }
 
+  /** Returns whether the section has changes of slow vertices, which a sparse task takes. */
+  public boolean isUrgent() {
+    return SectionCodec.readKind(getBytes()) == SectionCodec.URGENT_CHANGES;
+  }
+
   /** Returns about the L1 norm of changes, or about the count of other values. */
   public double getChange() {
     return SectionCodec.readNorm(getBytes());

@@ -18,6 +18,7 @@ final class SectionCodec {
   static final int CHANGES = 0;
   static final int MINIMA = 1;
   static final int TOTALS = 2;
+  static final int URGENT_CHANGES = 3;
 
   private static final int DENSE = 0;
   private static final int BITMAP = 1;
@@ -60,6 +61,10 @@ final class SectionCodec {
     return section[0] >> 2;
   }
 
+  private static boolean isQuantized(int kind) {
+    return kind == CHANGES || kind == URGENT_CHANGES;
+  }
+
   static double readNorm(byte[] section) {
     return Double.longBitsToDouble((section[1] & 0xFFL) << 56 | (section[2] & 0xFFL) << 48);
   }
@@ -82,13 +87,13 @@ final class SectionCodec {
   }
 
   /**
-   * Encodes the first {@code count} entries. Changes are replaced by their rounding remainders.
-   *
-   * @param targets the local index of each position, if the section's source is explicit
+   * Encodes the first {@code count} entries, whose positions refer to {@code list}. Changes are
+   * replaced by their rounding remainders.
    */
-  byte[] encodeEntries(int kind, int count, int @Nullable [] targets) {
+  Section encodeSection(TargetList list, int kind, int count) {
     int[] addresses = positions;
-    if (targets != null) {
+    if (list.getSource() == Section.EXPLICIT) {
+      int[] targets = list.decodeTargets();
       addresses = new int[count];
       for (int entry = 0; entry < count; entry++) {
         addresses[entry] = targets[positions[entry]];
@@ -96,12 +101,12 @@ final class SectionCodec {
     }
     int span = addresses[count - 1] + 1;
     int encoding = span == count ? DENSE : span / Byte.SIZE < count ? BITMAP : GAPS;
-    int valueBytes = kind == CHANGES ? 2 : Double.BYTES;
+    int valueBytes = isQuantized(kind) ? 2 : Double.BYTES;
     int maxBytes = Math.multiplyExact(count + 2, ByteCursor.MAX_VARINT_BYTES + valueBytes);
     if (bytes.length < maxBytes) {
       bytes = new byte[maxBytes];
     }
-    long normBits = Double.doubleToRawLongBits(kind == CHANGES ? sumMagnitudes(count) : count);
+    long normBits = Double.doubleToRawLongBits(isQuantized(kind) ? sumMagnitudes(count) : count);
     ByteCursor output = new ByteCursor(bytes);
     bytes[0] = (byte) (kind << 2 | encoding);
     bytes[1] = (byte) (normBits >>> 56);
@@ -114,10 +119,10 @@ final class SectionCodec {
       output.writeGaps(addresses, 0, count, 0);
     }
     int end =
-        kind == CHANGES
+        isQuantized(kind)
             ? writeChanges(count, output.getOffset())
             : writeValues(count, output.getOffset());
-    return Arrays.copyOf(bytes, end);
+    return new Section(list.getUnit(), list.getSource(), Arrays.copyOf(bytes, end));
   }
 
   private double sumMagnitudes(int count) {
@@ -189,7 +194,7 @@ final class SectionCodec {
     reserveEntries(count);
     readPositions(input[0] & 3, cursor, count, positionMap);
     int offset = cursor.getOffset();
-    if (readKind(input) == CHANGES) {
+    if (isQuantized(readKind(input))) {
       readChanges(input, offset, count);
     } else {
       for (int entry = 0; entry < count; entry++) {
@@ -212,7 +217,13 @@ final class SectionCodec {
     } else {
       input.readGaps(positions, count);
     }
-    for (int entry = 0; positionMap != null && entry < count; entry++) {
+    if (positionMap != null) {
+      mapPositions(count, positionMap);
+    }
+  }
+
+  void mapPositions(int count, int[] positionMap) {
+    for (int entry = 0; entry < count; entry++) {
       positions[entry] = positionMap[positions[entry]];
     }
   }

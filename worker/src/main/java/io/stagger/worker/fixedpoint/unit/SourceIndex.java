@@ -7,19 +7,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The merged far targets of some units, and the position of each far row among them. It depends
  * only on the units' blocks. Immutable.
  *
  * <p>The destination units are divided into <em>stripes</em>, each of which is derived by one task
- * and has its own positions and lock. In a stripe, each unit's positions start at a multiple of 8,
- * so a small table gives the unit of a position. Nothing is stored for a pair of units.
+ * and has its own positions and lock. Nothing is stored for a pair of units.
  */
 public final class SourceIndex {
-  static final int ALIGNMENT_BITS = 3;
-
   private static final int MIN_STRIPE_COUNT = 64;
 
   /** The bitmap that merges a stripe of this many vertices fits in the L2 cache. */
@@ -33,18 +29,11 @@ public final class SourceIndex {
    */
   record Rows(int[] positions, int[] stripeStarts) {}
 
-  /**
-   * The targets in consecutive destination units.
-   *
-   * @param starts each unit's first position, followed by the position count
-   * @param alignedUnits the unit, counted from the stripe's first, of each eighth position
-   */
-  record Stripe(int[] starts, int[] alignedUnits, TargetList[] lists) {}
-
   private final UnitJob job;
   private final int source;
   private final int[] firstUnits;
-  private final Stripe[] stripes;
+  private final TargetLayout[] stripes;
+  private final int[] stripesByUnit;
   private final Map<Integer, Rows> rowsByUnit = new LinkedHashMap<>();
 
   private SourceIndex(Builder builder) {
@@ -52,6 +41,10 @@ public final class SourceIndex {
     source = builder.source;
     firstUnits = builder.firstUnits;
     stripes = builder.stripes;
+    stripesByUnit = new int[job.getGraph().getUnitCount()];
+    for (int stripe = 0; stripe < stripes.length; stripe++) {
+      Arrays.fill(stripesByUnit, firstUnits[stripe], firstUnits[stripe + 1], stripe);
+    }
     for (int index = 0; index < builder.rows.length; index++) {
       rowsByUnit.put(builder.units.get(index).getIndex(), builder.rows[index]);
     }
@@ -72,8 +65,7 @@ public final class SourceIndex {
 
   /** Returns the list that the receivers of this source's sections for a unit need. */
   public TargetList listTargets(int destinationUnit) {
-    int stripe = findStripe(destinationUnit);
-    return stripes[stripe].lists[destinationUnit - firstUnits[stripe]];
+    return stripes[findStripe(destinationUnit)].getList(findList(destinationUnit));
   }
 
   /** Returns an empty outbox for changes or minima. */
@@ -86,30 +78,21 @@ public final class SourceIndex {
     return new TotalsOutbox(job, this);
   }
 
-  int getSource() {
-    return source;
-  }
-
-  /** Returns the local index of each position in a unit if sections are explicit, or else null. */
-  int @Nullable [] findExplicitTargets(int destinationUnit) {
-    return source == Section.EXPLICIT ? listTargets(destinationUnit).decodeTargets() : null;
-  }
-
   int getStripeCount() {
     return stripes.length;
   }
 
-  Stripe getStripe(int stripe) {
+  TargetLayout getLayout(int stripe) {
     return stripes[stripe];
   }
 
-  int getFirstUnit(int stripe) {
-    return firstUnits[stripe];
+  int findStripe(int destinationUnit) {
+    return stripesByUnit[destinationUnit];
   }
 
-  int findStripe(int destinationUnit) {
-    int index = Arrays.binarySearch(firstUnits, destinationUnit);
-    return index >= 0 ? index : -index - 2;
+  /** Returns the index of a unit's list in its stripe. */
+  int findList(int destinationUnit) {
+    return destinationUnit - firstUnits[findStripe(destinationUnit)];
   }
 
   Rows getRows(int unit) {
@@ -130,7 +113,7 @@ public final class SourceIndex {
     private final List<Unit> units;
     private final int[] firstUnits;
     private final Rows[] rows;
-    private final Stripe[] stripes;
+    private final TargetLayout[] stripes;
 
     private Builder(UnitJob job, int source, List<Unit> units) {
       this.job = job;
@@ -139,7 +122,7 @@ public final class SourceIndex {
       graph = job.getGraph();
       firstUnits = divideUnits(graph);
       rows = new Rows[units.size()];
-      stripes = new Stripe[firstUnits.length - 1];
+      stripes = new TargetLayout[firstUnits.length - 1];
     }
 
     /** Returns the first unit of each stripe, followed by the unit count. */
@@ -205,7 +188,7 @@ public final class SourceIndex {
       return new Rows(offsets, stripeStarts);
     }
 
-    private Stripe mergeStripe(int stripe) {
+    private TargetLayout mergeStripe(int stripe) {
       List<ListMerger.Range> ranges = new ArrayList<>();
       for (Rows unitRows : rows) {
         int[] starts = unitRows.stripeStarts;
@@ -214,7 +197,7 @@ public final class SourceIndex {
       int[] targets =
           ListMerger.mergeLists(
               ranges, (int) (getFirstVertex(stripe + 1) - getFirstVertex(stripe)));
-      Stripe merged = alignTargets(stripe, targets);
+      TargetLayout merged = alignTargets(stripe, targets);
       for (ListMerger.Range range : ranges) {
         int[] positions = range.values();
         for (int row = range.from(); row < range.to(); row++) {
@@ -225,31 +208,23 @@ public final class SourceIndex {
     }
 
     /** Divides the merged {@code targets} by unit, and replaces each by its position. */
-    private Stripe alignTargets(int stripe, int[] targets) {
+    private TargetLayout alignTargets(int stripe, int[] targets) {
       TargetList[] lists = new TargetList[firstUnits[stripe + 1] - firstUnits[stripe]];
-      int[] starts = new int[lists.length + 1];
-      for (int index = 0, from = 0, base = 0; index < lists.length; index++) {
-        int unit = firstUnits[stripe] + index;
+      for (int list = 0, from = 0, base = 0; list < lists.length; list++) {
+        int unit = firstUnits[stripe] + list;
         int limit = base + graph.getUnitVertexCount(unit);
         int to = findLowerBound(targets, from, targets.length, limit);
-        lists[index] = TargetList.encodeTargets(unit, source, targets, from, to, base);
-        for (int target = from; target < to; target++) {
-          targets[target] = starts[index] + target - from;
-        }
-        starts[index + 1] =
-            starts[index] + (Math.ceilDiv(to - from, 1 << ALIGNMENT_BITS) << ALIGNMENT_BITS);
+        lists[list] = TargetList.encodeTargets(unit, source, targets, from, to, base);
         from = to;
         base = limit;
       }
-      int[] alignedUnits = new int[starts[lists.length] >>> ALIGNMENT_BITS];
-      for (int index = 0; index < lists.length; index++) {
-        Arrays.fill(
-            alignedUnits,
-            starts[index] >>> ALIGNMENT_BITS,
-            starts[index + 1] >>> ALIGNMENT_BITS,
-            index);
+      TargetLayout layout = new TargetLayout(lists);
+      for (int list = 0, target = 0; list < lists.length; list++) {
+        for (int index = 0, count = lists[list].getTargetCount(); index < count; index++) {
+          targets[target++] = layout.getStart(list) + index;
+        }
       }
-      return new Stripe(starts, alignedUnits, lists);
+      return layout;
     }
   }
 

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The far rows that some units of one source have published in one global round. They are combined
@@ -36,8 +35,7 @@ public final class TotalsOutbox {
     double[] totals = new double[0];
     for (int unit : destinationUnits) {
       int stripe = index.findStripe(unit);
-      int[] starts = index.getStripe(stripe).starts();
-      int start = starts[unit - index.getFirstUnit(stripe)];
+      int start = index.getLayout(stripe).getStart(index.findList(unit));
       int length = index.listTargets(unit).getTargetCount();
       if (length == 0) {
         continue;
@@ -47,10 +45,7 @@ public final class TotalsOutbox {
       for (UnitRows rows : published) {
         combineRows(rows, stripe, start, length, totals);
       }
-      byte[] bytes = encodeTotals(job, totals, length, index.findExplicitTargets(unit));
-      if (bytes != null) {
-        sections.add(new Section(unit, index.getSource(), bytes));
-      }
+      encodeTotals(job, totals, index.listTargets(unit), sections);
     }
     return sections;
   }
@@ -65,9 +60,9 @@ public final class TotalsOutbox {
     job.getKernel().scatterValues(rows.values, from, positions, from, to - from, totals, start);
   }
 
-  /** Encodes those of the first {@code length} totals that are not the identity, if any. */
-  static byte @Nullable [] encodeTotals(
-      UnitJob job, double[] totals, int length, int @Nullable [] targets) {
+  /** Adds a section of those {@code totals} of a list that are not the identity, if any. */
+  static void encodeTotals(UnitJob job, double[] totals, TargetList list, List<Section> sections) {
+    int length = list.getTargetCount();
     SectionCodec codec = SectionCodec.getThreadInstance();
     codec.reserveEntries(length);
     int[] positions = codec.getPositions();
@@ -79,6 +74,8 @@ public final class TotalsOutbox {
       values[count] = totals[position];
       count += Double.doubleToRawLongBits(totals[position]) == identityBits ? 0 : 1;
     }
-    return count == 0 ? null : codec.encodeEntries(SectionCodec.TOTALS, count, targets);
+    if (count > 0) {
+      sections.add(codec.encodeSection(list, SectionCodec.TOTALS, count));
+    }
   }
 }

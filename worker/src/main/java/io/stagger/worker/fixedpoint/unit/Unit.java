@@ -6,6 +6,7 @@ import io.stagger.api.result.ResultValues;
 import io.stagger.worker.dataset.GraphBlock;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.DoubleBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +27,22 @@ public final class Unit {
   /** A vertex costs as much as this many edges. */
   private static final int VERTEX_WORK = 6;
 
+  /** Earlier, the vertices that change most are not those that converge slowly. */
+  private static final int FIRST_SELECTING_TASK = 4;
+
+  /** A unit with less than this share of the mean residual for its size needs no dense task. */
+  private static final double MIN_DENSE_SHARE = 0.3;
+
+  /** A slow vertex is pushed at this multiple of the mean residual for its size. */
+  private static final double MIN_PUSH_RATIO = 2;
+
   private final UnitJob job;
   private final GraphBlock block;
   private final VertexProgram program;
-  private final Inbox inbox;
+  private final InboundLists lists;
+
+  /** Decoding each section on arrival would miss the cache for most values. */
+  private final SectionQueue inbox = new SectionQueue();
 
   /** Null until they are used, which on a standby may be never. */
   private double @Nullable [] values;
@@ -39,8 +52,16 @@ public final class Unit {
   /** The synchronous update that {@link #applyTotals} has computed for a fixed round count. */
   private double @Nullable [] nextValues;
 
+  private double @Nullable [] lastAggregates;
+  private SlowSubgraph slowSubgraph;
+  private @Nullable SourceIndex lastIndex;
+  private int denseTaskCount;
+
+  /** The part of {@link #remainingChange} that is not in {@link #slowSubgraph}. */
+  private double sweepChange;
+
   private int depth;
-  private volatile long lastWork;
+  private long lastWork;
 
   /** Estimates the change of the next sweep, apart from what is queued. */
   private volatile double remainingChange;
@@ -51,7 +72,8 @@ public final class Unit {
     this.job = job;
     this.block = block;
     this.program = program;
-    inbox = new Inbox(block.getIndex());
+    lists = new InboundLists(block.getIndex());
+    slowSubgraph = new SlowSubgraph(job.getJob(), program, SlowEdges.EMPTY);
   }
 
   public int getIndex() {
@@ -72,16 +94,16 @@ public final class Unit {
 
   /** Registers the list that a source's sections refer to. Repeating it has no effect. */
   public void addTargetList(TargetList list) {
-    inbox.addTargetList(list);
+    lists.addTargetList(list);
   }
 
   public boolean hasTargetList(int source) {
-    return inbox.hasTargetList(source);
+    return lists.hasTargetList(source);
   }
 
   /** Queues changes or minima for the next task. */
   public void queueSection(Section section) {
-    inbox.queueSection(section);
+    inbox.addSection(section);
   }
 
   /** Discards the queued sections, which belong to an earlier epoch. */
@@ -91,7 +113,11 @@ public final class Unit {
 
   /** Returns the cost of a task that visits every edge, in edge equivalents. */
   public long getDenseWork() {
-    return getEdgeCount() + (long) VERTEX_WORK * getVertexCount();
+    return computeDenseWork(getVertexCount(), getEdgeCount());
+  }
+
+  static long computeDenseWork(long vertexCount, long edgeCount) {
+    return edgeCount + VERTEX_WORK * vertexCount;
   }
 
   /** Returns the cost of the last method that swept or published, as {@link #getDenseWork} does. */
@@ -101,7 +127,17 @@ public final class Unit {
 
   /** Estimates the change of the next task. For minima, 0 means that it would change nothing. */
   public double getPendingChange() {
-    return remainingChange + inbox.getQueuedNorm();
+    return remainingChange + inbox.getChange();
+  }
+
+  /** Returns the part of {@link #getPendingChange} that a sparse task takes. */
+  public double getUrgentChange() {
+    return inbox.getUrgentChange();
+  }
+
+  /** Returns the size of the sections that wait for a dense task or for {@link #applySections}. */
+  public long getQueuedBytes() {
+    return inbox.getOtherByteCount();
   }
 
   /** Returns whether quantization has led to an update that the job calls invalid. */
@@ -126,86 +162,159 @@ public final class Unit {
   }
 
   private UnitTotals createTotals(double residual) {
-    return new UnitTotals(residual, program.aggregate(getValues()), depth);
+    lastAggregates = program.aggregate(getValues());
+    return new UnitTotals(residual, lastAggregates, depth);
+  }
+
+  /** Forgets the slow vertices, whose residuals hold only since the last dense task. */
+  private void resetChange(double change) {
+    slowSubgraph = new SlowSubgraph(job.getJob(), program, SlowEdges.EMPTY);
+    sweepChange = change;
+    remainingChange = change;
+  }
+
+  /** Decodes all queued sections, which bounds the memory of a unit that needs no dense task. */
+  public void applySections() {
+    List<Section> sections = inbox.takeSections();
+    combineSections(sections);
+    if (!sections.isEmpty()) {
+      resetChange(remainingChange + sections.stream().mapToDouble(Section::getChange).sum());
+    }
   }
 
   private void combineSections(List<Section> sections) {
     SectionCodec codec = SectionCodec.getThreadInstance();
     double[] inbound = getState().getInbound();
     for (Section section : sections) {
-      int count = codec.decodeEntries(section, inbox.findTargets(section));
+      int count = codec.decodeEntries(section, lists.findTargets(section));
       job.getKernel()
           .scatterValues(codec.getValues(), 0, codec.getPositions(), 0, count, inbound, 0);
     }
   }
 
   /**
-   * Receives changes or minima, sweeps, and publishes to {@code outbox}. Returns an estimate of the
-   * residual with which the task began, and the new aggregates.
+   * Returns whether a dense task is worth its time. While the slow vertices have most of the
+   * residual, it is not. Some unit needs one as long as the others have a fair share of it.
    *
+   * @param otherChange the pending change for this unit outside it, such as in local outboxes
    * @param residual the estimated residual of the whole graph, or 0 if it is unknown
+   */
+  public boolean needsDenseTask(double otherChange, double residual) {
+    double change = getPendingChange() - getUrgentChange() + otherChange;
+    return job.getMode() == ExchangeMode.CHANGES
+        ? !(change <= MIN_DENSE_SHARE * job.computeResidualDensity(residual) * getDenseWork())
+        : change != 0;
+  }
+
+  /**
+   * Runs a sparse task, and then a dense one if it is {@linkplain #needsDenseTask needed} or {@code
+   * residual} is 0. Returns an estimate of the residual before the task, and the aggregates of the
+   * last dense task.
+   *
    * @param localOutboxes the outboxes whose values for this unit are taken without an encoding
    */
   public UnitTotals runTask(
       double[] aggregates, double residual, List<Outbox> localOutboxes, Outbox outbox) {
+    runSparseTask(residual, localOutboxes, outbox);
+    double localChange =
+        localOutboxes.stream().mapToDouble(local -> local.getPendingChange(getIndex())).sum();
+    if (residual != 0 && lastAggregates != null && !needsDenseTask(localChange, residual)) {
+      return new UnitTotals(getPendingChange() + localChange, lastAggregates, depth);
+    }
     VertexState vertices = getState();
     combineSections(inbox.takeSections());
-    for (Outbox localOutbox : localOutboxes) {
-      if (localOutbox.getPendingChange(getIndex()) != 0) {
-        int[] targets = inbox.getTargets(localOutbox.getIndex().listTargets(getIndex()));
-        localOutbox.transferSection(getIndex(), targets, vertices.getInbound());
+    for (Outbox local : localOutboxes) {
+      if (local.getPendingChange(getIndex()) != 0) {
+        local.transferSection(getIndex(), getLocalTargets(local), vertices.getInbound());
       }
     }
     program.setAggregates(aggregates);
-    lastWork = getDenseWork();
-    return createTotals(
-        job.getMode() == ExchangeMode.CHANGES
-            ? sweepChanges(vertices, outbox)
-            : sweepMinima(vertices, outbox));
-  }
-
-  private double sweepChanges(VertexState vertices, Outbox outbox) {
-    int vertexCount = getVertexCount();
-    double[] contributions = vertices.getContributions();
-    double[] changes = Scratch.getDoubles(vertexCount);
-    System.arraycopy(contributions, 0, changes, 0, vertexCount);
-    double change = sweepVertices(vertices, () -> hasRejectedUpdate = true);
-    for (int vertex = 0; vertex < vertexCount; vertex++) {
-      changes[vertex] = contributions[vertex] - changes[vertex];
+    lastWork += getDenseWork();
+    if (job.getMode() == ExchangeMode.CHANGES) {
+      return createTotals(runDenseTask(vertices, residual, outbox));
     }
-    if (!Double.isFinite(change)) {
-      hasRejectedUpdate = true;
-    } else if (change != 0) {
-      vertices.sumFarRows(changes, createPublisher(outbox));
-    }
-    return change;
-  }
-
-  private double sweepMinima(VertexState vertices, Outbox outbox) {
-    double change = sweepVertices(vertices, null);
+    double change = sweepVertices(vertices);
     if (change != 0) {
-      int _ = vertices.combineFarRows(createPublisher(outbox));
+      int _ = vertices.combineFarRows(outbox.createPublisher(getIndex()));
     }
-    return change;
+    return createTotals(change);
+  }
+
+  private int[] getLocalTargets(Outbox outbox) {
+    return lists.getTargets(outbox.getIndex().listTargets(getIndex()));
+  }
+
+  /** Takes the urgent changes, and pushes the residuals of the slow vertices. */
+  public void runSparseTask(double residual, List<Outbox> localOutboxes, Outbox outbox) {
+    lastWork = 0;
+    if (job.getMode() != ExchangeMode.CHANGES) {
+      return;
+    }
+    if (!outbox.getIndex().equals(lastIndex)) {
+      // The far rows of the slow vertices are positions in one index.
+      lastIndex = outbox.getIndex();
+      resetChange(remainingChange);
+    }
+    SectionCodec codec = SectionCodec.getThreadInstance();
+    for (Section section : inbox.takeUrgentSections()) {
+      addUrgentChanges(codec, codec.decodeEntries(section, lists.findTargets(section)));
+    }
+    for (Outbox local : localOutboxes) {
+      int count = local.takeUrgentChanges(getIndex(), codec);
+      if (count > 0) {
+        codec.mapPositions(count, getLocalTargets(local));
+        addUrgentChanges(codec, count);
+      }
+    }
+    pushResiduals(residual, outbox);
+  }
+
+  private void addUrgentChanges(SectionCodec codec, int count) {
+    slowSubgraph.addChanges(
+        codec.getPositions(), codec.getValues(), count, getState().getInbound());
+    lastWork += (long) VERTEX_WORK * count;
+  }
+
+  private void pushResiduals(double residual, Outbox outbox) {
+    // Without an estimate, the unit's own change keeps the task from pushing negligible residuals.
+    double density =
+        residual == 0 ? sweepChange / getDenseWork() : job.computeResidualDensity(residual);
+    long work =
+        slowSubgraph.pushResiduals(
+            MIN_PUSH_RATIO * density, getValues(), getState().getContributions(), outbox);
+    lastWork += work;
+    remainingChange = sweepChange + slowSubgraph.sumChanges();
+  }
+
+  private double runDenseTask(VertexState vertices, double residual, Outbox outbox) {
+    DenseTask task = new DenseTask(job, block, program, vertices);
+    task.sweepTiles();
+    if (task.hasRejectedUpdate()) {
+      hasRejectedUpdate = true;
+    }
+    if (++denseTaskCount >= FIRST_SELECTING_TASK) {
+      slowSubgraph = task.selectSlowVertices(slowSubgraph, outbox.getIndex().getRows(getIndex()));
+      sweepChange = task.getLastChange();
+    } else {
+      resetChange(task.getLastChange());
+    }
+    task.publishChanges(outbox);
+    pushResiduals(residual, outbox);
+    return task.getFirstChange();
   }
 
   /** Returns the change of the first sweep. */
-  private double sweepVertices(VertexState vertices, @Nullable Runnable onInvalid) {
-    double firstChange = vertices.sweepVertices(onInvalid);
+  private double sweepVertices(VertexState vertices) {
+    double firstChange = vertices.sweepVertices();
     double change = firstChange;
     for (int sweep = 1; sweep < SWEEPS_PER_TASK && change != 0; sweep++) {
-      change = vertices.sweepVertices(onInvalid);
+      change = vertices.sweepVertices();
     }
     if (Double.isNaN(firstChange + change)) {
       ValueChecks.checkValues(job.getJob(), block, getValues());
     }
-    remainingChange = change;
+    resetChange(change);
     return firstChange;
-  }
-
-  private VertexState.RowConsumer createPublisher(Outbox outbox) {
-    SourceIndex.Rows rows = outbox.getIndex().getRows(getIndex());
-    return (firstRow, rowValues, count) -> outbox.addRows(rows, firstRow, rowValues, count);
   }
 
   /**
@@ -218,11 +327,11 @@ public final class Unit {
     vertices.clearInbound();
     lastWork = getDenseWork() / PASSES_PER_TASK;
     if (job.getMode() == ExchangeMode.CHANGES) {
-      vertices.sumFarRows(vertices.getContributions(), createPublisher(outbox));
-      remainingChange = Arrays.stream(getValues()).map(Math::abs).sum() + Double.MIN_NORMAL;
+      vertices.sumFarRows(vertices.getContributions(), outbox.createPublisher(getIndex()));
+      resetChange(Arrays.stream(getValues()).map(Math::abs).sum() + Double.MIN_NORMAL);
     } else {
-      int _ = vertices.combineFarRows(createPublisher(outbox));
-      remainingChange = getVertexCount();
+      int _ = vertices.combineFarRows(outbox.createPublisher(getIndex()));
+      resetChange(getVertexCount());
     }
     return createTotals(0);
   }
@@ -259,7 +368,7 @@ public final class Unit {
     double[] updated = new double[getVertexCount()];
     double residual = vertices.computeNextValues(updated);
     nextValues = job.getJob().getFixedRoundCount() > 0 ? updated : null;
-    remainingChange = residual;
+    resetChange(residual);
     lastWork = getDenseWork() / PASSES_PER_TASK;
     return createTotals(residual);
   }
@@ -275,7 +384,7 @@ public final class Unit {
           remainingChange == 0
               ? getVertexCount()
               : getDenseWork() * SWEEPS_PER_TASK / PASSES_PER_TASK;
-      return createTotals(remainingChange == 0 ? 0 : sweepVertices(getState(), null));
+      return createTotals(remainingChange == 0 ? 0 : sweepVertices(getState()));
     }
     lastWork = getVertexCount();
     if (nextValues == null) {
@@ -303,35 +412,36 @@ public final class Unit {
     values = newValues.clone();
     state = null;
     nextValues = null;
+    resetChange(remainingChange);
   }
 
   /** Frees all but the values of a unit that has moved away. */
   public void releaseState() {
     state = null;
     nextValues = null;
-    inbox.releaseDecodedLists();
+    resetChange(remainingChange);
+    lists.releaseDecodedLists();
   }
 
-  /** Encodes all that a move sends. Queued sections are not part of it. */
+  /** Applies the queued sections, and encodes all that a move sends. */
   public ByteBuffer encodeState() {
+    applySections();
     ByteBuffer output =
-        ByteBuffer.allocate(Math.multiplyExact(Double.BYTES, 2 * getVertexCount() + 2))
+        ByteBuffer.allocate(Math.multiplyExact(Double.BYTES, 2 * getVertexCount() + 3))
             .order(ByteOrder.LITTLE_ENDIAN);
-    output
-        .asDoubleBuffer()
-        .put(remainingChange)
-        .put(depth)
-        .put(getValues())
-        .put(getState().getInbound());
+    DoubleBuffer numbers = output.asDoubleBuffer();
+    numbers.put(remainingChange).put(depth).put(denseTaskCount);
+    numbers.put(getValues()).put(getState().getInbound());
     return output;
   }
 
   /** Continues from another holder's {@link #encodeState} of this epoch. Queued sections stay. */
   public void decodeState(ByteBuffer encoded) {
-    var input = encoded.duplicate().order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer();
-    double[] newValues = new double[getVertexCount()];
+    DoubleBuffer input = encoded.duplicate().order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer();
     remainingChange = input.get();
     depth = (int) input.get();
+    denseTaskCount = (int) input.get();
+    double[] newValues = new double[getVertexCount()];
     input.get(newValues);
     setValues(newValues);
     input.get(getState().getInbound());

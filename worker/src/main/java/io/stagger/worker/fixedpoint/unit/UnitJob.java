@@ -92,11 +92,18 @@ public final class UnitJob {
     return kernel;
   }
 
+  /**
+   * Returns the mean of the global {@code residual} for each unit of work, or 0 if it is unknown.
+   */
+  double computeResidualDensity(double residual) {
+    return Double.isFinite(residual)
+        ? residual / Unit.computeDenseWork(graph.getVertexCount(), graph.edgeCount())
+        : 0;
+  }
+
   /** Returns the magnitude up to which a change is withheld at the global {@code residual}. */
   double computeSendThreshold(double residual) {
-    return Double.isFinite(residual)
-        ? WITHHELD_SHARE * residual / Math.max(1, graph.edgeCount())
-        : 0;
+    return WITHHELD_SHARE * computeResidualDensity(residual);
   }
 
   /**

@@ -3,7 +3,6 @@ package io.stagger.worker.fixedpoint.unit;
 import io.stagger.api.fixedpoint.VertexProgram;
 import io.stagger.worker.dataset.GraphBlock;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** The arrays of a unit that runs, and the passes over its edges. Not thread-safe. */
 final class VertexState {
@@ -37,6 +36,10 @@ final class VertexState {
     kernel.mapValues(program, values, contributions);
   }
 
+  double[] getValues() {
+    return values;
+  }
+
   double[] getInbound() {
     return inbound;
   }
@@ -49,40 +52,44 @@ final class VertexState {
     Arrays.fill(inbound, job.getIdentity());
   }
 
-  private EdgeBuffer createBuffer() {
+  EdgeBuffer createBuffer() {
     return new EdgeBuffer(block, job.getJob().usesWeights());
   }
 
   /**
-   * Runs one Gauss-Seidel sweep, and returns its change.
+   * Runs one Gauss-Seidel sweep over the loaded {@code tile}, and returns its change.
    *
-   * @param onInvalid runs in place of each invalid update, or is null to apply all updates
+   * @param onInvalid runs in place of each invalid update
    */
-  double sweepVertices(@Nullable Runnable onInvalid) {
-    return sweepTiles(values, contributions, onInvalid);
+  double sweepTile(EdgeBuffer tile, Runnable onInvalid) {
+    return kernel.sweepTile(
+        tile, program, inbound, values, contributions, values, contributions, onInvalid);
+  }
+
+  /** Returns the update of one vertex of the loaded {@code tile}. */
+  double computeUpdate(EdgeBuffer tile, int vertex) {
+    return kernel.computeUpdate(
+        tile, program, vertex, values[vertex], inbound[vertex], contributions);
+  }
+
+  /** Runs one Gauss-Seidel sweep, and returns its change. */
+  double sweepVertices() {
+    return sweepTiles(values, contributions);
   }
 
   /** Stores one synchronous update of the values in {@code nextValues}. Returns the residual. */
   double computeNextValues(double[] nextValues) {
-    return sweepTiles(nextValues, Scratch.getDoubles(values.length), null);
+    return sweepTiles(nextValues, Scratch.getDoubles(0, values.length));
   }
 
-  private double sweepTiles(
-      double[] nextValues, double[] nextContributions, @Nullable Runnable onInvalid) {
+  private double sweepTiles(double[] nextValues, double[] nextContributions) {
     EdgeBuffer tile = createBuffer();
     double change = 0;
     for (int vertex = 0; vertex < values.length; vertex = tile.endVertex) {
       tile.loadTile(vertex);
       change +=
           kernel.sweepTile(
-              tile,
-              program,
-              inbound,
-              values,
-              contributions,
-              nextValues,
-              nextContributions,
-              onInvalid);
+              tile, program, inbound, values, contributions, nextValues, nextContributions, null);
     }
     return change;
   }

@@ -1,27 +1,19 @@
 package io.stagger.worker.fixedpoint.unit;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The target lists and the queued sections of one unit. Sections wait for the unit's next task,
- * because decoding each on arrival would miss the cache for most values. Thread-safe.
- */
-final class Inbox {
+/** The target lists that one unit has received. Thread-safe. */
+final class InboundLists {
   private final int unit;
   private final Map<Integer, TargetList> lists = new ConcurrentHashMap<>();
 
   /** Filled on first use, so a standby keeps only the encoded lists. */
   private final Map<Integer, int[]> decodedLists = new ConcurrentHashMap<>();
 
-  private List<Section> sections = new ArrayList<>();
-  private double queuedNorm;
-
-  Inbox(int unit) {
+  InboundLists(int unit) {
     this.unit = unit;
   }
 
@@ -68,21 +60,5 @@ final class Inbox {
 
   void releaseDecodedLists() {
     decodedLists.clear();
-  }
-
-  synchronized void queueSection(Section section) {
-    sections.add(section);
-    queuedNorm += section.getChange();
-  }
-
-  synchronized List<Section> takeSections() {
-    List<Section> taken = sections;
-    sections = new ArrayList<>();
-    queuedNorm = 0;
-    return taken;
-  }
-
-  synchronized double getQueuedNorm() {
-    return queuedNorm;
   }
 }

@@ -1,0 +1,139 @@
+package io.stagger.worker.fixedpoint.unit;
+
+import io.stagger.api.fixedpoint.VertexProgram;
+import io.stagger.worker.dataset.GraphBlock;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/** One task of a linear job that visits all of a unit's edges, and selects its slow vertices. */
+final class DenseTask {
+  /** A candidate has changed this many times as much as the others, relative to its size. */
+  private static final double MIN_ACTIVITY_RATIO = 6;
+
+  private final UnitJob job;
+  private final GraphBlock block;
+  private final VertexProgram program;
+  private final VertexState state;
+  private final EdgeBuffer tile;
+
+  /** By vertex: the unpublished change of its contribution. */
+  private final double[] contributionChanges;
+
+  /** By vertex: the magnitude of its change in all sweeps, and in the last one. */
+  private final double[] activities;
+
+  private final double[] lastChanges;
+
+  private double firstChange;
+  private double totalActivity;
+  private double lastChange;
+  private boolean hasRejectedUpdate;
+
+  DenseTask(UnitJob job, GraphBlock block, VertexProgram program, VertexState state) {
+    this.job = job;
+    this.block = block;
+    this.program = program;
+    this.state = state;
+    tile = state.createBuffer();
+    contributionChanges = Scratch.getDoubles(0, block.getVertexCount());
+    activities = Scratch.getDoubles(1, block.getVertexCount());
+    lastChanges = Scratch.getDoubles(2, block.getVertexCount());
+  }
+
+  /** Returns the change of the first sweep, which is about the residual before it. */
+  double getFirstChange() {
+    return firstChange;
+  }
+
+  /** Returns the change of the last sweep, without the vertices that were selected as slow. */
+  double getLastChange() {
+    return Math.max(0, lastChange);
+  }
+
+  boolean hasRejectedUpdate() {
+    return hasRejectedUpdate || !Double.isFinite(totalActivity);
+  }
+
+  void sweepTiles() {
+    Runnable onInvalid = () -> hasRejectedUpdate = true;
+    double[] values = state.getValues();
+    for (int from = 0; from < values.length; from = tile.endVertex) {
+      tile.loadTile(from);
+      int count = tile.endVertex - from;
+      System.arraycopy(state.getContributions(), from, contributionChanges, from, count);
+      System.arraycopy(values, from, activities, from, count);
+      firstChange += state.sweepTile(tile, onInvalid);
+    }
+    for (int from = 0; from < values.length; from = tile.endVertex) {
+      tile.loadTile(from);
+      System.arraycopy(values, from, lastChanges, from, tile.endVertex - from);
+      lastChange += state.sweepTile(tile, onInvalid);
+      totalActivity += subtractCopies(from, tile.endVertex);
+    }
+  }
+
+  private double subtractCopies(int from, int to) {
+    double[] values = state.getValues();
+    double[] contributions = state.getContributions();
+    double sum = 0;
+    for (int vertex = from; vertex < to; vertex++) {
+      contributionChanges[vertex] = contributions[vertex] - contributionChanges[vertex];
+      lastChanges[vertex] = Math.abs(values[vertex] - lastChanges[vertex]);
+      activities[vertex] = Math.abs(values[vertex] - activities[vertex]);
+      sum += activities[vertex];
+    }
+    return sum;
+  }
+
+  /**
+   * Selects the slow vertices by their change in this task and in the sparse tasks of {@code
+   * previous}. The result publishes their changes, so that their cycles stay on the urgent path.
+   */
+  SlowSubgraph selectSlowVertices(SlowSubgraph previous, SourceIndex.Rows rows) {
+    VertexSet candidates = selectCandidates(previous);
+    SlowEdges.Builder builder = new SlowEdges.Builder(block, tile, candidates);
+    double[] residuals = new double[candidates.getCount()];
+    for (int index = 0; index < residuals.length; index++) {
+      int vertex = candidates.getVertex(index);
+      if (vertex < tile.firstVertex || vertex >= tile.endVertex) {
+        tile.loadTile(vertex);
+      }
+      residuals[index] = state.computeUpdate(tile, vertex) - state.getValues()[vertex];
+      builder.addNearRow(index);
+    }
+    builder.addFarRows();
+    SlowSubgraph subgraph = new SlowSubgraph(job.getJob(), program, builder.build(rows));
+    for (int index = 0; index < subgraph.getVertices().getCount(); index++) {
+      int vertex = subgraph.getVertices().getVertex(index);
+      subgraph.initializeVertex(
+          index, residuals[candidates.findIndex(vertex)], contributionChanges[vertex]);
+      contributionChanges[vertex] = 0;
+      lastChange -= lastChanges[vertex];
+    }
+    return subgraph;
+  }
+
+  private VertexSet selectCandidates(SlowSubgraph previous) {
+    double otherActivity = totalActivity;
+    for (int index = 0; index < previous.getVertices().getCount(); index++) {
+      int vertex = previous.getVertices().getVertex(index);
+      otherActivity -= activities[vertex];
+      activities[vertex] += previous.getActivity(index);
+    }
+    long unitSize = block.getEdgeCount() + (long) SlowSubgraph.VERTEX_SIZE * block.getVertexCount();
+    double threshold = MIN_ACTIVITY_RATIO * Math.max(0, otherActivity) / unitSize;
+    IntArrayList candidates = new IntArrayList();
+    for (int vertex = 0, count = block.getVertexCount(); vertex < count; vertex++) {
+      if (activities[vertex] > threshold * (SlowSubgraph.VERTEX_SIZE + 1)) {
+        int degree = block.getOutDegree(vertex);
+        if (degree > 0 && activities[vertex] > threshold * (SlowSubgraph.VERTEX_SIZE + degree)) {
+          candidates.add(vertex);
+        }
+      }
+    }
+    return new VertexSet(candidates.toIntArray());
+  }
+
+  void publishChanges(Outbox outbox) {
+    state.sumFarRows(contributionChanges, outbox.createPublisher(block.getIndex()));
+  }
+}

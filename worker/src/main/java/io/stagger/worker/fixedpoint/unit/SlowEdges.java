@@ -1,0 +1,186 @@
+package io.stagger.worker.fixedpoint.unit;
+
+import io.stagger.worker.dataset.GraphBlock;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/**
+ * The out-edges of a unit's slow vertices: the near ones among them, and all far ones. A target
+ * below the count of slow vertices is one of them, and any other is that count plus an index into
+ * {@code rows}.
+ *
+ * @param offsets the first edge of each slow vertex, followed by the edge count
+ * @param weights the weight of each edge, or no elements
+ * @param leakShares the share of each slow vertex's out-edges that lead to other near vertices
+ * @param rows the far rows that have an edge from a slow vertex
+ */
+record SlowEdges(
+    VertexSet vertices,
+    int[] offsets,
+    int[] targets,
+    double[] weights,
+    float[] leakShares,
+    SourceIndex.Rows rows) {
+  static final SlowEdges EMPTY =
+      new SlowEdges(
+          VertexSet.EMPTY,
+          new int[1],
+          new int[0],
+          new double[0],
+          new float[0],
+          new SourceIndex.Rows(new int[0], new int[1]));
+
+  /**
+   * A candidate with a lower share of its edges to candidates or far rows is dropped, unless only
+   * one edge differs. A push would only move its residual to vertices that wait for a sweep.
+   */
+  private static final double MIN_INSIDE_SHARE = 0.8;
+
+  /** Collects the edges of some candidates by target, and then sorts them by source. */
+  static final class Builder {
+    private final GraphBlock block;
+    private final EdgeBuffer buffer;
+    private final VertexSet candidates;
+    private final int[] edgeCounts;
+    private final IntArrayList sources = new IntArrayList();
+
+    /** A candidate, or the complement of a far row. */
+    private final IntArrayList targets = new IntArrayList();
+
+    private final DoubleArrayList weights = new DoubleArrayList();
+
+    Builder(GraphBlock block, EdgeBuffer buffer, VertexSet candidates) {
+      this.block = block;
+      this.buffer = buffer;
+      this.candidates = candidates;
+      edgeCounts = new int[candidates.getCount()];
+    }
+
+    private void addEdge(int source, int target, int bufferedEdge) {
+      sources.add(source);
+      targets.add(target);
+      edgeCounts[source]++;
+      if (buffer.isWeighted) {
+        weights.add(buffer.weights[bufferedEdge]);
+      }
+    }
+
+    /** Adds the edges from candidates in the row of {@code candidate}, which the buffer has. */
+    void addNearRow(int candidate) {
+      int vertex = candidates.getVertex(candidate);
+      int row = vertex - buffer.firstVertex;
+      for (int edge = buffer.nearOffsets[row]; edge < buffer.nearOffsets[row + 1]; edge++) {
+        int source = candidates.findIndex(vertex + buffer.nearSources[edge]);
+        if (source >= 0) {
+          addEdge(source, candidate, edge);
+        }
+      }
+    }
+
+    void addFarRows() {
+      int row = 0;
+      for (int edge = 0, count; edge < block.getFarEdgeCount(); edge += count) {
+        count = Math.min(EdgeBuffer.MAX_FAR_EDGES, block.getFarEdgeCount() - edge);
+        buffer.loadFarEdges(edge, count);
+        row = addFarEdges(row, count);
+      }
+    }
+
+    private int addFarEdges(int firstRow, int edgeCount) {
+      int[] farSources = buffer.farSources;
+      int row = firstRow;
+      for (int edge = 0; edge < edgeCount; edge++) {
+        int source = candidates.findIndex(farSources[edge] & Integer.MAX_VALUE);
+        if (source >= 0) {
+          addEdge(source, ~row, edge);
+        }
+        row += farSources[edge] >>> 31;
+      }
+      return row;
+    }
+
+    /** {@code unitRows} are all far rows of the unit. */
+    SlowEdges build(SourceIndex.Rows unitRows) {
+      IntArrayList slowVertices = new IntArrayList();
+      int[] slowIndexes = new int[candidates.getCount()];
+      for (int candidate = 0; candidate < slowIndexes.length; candidate++) {
+        int degree = block.getOutDegree(candidates.getVertex(candidate));
+        boolean isSlow =
+            edgeCounts[candidate]
+                >= Math.clamp(MIN_INSIDE_SHARE * degree, 1, Math.max(1, degree - 1));
+        slowIndexes[candidate] = isSlow ? slowVertices.size() : -1;
+        if (isSlow) {
+          slowVertices.add(candidates.getVertex(candidate));
+        }
+      }
+      int[] offsets = new int[slowVertices.size() + 1];
+      int[] rows = renumberEdges(slowIndexes, offsets);
+      float[] leakShares = new float[slowVertices.size()];
+      for (int index = 0; index < leakShares.length; index++) {
+        int degree = block.getOutDegree(slowVertices.getInt(index));
+        leakShares[index] = 1 - offsets[index + 1] / (float) degree;
+        offsets[index + 1] += offsets[index];
+      }
+      int[] sortedTargets = new int[offsets[leakShares.length]];
+      double[] sortedWeights = new double[buffer.isWeighted ? sortedTargets.length : 0];
+      sortEdges(offsets.clone(), sortedTargets, sortedWeights);
+      return new SlowEdges(
+          new VertexSet(slowVertices.toIntArray()),
+          offsets,
+          sortedTargets,
+          sortedWeights,
+          leakShares,
+          selectRows(unitRows, rows));
+    }
+
+    /**
+     * Gives each edge its final source and target, or the source -1, and counts it in the element
+     * of {@code counts} after its source. Returns the far rows that remain.
+     */
+    private int[] renumberEdges(int[] slowIndexes, int[] counts) {
+      IntArrayList rows = new IntArrayList();
+      int[] edgeSources = sources.elements();
+      int[] edgeTargets = targets.elements();
+      for (int edge = 0, lastRow = -1; edge < sources.size(); edge++) {
+        int target = edgeTargets[edge];
+        int source = target >= 0 && slowIndexes[target] < 0 ? -1 : slowIndexes[edgeSources[edge]];
+        edgeSources[edge] = source;
+        if (source >= 0) {
+          counts[source + 1]++;
+          if (target < 0 && ~target != lastRow) {
+            lastRow = ~target;
+            rows.add(lastRow);
+          }
+          edgeTargets[edge] = target >= 0 ? slowIndexes[target] : counts.length + rows.size() - 2;
+        }
+      }
+      return rows.toIntArray();
+    }
+
+    private void sortEdges(int[] cursors, int[] sortedTargets, double[] sortedWeights) {
+      for (int edge = 0; edge < sources.size(); edge++) {
+        if (sources.getInt(edge) >= 0) {
+          int position = cursors[sources.getInt(edge)]++;
+          sortedTargets[position] = targets.getInt(edge);
+          if (buffer.isWeighted) {
+            sortedWeights[position] = weights.getDouble(edge);
+          }
+        }
+      }
+    }
+
+    private static SourceIndex.Rows selectRows(SourceIndex.Rows unitRows, int[] rows) {
+      int[] positions = new int[rows.length];
+      for (int index = 0; index < rows.length; index++) {
+        positions[index] = unitRows.positions()[rows[index]];
+      }
+      int[] stripeStarts = new int[unitRows.stripeStarts().length];
+      Arrays.setAll(
+          stripeStarts,
+          stripe ->
+              SourceIndex.findLowerBound(rows, 0, rows.length, unitRows.stripeStarts()[stripe]));
+      return new SourceIndex.Rows(positions, stripeStarts);
+    }
+  }
+}
