@@ -1,8 +1,11 @@
 package io.stagger.worker.fixedpoint.unit;
 
+import static io.stagger.worker.dataset.GraphBlock.INT32;
+
 import io.stagger.api.fixedpoint.VertexProgram;
 import io.stagger.worker.dataset.GraphBlock;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.foreign.MemorySegment;
 
 /** One task of a linear job that visits all of a unit's edges, and selects its slow vertices. */
 final class DenseTask {
@@ -121,16 +124,23 @@ final class DenseTask {
     }
     long unitSize = block.getEdgeCount() + (long) SlowSubgraph.VERTEX_SIZE * block.getVertexCount();
     double threshold = MIN_ACTIVITY_RATIO * Math.max(0, otherActivity) / unitSize;
+    MemorySegment offsets = block.getNearOffsets();
     IntArrayList candidates = new IntArrayList();
     for (int vertex = 0, count = block.getVertexCount(); vertex < count; vertex++) {
-      if (activities[vertex] > threshold * (SlowSubgraph.VERTEX_SIZE + 1)) {
-        int degree = block.getOutDegree(vertex);
-        if (degree > 0 && activities[vertex] > threshold * (SlowSubgraph.VERTEX_SIZE + degree)) {
-          candidates.add(vertex);
-        }
+      if (activities[vertex] > threshold * (SlowSubgraph.VERTEX_SIZE + 1)
+          && isCandidate(vertex, offsets, threshold)) {
+        candidates.add(vertex);
       }
     }
     return new VertexSet(candidates.toIntArray());
+  }
+
+  /** Each selection reads a candidate's near row, which is long for the hubs that change most. */
+  private boolean isCandidate(int vertex, MemorySegment offsets, double threshold) {
+    int outDegree = block.getOutDegree(vertex);
+    int inDegree = offsets.getAtIndex(INT32, vertex + 1L) - offsets.getAtIndex(INT32, vertex);
+    return outDegree > 0
+        && activities[vertex] > threshold * (SlowSubgraph.VERTEX_SIZE + outDegree + inDegree / 4.0);
   }
 
   void publishChanges(Outbox outbox) {

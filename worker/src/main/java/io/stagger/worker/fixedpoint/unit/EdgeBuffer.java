@@ -20,8 +20,8 @@ final class EdgeBuffer {
   /** The start of each near row of the tile in {@link #nearSources}, then the edge count. */
   final int[] nearOffsets = new int[TILE_VERTICES + 1];
 
-  /** Its length is a power of two, so that a mask replaces the bounds check. */
-  short[] nearSources = new short[1];
+  /** Spare elements follow the edges, so that a kernel can load three sources from any offset. */
+  short[] nearSources = new short[0];
 
   final int[] farSources = new int[MAX_FAR_EDGES];
 
@@ -63,8 +63,8 @@ final class EdgeBuffer {
     // Slicing first checks the bounds, so a damaged offset cannot cause a huge allocation.
     MemorySegment sources =
         storedNearSources.asSlice((long) Short.BYTES * firstEdge, (long) Short.BYTES * edgeCount);
-    if (nearSources.length < edgeCount) {
-      nearSources = new short[2 * Integer.highestOneBit(edgeCount)];
+    if (nearSources.length < edgeCount + 3) {
+      nearSources = new short[edgeCount + edgeCount / 2 + 3];
     }
     MemorySegment.copy(sources, INT16, 0, nearSources, 0, edgeCount);
     loadWeights(firstEdge, edgeCount);

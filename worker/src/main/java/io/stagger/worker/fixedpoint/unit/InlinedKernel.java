@@ -70,26 +70,24 @@ final class InlinedKernel extends Kernel {
    * selects the identity.
    */
   private double combineChunk(short[] sources, int from, int to, int vertex, double[] terms) {
-    int edgeMask = sources.length - 1;
     int mask = terms.length - 1;
     int tailLength = (to - from) & 3;
     int tail = to - tailLength;
     double total =
         job.combine(
             job.combine(
-                terms[((vertex + sources[tail & edgeMask]) | (tailLength - 1) >> 31) & mask],
-                terms[((vertex + sources[(tail + 1) & edgeMask]) | (tailLength - 2) >> 31) & mask]),
-            terms[((vertex + sources[(tail + 2) & edgeMask]) | (tailLength - 3) >> 31) & mask]);
+                terms[((vertex + sources[tail]) | (tailLength - 1) >> 31) & mask],
+                terms[((vertex + sources[tail + 1]) | (tailLength - 2) >> 31) & mask]),
+            terms[((vertex + sources[tail + 2]) | (tailLength - 3) >> 31) & mask]);
     // With !=, the JIT compiler does not unroll this loop, which mostly has few iterations.
     for (int edge = from; edge != tail; edge += 4) {
       double lower =
           job.combine(
-              terms[(vertex + sources[edge & edgeMask]) & mask],
-              terms[(vertex + sources[(edge + 1) & edgeMask]) & mask]);
+              terms[(vertex + sources[edge]) & mask], terms[(vertex + sources[edge + 1]) & mask]);
       double upper =
           job.combine(
-              terms[(vertex + sources[(edge + 2) & edgeMask]) & mask],
-              terms[(vertex + sources[(edge + 3) & edgeMask]) & mask]);
+              terms[(vertex + sources[edge + 2]) & mask],
+              terms[(vertex + sources[edge + 3]) & mask]);
       total = job.combine(total, job.combine(lower, upper));
     }
     return total;
