@@ -46,6 +46,11 @@ public final class GraphBlockWriter {
     return writer.writeBlock(writer.sortFarEdges(writer.scatterEdges()), allocator);
   }
 
+  /** Returns the far row count of a {@code block} of {@link #encodeBlock}, from its header. */
+  public static int readFarRowCount(MemorySegment block) {
+    return BlockHeader.readHeader(block).farRowCount();
+  }
+
   /** Returns the near row of an edge, or the vertex count if the edge is far. */
   private int findRow(int source, long target) {
     long row = target - edges.firstVertex();

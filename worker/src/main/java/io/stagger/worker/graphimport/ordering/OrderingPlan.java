@@ -1,0 +1,48 @@
+package io.stagger.worker.graphimport.ordering;
+
+import io.stagger.worker.graphimport.pieces.IdPool;
+import io.stagger.worker.graphimport.pieces.IdRanges;
+import io.stagger.worker.graphimport.pieces.PieceReader;
+import io.stagger.worker.pipeline.InputRange;
+import io.stagger.worker.pipeline.Phase;
+import io.stagger.worker.pipeline.Step;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/**
+ * The inputs of the ordering, and the steps that can follow it.
+ *
+ * @param splitters the id array of the ranges' splitters
+ * @param pages the pages of a range's edges and listed vertices
+ * @param hintCount the rows of the warm start, or 0
+ * @param hintPages the pages of a range's ids in the warm start, with their positions as keys
+ * @param keyOrderStep takes the pages of each key range, which have one keyed run for each vertex
+ * @param idOrderStep continues in id order, if that is allowed when no clusters are found
+ */
+public record OrderingPlan(
+    boolean textIds,
+    boolean weighted,
+    int rangeCount,
+    byte[] splitters,
+    long edgeCount,
+    IntFunction<InputRange> pages,
+    long hintCount,
+    IntFunction<InputRange> hintPages,
+    Function<IntFunction<InputRange>, Step> keyOrderStep,
+    Optional<Step> idOrderStep) {
+
+  public Phase createFirstPhase() {
+    return hintCount > 0
+        ? new HintOrdering(this).createFirstPhase()
+        : new ClusterOrdering(this).createFirstPhase();
+  }
+
+  IdPool createPool() {
+    return IdPool.create(textIds);
+  }
+
+  IdRanges readRanges(IdPool pool) {
+    return new IdRanges(pool, pool.readIdArray(new PieceReader(splitters)));
+  }
+}

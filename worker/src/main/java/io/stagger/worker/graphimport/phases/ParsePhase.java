@@ -1,0 +1,187 @@
+package io.stagger.worker.graphimport.phases;
+
+import io.stagger.formats.edge.EdgeBatch;
+import io.stagger.worker.dataset.StoredGraphMetadata;
+import io.stagger.worker.graphimport.ImportSettings;
+import io.stagger.worker.graphimport.ImportSettings.Split;
+import io.stagger.worker.graphimport.ImportSettings.SplitKind;
+import io.stagger.worker.graphimport.phases.PipelineOptions.Partitioner;
+import io.stagger.worker.graphimport.pieces.PieceWriter;
+import io.stagger.worker.pipeline.InputRange;
+import io.stagger.worker.pipeline.Phase;
+import io.stagger.worker.pipeline.Step;
+import io.stagger.worker.pipeline.TaskContext;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Encodes the rows of each split as pages, in input order. A split can have any size, so its pages
+ * form <em>segments</em> of bounded size, each in the partition with its index.
+ */
+final class ParsePhase implements Phase {
+  static final String NAME = "parse";
+
+  /** Pages of edges and of listed vertices. */
+  static final int PAGES = 0;
+
+  /** Pages of the ids of a warm start. */
+  static final int HINT_PAGES = 1;
+
+  /** The smallest and the largest source of each page of {@link #PAGES}. */
+  static final int BOUNDS = 2;
+
+  /** The limit of a segment if there are too few splits to occupy all threads. */
+  private static final long SMALL_SEGMENT_BYTES = 32 << 20;
+
+  private final PipelineOptions options;
+  private final ImportSettings settings;
+  private final long inputBytes;
+
+  ParsePhase(PipelineOptions options) {
+    this.options = options;
+    settings = options.settings();
+    inputBytes = Math.max(1, settings.splits().stream().mapToLong(Split::byteCount).sum());
+  }
+
+  @Override
+  public String getName() {
+    return NAME;
+  }
+
+  @Override
+  public int getTaskCount() {
+    return settings.splits().size();
+  }
+
+  @Override
+  public List<InputRange> listInputs(int task) {
+    return List.of();
+  }
+
+  @Override
+  public byte[] runTask(int task, TaskContext context) {
+    return new SplitEncoder(task, context).encodeSplit();
+  }
+
+  @Override
+  public byte[] reduceSummaries(List<byte[]> summaries) {
+    return new RangePlanner(options, summaries).planRanges().encode();
+  }
+
+  @Override
+  public Step planNextStep(byte[] result) {
+    RangePlan plan = RangePlan.decode(options, result);
+    if (plan.isEmpty()) {
+      StoredGraphMetadata metadata =
+          new StoredGraphMetadata(
+              new long[1], 0, settings.textIds(), settings.weighted(), settings.undirected());
+      return new Step.Completion(
+          metadata.encode().array(), Map.of("vertexCount", 0.0, "edgeCount", 0.0));
+    }
+    if (plan.rangeCount() == 1 && !plan.reordersVertices()) {
+      InputRange allPages = new InputRange(NAME, PAGES, 0, getTaskCount(), 0, Integer.MAX_VALUE);
+      return CollectPhase.createInIdOrder(plan, _ -> allPages);
+    }
+    return new RoutePhase(plan);
+  }
+
+  private final class SplitEncoder {
+    private final TaskContext context;
+    private final SplitKind kind;
+    private final RowSampler sampler;
+    private final PieceWriter writer = new PieceWriter();
+    private final long maxSegmentBytes;
+    private int segmentCount;
+    private long segmentBytes;
+    private long rowCount;
+    private long sourceCount;
+    private long pageTextBytes;
+    private long rowTextBytes;
+
+    SplitEncoder(int task, TaskContext context) {
+      this.context = context;
+      Split split = settings.splits().get(task);
+      kind = split.kind();
+      sampler = RangePlanner.createSampler(settings, (double) split.byteCount() / inputBytes, task);
+      long memoryBytes = settings.taskMemoryBytes() / 2;
+      maxSegmentBytes =
+          getTaskCount() < settings.threadCount()
+              ? Math.min(memoryBytes, SMALL_SEGMENT_BYTES)
+              : memoryBytes;
+    }
+
+    byte[] encodeSplit() {
+      EdgeBatch batch = new EdgeBatch();
+      if (kind != SplitKind.ORDER_HINTS || options.partitioner() != Partitioner.RANGE) {
+        encodeRows(batch);
+      }
+      return new SplitSummary(
+              rowCount,
+              segmentCount,
+              sourceCount,
+              pageTextBytes,
+              rowTextBytes,
+              batch.idSigns,
+              sampler.listIds())
+          .encode(sampler.getPool());
+    }
+
+    private void encodeRows(EdgeBatch batch) {
+      PageBuffer page = new PageBuffer(settings.textIds(), settings.weighted());
+      // Reversed edges have scattered sources, so they get pages of their own.
+      boolean reversesEdges = kind == SplitKind.EDGES && settings.undirected();
+      PageBuffer reversedPage =
+          reversesEdges ? new PageBuffer(settings.textIds(), settings.weighted()) : null;
+      while (context.readRows(batch)) {
+        if (settings.textIds()) {
+          long textBytes = batch.textOffsets[batch.count * (kind == SplitKind.EDGES ? 2 : 1)];
+          rowTextBytes += reversesEdges ? 2 * textBytes : textBytes;
+        }
+        if (kind == SplitKind.EDGES) {
+          page.addEdges(batch);
+        } else {
+          page.addVertices(batch);
+        }
+        if (page.isFull()) {
+          flushPage(page);
+        }
+        if (reversedPage != null) {
+          reversedPage.addReversedEdges(batch);
+          if (reversedPage.isFull()) {
+            flushPage(reversedPage);
+          }
+        }
+      }
+      flushPage(page);
+      if (reversedPage != null) {
+        flushPage(reversedPage);
+      }
+    }
+
+    private void flushPage(PageBuffer page) {
+      if (page.getRowCount() == 0) {
+        page.drainPage(new PieceWriter());
+        return;
+      }
+      int pageSourceCount = page.countSortedSources();
+      long memoryBytes =
+          RangePlanner.estimateMemoryBytes(
+              settings, page.getRowCount(), pageSourceCount, page.getTextBytes());
+      if (segmentCount == 0 || segmentBytes + memoryBytes > maxSegmentBytes) {
+        segmentCount++;
+        segmentBytes = 0;
+      }
+      segmentBytes += memoryBytes;
+      rowCount += page.getRowCount();
+      sourceCount += pageSourceCount;
+      pageTextBytes += page.getTextBytes();
+      sampler.samplePage(page, memoryBytes);
+      if (kind == SplitKind.ORDER_HINTS) {
+        page.drainPage(writer).flushPiece(context, HINT_PAGES, segmentCount - 1);
+      } else {
+        page.writeBounds(writer).flushPiece(context, BOUNDS, segmentCount - 1);
+        page.drainPage(writer).flushPiece(context, PAGES, segmentCount - 1);
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.stagger.worker.graphimport.phases;
+
+import io.stagger.worker.graphimport.ImportSettings;
+import io.stagger.worker.graphimport.ImportSettings.SplitKind;
+import io.stagger.worker.graphimport.pieces.IdPool;
+import io.stagger.worker.graphimport.pieces.IdRanges;
+import io.stagger.worker.graphimport.pieces.PieceReader;
+import io.stagger.worker.graphimport.pieces.PieceWriter;
+import java.util.stream.IntStream;
+
+/**
+ * The result of parsing.
+ *
+ * @param rowCounts the {@link SplitSummary#rowCount} of each split
+ * @param segmentCounts the {@link SplitSummary#segmentCount} of each split
+ * @param isUnsigned whether an integer id is 2^63 or more
+ * @param reordersVertices whether to look for a better order than that of the ids
+ * @param splitters the first id of each range but the first, as an id array
+ */
+record RangePlan(
+    PipelineOptions options,
+    long[] rowCounts,
+    int[] segmentCounts,
+    long edgeCount,
+    boolean isUnsigned,
+    boolean reordersVertices,
+    int rangeCount,
+    byte[] splitters) {
+
+  static RangePlan decode(PipelineOptions options, byte[] bytes) {
+    PieceReader reader = new PieceReader(bytes);
+    return new RangePlan(
+        options,
+        reader.readLongArray(),
+        reader.readIntArray(),
+        reader.readNumber(),
+        reader.readInt() == 1,
+        reader.readInt() == 1,
+        reader.readInt(),
+        reader.readByteArray());
+  }
+
+  byte[] encode() {
+    return new PieceWriter()
+        .writeLongArray(rowCounts)
+        .writeIntArray(segmentCounts)
+        .writeNumber(edgeCount)
+        .writeNumber(isUnsigned ? 1 : 0)
+        .writeNumber(reordersVertices ? 1 : 0)
+        .writeNumber(rangeCount)
+        .writeByteArray(splitters)
+        .toByteArray();
+  }
+
+  ImportSettings getSettings() {
+    return options.settings();
+  }
+
+  boolean isEmpty() {
+    return edgeCount == 0 && countRows(SplitKind.VERTICES) == 0;
+  }
+
+  long countRows(SplitKind kind) {
+    return IntStream.range(0, rowCounts.length)
+        .filter(split -> getSettings().splits().get(split).kind() == kind)
+        .mapToLong(split -> rowCounts[split])
+        .sum();
+  }
+
+  IdPool createPool() {
+    return IdPool.create(getSettings().textIds());
+  }
+
+  /** Returns the ranges, whose splitters are added to {@code pool}. */
+  IdRanges readRanges(IdPool pool) {
+    return new IdRanges(pool, pool.readIdArray(new PieceReader(splitters)));
+  }
+}

@@ -1,0 +1,102 @@
+package io.stagger.worker.graphimport.phases;
+
+import io.stagger.worker.graphimport.pieces.PieceReader;
+import io.stagger.worker.graphimport.pieces.PieceWriter;
+import io.stagger.worker.pipeline.InputRange;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The slices of {@link ResolvePhase} that form each unit. The first three arrays have an entry for
+ * the start of each unit, and one for the end of the last.
+ *
+ * @param firstSlices the index of the slice within its range
+ */
+record UnitCut(long[] firstVertices, int[] firstRanges, int[] firstSlices, long[] workByUnit) {
+  /**
+   * Gives each slice to the one of {@code shareCount} equal shares of the work that has its middle.
+   * A share without a slice, beside a vertex with very many edges, becomes no unit.
+   */
+  static UnitCut cutSlices(List<byte[]> summaries, int shareCount) {
+    List<PieceReader> readers = summaries.stream().map(PieceReader::new).toList();
+    List<int[]> vertexCounts = readers.stream().map(PieceReader::readIntArray).toList();
+    List<long[]> work = readers.stream().map(PieceReader::readLongArray).toList();
+    double shareWork = (double) work.stream().flatMapToLong(Arrays::stream).sum() / shareCount;
+    LongArrayList firstVertices = new LongArrayList();
+    IntArrayList firstRanges = new IntArrayList();
+    IntArrayList firstSlices = new IntArrayList();
+    LongArrayList workByUnit = new LongArrayList();
+    long vertex = 0;
+    long precedingWork = 0;
+    int currentShare = -1;
+    for (int range = 0; range < work.size(); range++) {
+      for (int slice = 0; slice < work.get(range).length; slice++) {
+        double position = (precedingWork + work.get(range)[slice] / 2.0) / shareWork;
+        if ((int) position != currentShare) {
+          currentShare = (int) position;
+          firstVertices.add(vertex);
+          firstRanges.add(range);
+          firstSlices.add(slice);
+          workByUnit.add(0);
+        }
+        workByUnit.add(workByUnit.popLong() + work.get(range)[slice]);
+        vertex += vertexCounts.get(range)[slice];
+        precedingWork += work.get(range)[slice];
+      }
+    }
+    firstVertices.add(vertex);
+    firstRanges.add(work.size());
+    firstSlices.add(0);
+    return new UnitCut(
+        firstVertices.toLongArray(),
+        firstRanges.toIntArray(),
+        firstSlices.toIntArray(),
+        workByUnit.toLongArray());
+  }
+
+  static UnitCut decode(byte[] bytes) {
+    PieceReader reader = new PieceReader(bytes);
+    return new UnitCut(
+        reader.readLongArray(),
+        reader.readIntArray(),
+        reader.readIntArray(),
+        reader.readLongArray());
+  }
+
+  byte[] encode() {
+    return new PieceWriter()
+        .writeLongArray(firstVertices)
+        .writeIntArray(firstRanges)
+        .writeIntArray(firstSlices)
+        .writeLongArray(workByUnit)
+        .toByteArray();
+  }
+
+  int getUnitCount() {
+    return workByUnit.length;
+  }
+
+  /** Returns the pieces of {@code output} that have the slices of {@code unit}, in order. */
+  List<InputRange> listSlices(int unit, int output) {
+    int first = firstRanges[unit];
+    int last = firstRanges[unit + 1];
+    int firstSlice = firstSlices[unit];
+    int endSlice = firstSlices[unit + 1];
+    String phase = ResolvePhase.NAME;
+    if (first == last) {
+      return List.of(new InputRange(phase, output, first, first + 1, firstSlice, endSlice));
+    }
+    List<InputRange> inputs = new ArrayList<>();
+    inputs.add(new InputRange(phase, output, first, first + 1, firstSlice, Integer.MAX_VALUE));
+    if (first + 1 < last) {
+      inputs.add(new InputRange(phase, output, first + 1, last, 0, Integer.MAX_VALUE));
+    }
+    if (endSlice > 0) {
+      inputs.add(new InputRange(phase, output, last, last + 1, 0, endSlice));
+    }
+    return List.copyOf(inputs);
+  }
+}

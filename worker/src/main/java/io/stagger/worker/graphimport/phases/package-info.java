@@ -1,0 +1,18 @@
+/**
+ * The phases that turn parsed rows into graph blocks. journal/import-phases.md has the roofline and
+ * the measurements.
+ *
+ * <p>A <em>range</em> is an interval of the id order that one task can hold. The phases are:
+ *
+ * <ol>
+ *   <li>{@code parse}: encodes each split as pages. Its sample determines the ranges.
+ *   <li>{@code route}: assigns the pages to the ranges of their sources.
+ *   <li>Only without locality in the id order: the phases of {@link
+ *       io.stagger.worker.graphimport.ordering}, which move each source to another range.
+ *   <li>{@code collect}: groups a range's edges, and requests each distinct id from its range.
+ *   <li>{@code index}: numbers the ids of a range, and answers the requests.
+ *   <li>{@code resolve}: gives the edges global indexes, and cuts the vertices into small slices.
+ *   <li>{@code build}: encodes consecutive slices as one unit.
+ * </ol>
+ */
+package io.stagger.worker.graphimport.phases;

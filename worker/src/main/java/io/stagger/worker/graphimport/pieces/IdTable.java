@@ -1,0 +1,97 @@
+package io.stagger.worker.graphimport.pieces;
+
+import java.util.Arrays;
+
+/** Numbers the distinct id handles in the order of their first occurrence. */
+public final class IdTable {
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final int BATCH_ID_COUNT = 256;
+
+  /** Open addressing. A slot has an id's number plus 1, or is 0. */
+  private int[] slots;
+
+  /** The id with each number, from index 1. */
+  private long[] ids;
+
+  private int shift;
+  private int idCount;
+
+  /** The sum of the prefetched values, which keeps the compiler from removing their loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
+
+  public IdTable(int expectedIdCount) {
+    int slotCount = 4 * Integer.highestOneBit(Math.clamp(expectedIdCount, BATCH_ID_COUNT, 1 << 28));
+    slots = new int[slotCount];
+    ids = new long[slotCount / 2 + 1];
+    shift = Long.numberOfLeadingZeros(slotCount - 1);
+  }
+
+  /** Adds the first {@code count} of {@code values}, and returns the number of each. */
+  public int[] addIds(long[] values, int count) {
+    int[] numbers = new int[count];
+    for (int from = 0; from < count; from += BATCH_ID_COUNT) {
+      if (idCount + BATCH_ID_COUNT >= ids.length) {
+        growSlots();
+      }
+      addBatch(values, from, Math.min(count, from + BATCH_ID_COUNT), numbers);
+    }
+    return numbers;
+  }
+
+  /** Returns the number of {@code id}, or -1 if it is absent. */
+  public int findNumber(long id) {
+    return slots[findSlot(id)] - 1;
+  }
+
+  public int getIdCount() {
+    return idCount;
+  }
+
+  /** Returns the ids by their number. */
+  public long[] listIds() {
+    return Arrays.copyOfRange(ids, 1, idCount + 1);
+  }
+
+  /** A lookup has two dependent cache misses. Those of a batch overlap in a branch-free loop. */
+  private void addBatch(long[] values, int from, int to, int[] numbers) {
+    long sum = 0;
+    for (int index = from; index < to; index++) {
+      sum += ids[slots[hashId(values[index])]];
+    }
+    prefetchedSum += sum;
+    for (int index = from; index < to; index++) {
+      int slot = findSlot(values[index]);
+      if (slots[slot] == 0) {
+        slots[slot] = ++idCount;
+        ids[idCount] = values[index];
+      }
+      numbers[index] = slots[slot] - 1;
+    }
+  }
+
+  private int hashId(long id) {
+    return (int) (((id ^ (id >>> Integer.SIZE)) * MULTIPLIER) >>> shift);
+  }
+
+  private int findSlot(long id) {
+    int slot = hashId(id);
+    while (slots[slot] != 0 && ids[slots[slot]] != id) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    return slot;
+  }
+
+  private void growSlots() {
+    slots = new int[Math.multiplyExact(2, slots.length)];
+    ids = Arrays.copyOf(ids, slots.length / 2 + 1);
+    shift--;
+    for (int entry = 1; entry <= idCount; entry++) {
+      int slot = hashId(ids[entry]);
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      slots[slot] = entry;
+    }
+  }
+}

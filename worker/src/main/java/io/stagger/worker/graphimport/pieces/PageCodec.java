@@ -1,0 +1,168 @@
+package io.stagger.worker.graphimport.pieces;
+
+import io.stagger.worker.pipeline.Piece;
+import io.stagger.worker.pipeline.TaskContext;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
+
+/**
+ * Encodes a range of {@link EdgeRuns} as a self-contained <em>page</em>. A target is stored as its
+ * difference to its source. A page with string ids lists each of them once, and stores their
+ * indexes in that list as if they were integer ids.
+ */
+public final class PageCodec {
+  private final IdPool pool;
+  private final long[] block = new long[PieceWriter.BLOCK_VALUE_COUNT];
+
+  /** The string ids of the current page. */
+  private long[] pageIds = LongArrays.EMPTY_ARRAY;
+
+  /** The index in {@link #pageIds} of each handle, valid only if that entry is the handle. */
+  private int[] pageIndexes = IntArrays.EMPTY_ARRAY;
+
+  private int pageIdCount;
+
+  public PageCodec(IdPool pool) {
+    this.pool = pool;
+  }
+
+  public PieceWriter writePage(EdgeRuns runs, int fromRun, int toRun, PieceWriter writer) {
+    int fromEdge = runs.offsets[fromRun];
+    int toEdge = runs.offsets[toRun];
+    int runCount = toRun - fromRun;
+    writer.writeNumber(toEdge - fromEdge).writeNumber(runCount).writeNumber(runs.hasKeys() ? 1 : 0);
+    if (pool instanceof TextIdPool text) {
+      pageIdCount = 0;
+      pageIndexes = IntArrays.grow(pageIndexes, text.getIdCount());
+      long[] sources = indexIds(runs.sources, fromRun, toRun);
+      long[] targets = indexIds(runs.targets, fromEdge, toEdge);
+      pool.writeIds(pageIds, 0, pageIdCount, writer.writeNumber(pageIdCount));
+      writeEdges(sources, 0, runs.offsets, fromRun, runCount, targets, 0, writer);
+    } else {
+      writeEdges(
+          runs.sources, fromRun, runs.offsets, fromRun, runCount, runs.targets, fromEdge, writer);
+    }
+    if (runs.hasKeys()) {
+      writer.writeLongs(runs.keys, fromRun, toRun);
+    }
+    return runs.weighted ? writer.writeDoubles(runs.weights, fromEdge, toEdge) : writer;
+  }
+
+  /** Writes the runs of each range as one page to that partition of {@code output}. */
+  public void partitionRuns(
+      EdgeRuns runs, int[] rangeByRun, int rangeCount, TaskContext context, int output) {
+    int[] offsets = Permutations.computeGroupOffsets(rangeByRun, rangeCount);
+    EdgeRuns sorted = runs.reorderRuns(Permutations.orderByGroup(rangeByRun, offsets));
+    PieceWriter writer = new PieceWriter();
+    for (int range = 0; range < rangeCount; range++) {
+      if (offsets[range] < offsets[range + 1]) {
+        writePage(sorted, offsets[range], offsets[range + 1], writer)
+            .flushPiece(context, output, range);
+      }
+    }
+  }
+
+  /** Returns the runs of {@code pages}, in order. Either all pages have keys or none has. */
+  public EdgeRuns readPages(List<Piece> pages, boolean weighted) {
+    int edgeCount = 0;
+    int runCount = 0;
+    for (Piece page : pages) {
+      PieceReader reader = new PieceReader(page);
+      edgeCount = Math.addExact(edgeCount, reader.readInt());
+      runCount = Math.addExact(runCount, reader.readInt());
+    }
+    EdgeRuns runs = new EdgeRuns(weighted, runCount, edgeCount);
+    pages.forEach(page -> appendPage(new PieceReader(page), runs));
+    return runs;
+  }
+
+  private long[] indexIds(long[] ids, int from, int to) {
+    pageIds = LongArrays.grow(pageIds, Math.min(pageIdCount + to - from, pageIndexes.length));
+    long[] indexes = new long[to - from];
+    for (int position = from; position < to; position++) {
+      int id = (int) ids[position];
+      if (pageIndexes[id] >= pageIdCount || pageIds[pageIndexes[id]] != id) {
+        pageIndexes[id] = pageIdCount;
+        pageIds[pageIdCount++] = id;
+      }
+      indexes[position - from] = pageIndexes[id];
+    }
+    return indexes;
+  }
+
+  private void writeEdges(
+      long[] sources,
+      int firstSource,
+      int[] offsets,
+      int firstRun,
+      int runCount,
+      long[] targets,
+      int firstTarget,
+      PieceWriter writer) {
+    writer.writeDeltas(sources, firstSource, firstSource + runCount);
+    for (int start = 0; start < runCount; start += block.length) {
+      int count = Math.min(runCount - start, block.length);
+      for (int index = 0, run = firstRun + start; index < count; index++, run++) {
+        // Shuffled lines give runs of one edge, which thus take no bits.
+        block[index] = ((long) offsets[run + 1] - offsets[run]) ^ 1;
+      }
+      writer.writeLongs(block, 0, count);
+    }
+    int target = firstTarget;
+    int blockCount = 0;
+    for (int index = 0; index < runCount; index++) {
+      long source = sources[firstSource + index];
+      int end = target + offsets[firstRun + index + 1] - offsets[firstRun + index];
+      for (; target != end; target++) {
+        block[blockCount++] = PieceWriter.encodeZigzag(targets[target] - source);
+        if (blockCount == block.length) {
+          writer.writeLongs(block, 0, blockCount);
+          blockCount = 0;
+        }
+      }
+    }
+    writer.writeLongs(block, 0, blockCount);
+  }
+
+  private void appendPage(PieceReader reader, EdgeRuns runs) {
+    int fromEdge = runs.getEdgeCount();
+    int toEdge = fromEdge + reader.readInt();
+    int fromRun = runs.runCount;
+    int toRun = fromRun + reader.readInt();
+    boolean hasKeys = reader.readInt() == 1;
+    long[] textIds = pool instanceof TextIdPool ? pool.readIdArray(reader) : null;
+    reader.readDeltas(runs.sources, fromRun, toRun);
+    reader.readInts(runs.offsets, fromRun + 1, toRun + 1);
+    reader.readLongs(runs.targets, fromEdge, toEdge);
+    int[] offsets = runs.offsets;
+    long[] targets = runs.targets;
+    for (int run = fromRun, edge = fromEdge; run < toRun; run++) {
+      long source = runs.sources[run];
+      int end = edge + (offsets[run + 1] ^ 1);
+      offsets[run + 1] = end;
+      for (; edge != end; edge++) {
+        targets[edge] = source + PieceReader.decodeZigzag(targets[edge]);
+      }
+    }
+    if (textIds != null) {
+      replaceIndexes(runs.sources, fromRun, toRun, textIds);
+      replaceIndexes(targets, fromEdge, toEdge, textIds);
+    }
+    if (hasKeys) {
+      runs.keys = LongArrays.ensureCapacity(runs.keys, runs.sources.length);
+      reader.readLongs(runs.keys, fromRun, toRun);
+    }
+    if (runs.weighted) {
+      reader.readDoubles(runs.weights, fromEdge, toEdge);
+    }
+    runs.runCount = toRun;
+  }
+
+  /** Replaces each entry of a range of {@code indexes} by the entry of {@code values} at it. */
+  public static void replaceIndexes(long[] indexes, int from, int to, long[] values) {
+    for (int position = from; position < to; position++) {
+      indexes[position] = values[(int) indexes[position]];
+    }
+  }
+}
