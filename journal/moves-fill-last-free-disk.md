@@ -10,8 +10,8 @@
 
 **Rejected, not built.** Comparing sources or targets with the job's required space: that estimate is [too high](replaced-disk-leaves-job-blocked.md), so useful moves would stop.
 
-**Open.** A disk that can leave its reserve, but only just, is still a source and can fill a small target. In the simulator, the job stays blocked until its deadline if the disk lacks 95% of the dataset's size, and completes if it lacks 100 times that size.
-`SurplusCopyScenarioTest.movesFromADiskThatCanBarelyLeaveItsReserveDoNotFillTheTarget` is expected to fail. A fix needs the estimate that is rejected above.
+**A disk that can barely leave its reserve** was still the first source, and filled a small target. Whether the job then completed depended on which blocks moved.
+A block's holder in its reserve is now the last choice, which needs no estimate. `SurplusCopyScenarioTest.movesFromADiskThatCanBarelyLeaveItsReserveDoNotFillTheTarget` failed before.
 
 **Cost, not measured.** One more scan of the block table per plan while a disk is in its reserve.
 

@@ -7,6 +7,7 @@ import io.stagger.cli.launcher.ClusterDirectory;
 import io.stagger.cli.launcher.Node;
 import io.stagger.cli.launcher.NodeLauncher;
 import io.stagger.client.StaggerClient;
+import io.stagger.client.model.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,7 +88,8 @@ public final class ClusterCommands {
 
   @Command(
       name = "drain",
-      description = "Move workers' blocks to other workers, and wait until they are DRAINED.",
+      description =
+          "Move workers' work and blocks to other workers, and wait until they are safe to stop.",
       footer = {"%nExample:", "  stagger cluster drain worker-3 --cluster my-cluster"})
   static final class Drain extends ClusterCommand {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -106,9 +108,7 @@ public final class ClusterCommands {
       StaggerClient client = createClient();
       workerIds.forEach(client::drainWorker);
       long startNanos = System.nanoTime();
-      while (client.getCluster().workers().stream()
-          .anyMatch(
-              worker -> workerIds.contains(worker.id()) && !worker.state().equals("DRAINED"))) {
+      while (!areSafeToStop(client.getCluster())) {
         if (System.nanoTime() - startNanos > timeout.toNanos()) {
           throw new StaggerException(
               ErrorCode.DEADLINE_EXCEEDED,
@@ -118,6 +118,16 @@ public final class ClusterCommands {
         Thread.sleep(POLL_INTERVAL);
       }
       return printResult(Map.of("drained", workerIds), "Drained " + String.join(", ", workerIds));
+    }
+
+    /** A worker that has stopped meanwhile never becomes DRAINED. */
+    private boolean areSafeToStop(ClusterStatus status) {
+      boolean isReplicated =
+          status.underReplicatedBlockCount() == 0 && status.unreportedSinceRestore().isEmpty();
+      return status.workers().stream()
+          .filter(worker -> workerIds.contains(worker.id()))
+          .allMatch(worker ->
+              worker.state().equals("DRAINED") || (worker.state().equals("DOWN") && isReplicated));
     }
   }
 

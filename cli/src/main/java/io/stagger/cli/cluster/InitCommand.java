@@ -3,6 +3,7 @@ package io.stagger.cli.cluster;
 import io.stagger.api.StaggerException;
 import io.stagger.cli.console.ClusterCommand;
 import io.stagger.cli.launcher.ClusterDirectory;
+import io.stagger.cli.launcher.Settings;
 import io.stagger.coordinator.server.CoordinatorAddress;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -47,6 +49,8 @@ final class InitCommand extends ClusterCommand {
           "A directory or s3:// prefix that jobs may read and write. Repeatable. With none, clients upload and download all data.")
   List<String> allowedRoots = new ArrayList<>();
 
+  @Mixin ReplicationOptions replicationOptions = new ReplicationOptions();
+
   @Override
   public Integer call() throws IOException {
     if (Set.copyOf(hosts).size() < hosts.size()
@@ -63,11 +67,10 @@ final class InitCommand extends ClusterCommand {
                 new CoordinatorAddress(
                     "coordinator-" + index, hosts.get(index), port, port + 1, port + 2))
             .toList();
-    ClusterDirectory cluster =
-        ClusterDirectory.create(
-            getClusterPath(),
-            coordinators,
-            Map.of("allowed-root", String.join("\n", allowedRoots)));
+    Map<String, String> settings = replicationOptions.toMap();
+    settings.put("copies", Integer.toString(new Settings(settings).getCopyCount()));
+    settings.put("allowed-root", String.join("\n", allowedRoots));
+    ClusterDirectory cluster = ClusterDirectory.create(getClusterPath(), coordinators, settings);
     return printResult(
         Map.of("coordinators", coordinators),
         """

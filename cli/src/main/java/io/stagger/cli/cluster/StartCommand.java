@@ -57,6 +57,7 @@ final class StartCommand extends ClusterCommand {
   }
 
   @Mixin WorkerOptions workerOptions = new WorkerOptions();
+  @Mixin ReplicationOptions replicationOptions = new ReplicationOptions();
   @Mixin ProcessOptions processOptions = new ProcessOptions();
 
   @Option(
@@ -84,6 +85,7 @@ final class StartCommand extends ClusterCommand {
     Path path = getClusterPath();
     Map<String, String> overrides = workerOptions.toMap();
     overrides.putAll(processOptions.toMap());
+    overrides.putAll(replicationOptions.toMap());
     if (!ClusterDirectory.hasCluster(path)) {
       new Settings(Map.of("local", "true")).withOverrides(overrides).validateValues();
       ClusterDirectory.createLocal(path, Objects.requireNonNullElse(coordinatorCount, 3));
@@ -127,7 +129,7 @@ final class StartCommand extends ClusterCommand {
   /** Returns only by an interrupt, because the healthy nodes end with this process. */
   private static void superviseNodes(NodeLauncher launcher, ClusterDirectory cluster)
       throws InterruptedException {
-    try (var _ = new ShutdownHook(() -> killNodes(cluster))) {
+    try (var _ = new ShutdownHook(() -> terminateNodes(launcher))) {
       for (String verb = "Started"; ; verb = "Restarted") {
         try {
           for (Node node :
@@ -143,13 +145,13 @@ final class StartCommand extends ClusterCommand {
   }
 
   /** Includes the nodes that another command has started, which are not attached. */
-  private static void killNodes(ClusterDirectory cluster) {
+  private static void terminateNodes(NodeLauncher launcher) {
     try {
-      cluster
-          .listRunningNodes()
-          .forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+      launcher.terminateAllNodes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 }

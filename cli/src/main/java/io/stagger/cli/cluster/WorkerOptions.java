@@ -71,6 +71,15 @@ final class WorkerOptions extends NamedOptions {
   @Nullable String failureDomain;
 
   @Option(
+      names = "--ephemeral",
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "true|false",
+      description =
+          "The machine may vanish with its disk. On SIGTERM, a worker hands over its work and blocks before it exits. The cluster forgets it after 2 minutes of downtime.")
+  @Nullable Boolean isEphemeral;
+
+  @Option(
       names = "--allowed-root",
       paramLabel = "PATH",
       converter = RootConverter.class,

@@ -107,7 +107,8 @@ public final class InProcessCluster implements AutoCloseable {
                   id,
                   settings.getWorkerThreadCount(),
                   memoryBytes,
-                  settings.getList("allowed-root")),
+                  settings.getList("allowed-root"),
+                  /* isEphemeral= */ false),
               () -> {},
               () -> {}));
     });

@@ -30,6 +30,7 @@ public final class NodeLauncher {
   private final ClusterDirectory cluster;
   private final boolean attached;
   private final Map<Node, Process> startedProcesses = new ConcurrentHashMap<>();
+  private boolean isTerminated;
 
   /**
    * Creates a launcher.
@@ -52,7 +53,7 @@ public final class NodeLauncher {
   /** As {@link #startNodes(List)}, but {@code onFailure} gets the errors of single nodes. */
   public synchronized List<Node> startNodes(List<Node> nodes, Consumer<IOException> onFailure)
       throws IOException {
-    List<Node> launched = launchNodes(nodes, onFailure);
+    List<Node> launched = isTerminated ? List.of() : launchNodes(nodes, onFailure);
     if (attached) {
       sendStartSignal(launched);
     }
@@ -207,6 +208,27 @@ public final class NodeLauncher {
           "Process %d was killed, but has not exited after %d s. Its disk may be stalled; its node"
               + " cannot start until it has exited.%n",
           process.pid(), EXIT_TIMEOUT.toSeconds());
+    }
+  }
+
+  /**
+   * Sends SIGTERM to this machine's workers, waits for their exits, and then kills every node. This
+   * launcher starts no node afterwards.
+   */
+  public synchronized void terminateAllNodes() throws IOException, InterruptedException {
+    isTerminated = true;
+    List<Node> nodes = cluster.listRunningNodes();
+    try {
+      List<ProcessHandle> workers =
+          nodes.stream()
+              .filter(node -> node.role() == Node.Role.WORKER)
+              .flatMap(node -> node.findProcess().stream())
+              .toList();
+      workers.forEach(ProcessHandle::destroy);
+      ProcessExits.waitForExits(
+          workers, StopSignal.getTimeout(cluster.readSettings().isEphemeral()));
+    } finally {
+      nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
     }
   }
 

@@ -117,7 +117,8 @@ public final class NodeMain {
         getDataDirectory(node, settings),
         cluster.getCredentialsDirectory(),
         Boolean.parseBoolean(settings.values().get("force-vote")),
-        settings.values().getOrDefault("bind-host", isLoopbackCluster ? null : "0.0.0.0"));
+        settings.values().getOrDefault("bind-host", isLoopbackCluster ? null : "0.0.0.0"),
+        settings.getCopyCount());
   }
 
   /** Runs a worker until the process ends. */
@@ -130,6 +131,7 @@ public final class NodeMain {
         cause -> cause instanceof OutOfMemoryError || cause instanceof InternalError);
 
     try (var server = WorkerServer.start(config, warmUp::cancel, node::markRemoved)) {
+      StopSignal.installHandler(server, config.isEphemeral());
       server.watchDisk(DiskProbe.createForWorker(config.dataDirectory()));
       if (settings.isWarmUpEnabled()) {
         warmUp.startOnWorker(settings.getNativePoolBytes());
@@ -158,7 +160,8 @@ public final class NodeMain {
             : settings.getMachineFailureDomain(),
         settings.getWorkerThreadCount(),
         (long) (JOB_MEMORY_FRACTION * settings.getWorkerDataBytes()),
-        settings.getList("allowed-root"));
+        settings.getList("allowed-root"),
+        settings.isEphemeral());
   }
 
   /** Returns the node's data directory, which its settings may move. */

@@ -71,6 +71,14 @@ public record Settings(Map<String, String> values) {
     return Boolean.parseBoolean(values.get("local"));
   }
 
+  boolean isEphemeral() {
+    return Boolean.parseBoolean(values.get("ephemeral"));
+  }
+
+  public int getCopyCount() {
+    return (int) getNumber("copies", 2, 2, 3);
+  }
+
   String getHost() throws IOException {
     String host = values.get("host");
     return host != null ? host : InetAddress.getLocalHost().getHostName();
@@ -216,6 +224,7 @@ public record Settings(Map<String, String> values) {
   /** Throws if a value is invalid. */
   public void validateValues() {
     checkFailureDomain();
+    getCopyCount();
     getWorkerMemoryBytes();
     getWorkerPort(getWorkerCount());
     getAdvertisedWorkerPort(getWorkerCount());

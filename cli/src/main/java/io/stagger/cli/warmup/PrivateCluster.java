@@ -93,7 +93,8 @@ final class PrivateCluster implements AutoCloseable {
               id,
               1,
               Runtime.getRuntime().maxMemory() / WORKER_COUNT,
-              List.of(directory.toString()));
+              List.of(directory.toString()),
+              /* isEphemeral= */ false);
       workers.add(WorkerServer.startEmbedded(config, loop, tasks));
     }
     StaggerClient client = coordinator.createClient();

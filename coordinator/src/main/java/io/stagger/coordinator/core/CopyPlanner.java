@@ -160,13 +160,19 @@ final class CopyPlanner {
     return storedBytesByHost.getOrDefault(host, 0L);
   }
 
-  /** Orders unrecoverable holders last, so that a move frees the space of its own source. */
+  /**
+   * Orders the holders in their reserve last, since their first moves make nothing writable. Moves
+   * and deletions share the order, so that a move frees the space of its own source.
+   */
   private Optional<WorkerInfo> findFullestHolder(
       BlockId block, List<WorkerInfo> holders, long requiredFreeBytes) {
     return holders.stream()
         .filter(
             holder -> isDeletable(block, holder) && computeFreeBytes(holder) < requiredFreeBytes)
-        .min(Comparator.comparing(this::isUnrecoverable).thenComparing(freeSpaceOrder));
+        .min(
+            Comparator.comparing(this::isUnrecoverable)
+                .thenComparing(holder -> getHeartbeat(holder).getFreeDiskBytes() < 0)
+                .thenComparing(freeSpaceOrder));
   }
 
   private boolean isDeletable(BlockId block, WorkerInfo holder) {

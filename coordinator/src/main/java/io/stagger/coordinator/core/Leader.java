@@ -29,6 +29,8 @@ final class Leader {
 
   private final Term term;
   private final WorkerSessions sessions;
+  private final WorkerDepartures departures;
+  private final WorkerExpiry expiry;
   private final AddressProbe addressProbe;
   private final RollbackDetector rollbacks;
   private final DirectiveSender directives;
@@ -51,6 +53,8 @@ final class Leader {
   Leader(Term term, BlockClient blockClient, RandomGenerator random, CoordinatorSettings settings) {
     this.term = term;
     sessions = new WorkerSessions(term, settings.failureTimeout());
+    departures = new WorkerDepartures(term, sessions);
+    expiry = new WorkerExpiry(term, sessions);
     addressProbe = new AddressProbe(term, sessions, () -> stopped);
     directives = new DirectiveSender(term, sessions);
     workerLists = new WorkerListSender(term);
@@ -59,7 +63,7 @@ final class Leader {
     outputDeleter = new OutputDeleter(term, waiters);
     domainProbe = new FailureDomainProbe(term, sessions, directives, waiters);
     admission = new Admission(term, sessions);
-    repair = new RepairScheduler(term, sessions, random);
+    repair = new RepairScheduler(term, sessions, departures, random, settings.copyCount());
     surplusCopies = new SurplusCopyPolicy(term, sessions, repair);
     var deferredFailures = new DeferredFailures(term.getState().getWorkers(), sessions);
     var aborter = new JobAborter(term, sessions, monitor, deferredFailures);
@@ -77,7 +81,7 @@ final class Leader {
             settings.maxRunningJobs());
     commits = new CommitQueue(term, admission, monitor, aborter);
     leases = new LeaseTracker(term, sessions, blockClient, random);
-    views = new ViewBuilder(term.getState(), sessions, monitor);
+    views = new ViewBuilder(term.getState(), sessions, monitor, departures);
   }
 
   void start() {
@@ -87,6 +91,7 @@ final class Leader {
 
   void stop() {
     stopped = true;
+    repair.stop();
     waiters.releaseAll();
   }
 
@@ -175,6 +180,9 @@ final class Leader {
       repair.recordLostBlocks(sender.incarnation(), heartbeat);
       repair.replaceDifferingCopies(sender, heartbeat.getDisputedBlocksList());
       directives.answerHeartbeat(sender, heartbeat);
+      if (heartbeat.getIsStopping()) {
+        departures.handleNotice(sender);
+      }
       if (isAwaited(heartbeat, previous)) {
         requestReconcile();
       }
@@ -261,6 +269,8 @@ final class Leader {
     if (!stopped) {
       RollbackDetector.proposeDeclaredRestores(term);
       sessions.onTick();
+      departures.onTick();
+      expiry.onTick();
       monitor.onTick();
       long requiredFreeBytes = scheduler.computeRequiredFreeBytes();
       repair.onTick(/* hasDiskShortage= */ requiredFreeBytes > 0);

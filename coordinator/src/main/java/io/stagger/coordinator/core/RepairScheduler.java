@@ -1,12 +1,11 @@
 package io.stagger.coordinator.core;
 
 import io.stagger.coordinator.metadata.BlockTable;
-import io.stagger.coordinator.metadata.WorkerTable;
-import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.ReplicaUpdate;
 import io.stagger.coordinator.proto.ReplicaUpdates;
 import io.stagger.coordinator.proto.WorkerRecord;
+import io.stagger.storage.BlockClient;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
@@ -22,66 +21,91 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
- * Restores missing copies, and gives final results their third, at a bounded rate per worker. It
- * waits for no job and no joining worker. The blocks with the fewest safe copies go first, and each
- * failed attempt counts as a copy, so that blocks which keep failing cannot take every slot.
+ * Gives each block the copies of its {@link CopyGoals}, in the order of the {@link RepairQueue}. It
+ * waits for no job and no joining worker, and visits only the blocks that have changed.
  */
 final class RepairScheduler {
-  private static final int RESULT_COPY_COUNT = 3;
-  private static final int TICKS_PER_SCAN = 10;
-  private static final int MAX_COPIES_PER_TARGET = 2;
+  private static final int TICKS_PER_RETRY = 10;
+  private static final int MAX_COPIES_PER_TARGET = 4;
   private static final long COPY_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
 
-  /** Leaves the disks to the export that usually follows completion. */
-  private static final long THIRD_COPY_DELAY_MILLIS = 2_000;
+  /** Leaves the disks to the export that usually follows, and skips short-lived checkpoints. */
+  private static final long THIRD_COPY_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The copies that end within this time share one pass over the queue. */
+  private static final Duration PASS_DELAY = Duration.ofMillis(10);
+
+  /** These bound the time for which one tick or pass holds the event loop. */
+  private static final int MAX_BLOCKS_PER_PASS = 10_000;
+
+  private static final int MAX_SKIPPED_BLOCKS = 64;
 
   private record Copy(WorkerInfo target, long startNanos) {}
-
-  /** The copies of one block that have started since its last successful one. */
-  private static final class Attempts {
-    private int count;
-
-    /** No target is tried again before every other one. */
-    private final Set<WorkerInfo> triedTargets = new HashSet<>();
-  }
 
   private final Term term;
   private final BlockTable blocks;
   private final WorkerSessions sessions;
+  private final WorkerDepartures departures;
   private final RandomGenerator random;
-  private final Set<BlockId> queuedBlocks = new LinkedHashSet<>();
+  private final CopyGoals goals;
+  private final RepairQueue queue = new RepairQueue();
+  private final SequencedSet<BlockId> changedBlocks = new LinkedHashSet<>();
   private final List<CopyPlanner.Copy> queuedMoves = new ArrayList<>();
-  private final Map<BlockId, Copy> runningCopies = new HashMap<>();
-  private final Map<BlockId, Attempts> attemptsByBlock = new HashMap<>();
+  private final Map<BlockId, Copy> runningCopies = new LinkedHashMap<>();
+
+  /** The blocks with a new copy that the state does not have yet. */
+  private final Set<BlockId> unrecordedBlocks = new HashSet<>();
+
   private final Set<ReplicaUpdate> unproposedUpdates = new LinkedHashSet<>();
   private long tickCount;
-  private long healthyVersion = -1;
-  private long requiredFreeBytes;
+  private boolean hasDiskShortage;
+  private boolean isPassScheduled;
+  private boolean isStopped;
 
-  RepairScheduler(Term term, WorkerSessions sessions, RandomGenerator random) {
+  RepairScheduler(
+      Term term,
+      WorkerSessions sessions,
+      WorkerDepartures departures,
+      RandomGenerator random,
+      int copyCount) {
     this.term = term;
     this.sessions = sessions;
+    this.departures = departures;
     this.random = random;
     blocks = term.getState().getBlocks();
+    goals = new CopyGoals(term.getState(), copyCount);
+    blocks.setChangeListener(changedBlocks::add);
   }
 
-  /** Returns the size of the second copies that no disk had space for at the last scan. */
+  void stop() {
+    isStopped = true;
+    blocks.setChangeListener(_ -> {});
+  }
+
+  /** Returns the size of the second copies that no disk had space for at their last attempt. */
   long getRequiredFreeBytes() {
-    return requiredFreeBytes;
+    return queue.getBlockedBytes();
   }
 
   /** Copies blocks whose holders are up but do not answer. */
   void requestExtraCopies(Collection<BlockId> blockIds) {
-    blockIds.stream().filter(block -> !runningCopies.containsKey(block)).forEach(queuedBlocks::add);
+    for (BlockId block : blockIds) {
+      RepairQueue.Entry entry = queue.findEntry(block);
+      if (!isCopying(block) && (entry == null || !entry.isForced)) {
+        queueBlock(block).isForced = true;
+      }
+    }
   }
 
   /** Makes the copies of {@code moves} after those of repair, for as long as a job is blocked. */
@@ -131,36 +155,51 @@ final class RepairScheduler {
   }
 
   void onCopyResult(Peer sender, CopyResult result) {
+    BlockId block = result.getBlock();
+    Copy copy = runningCopies.get(block);
+    if (copy != null && copy.target().getIncarnation() == sender.incarnation()) {
+      runningCopies.remove(block);
+      if (!result.getSynced() && queue.findEntry(block) != null) {
+        queue.deferEntry(queueBlock(block));
+      }
+    }
     if (result.getSynced()) {
-      attemptsByBlock.remove(result.getBlock());
+      unrecordedBlocks.add(block);
       unproposedUpdates.add(
           ReplicaUpdate.newBuilder()
-              .setBlock(result.getBlock())
+              .setBlock(block)
               .setIncarnation(sender.incarnation())
               .setPresent(true)
               .build());
-    } else {
-      runningCopies.remove(result.getBlock());
+      schedulePass();
+    }
+  }
+
+  private void schedulePass() {
+    if (!isPassScheduled) {
+      isPassScheduled = true;
+      term.getLoop()
+          .schedule(
+              PASS_DELAY,
+              () -> {
+                isPassScheduled = false;
+                startCopies();
+              });
     }
   }
 
   void onTick(boolean hasDiskShortage) {
+    this.hasDiskShortage = hasDiskShortage;
     proposeUpdates();
-    long nowNanos = term.getLoop().nanoTime();
-    runningCopies
-        .values()
-        .removeIf(copy ->
-            nowNanos - copy.startNanos() > COPY_TIMEOUT_NANOS
-                || !sessions.isResponsive(copy.target()));
-    if (++tickCount % TICKS_PER_SCAN == 0 && healthyVersion != term.getState().getVersion()) {
-      scanBlocks(hasDiskShortage);
+    abandonCopies();
+    goals.updateGoals(changedBlocks::add);
+    if (++tickCount % TICKS_PER_RETRY == 0) {
+      queue.retryDeferredEntries(MAX_BLOCKS_PER_PASS);
     }
     if (!hasDiskShortage) {
       queuedMoves.clear();
     }
-    if (!queuedBlocks.isEmpty() || !queuedMoves.isEmpty()) {
-      startCopies();
-    }
+    startCopies();
   }
 
   private void proposeUpdates() {
@@ -169,141 +208,193 @@ final class RepairScheduler {
     }
     List<ReplicaUpdate> updates = List.copyOf(unproposedUpdates);
     unproposedUpdates.clear();
+    Runnable releaseBlocks =
+        () ->
+            updates.stream()
+                .filter(update -> update.getPresent() && unrecordedBlocks.remove(update.getBlock()))
+                .forEach(update -> changedBlocks.add(update.getBlock()));
     term.proposeEntry(
         LogEntry.newBuilder().setUpdateReplicas(ReplicaUpdates.newBuilder().addAllUpdates(updates)),
-        _ -> updates.forEach(update -> runningCopies.remove(update.getBlock())),
-        _ -> {});
+        _ -> releaseBlocks.run(),
+        _ -> releaseBlocks.run());
   }
 
-  private void scanBlocks(boolean hasDiskShortage) {
-    queuedBlocks.clear();
-    blocks.listBlocks().stream().filter(blocks::isUnderReplicated).forEach(queuedBlocks::add);
-    List<WorkerInfo> responsiveWorkers = sessions.listResponsive();
-    requiredFreeBytes =
-        queuedBlocks.stream()
-            .filter(block -> isBlockedByFullDisks(block, responsiveWorkers))
-            .mapToLong(block -> DiskSpace.estimateFileBytes(blocks.getLength(block)))
-            .sum();
-    int resultCopyCount =
-        Math.min(
-            RESULT_COPY_COUNT,
-            WorkerTable.countFailureDomains(term.getState().getWorkers().listSchedulable()));
-    boolean hasDeferredResult = false;
-    for (JobRecord job : term.getState().getJobs().listJobs()) {
-      if (hasDiskShortage
-          || requiredFreeBytes > 0
-          || Math.abs(term.getLoop().currentTimeMillis() - job.getEndMillis())
-              < THIRD_COPY_DELAY_MILLIS) {
-        hasDeferredResult = true;
-      } else {
-        BlockTable.listBlockIds(job.getLastRound()).stream()
-            .filter(block -> blocks.countSchedulableCopies(block) < resultCopyCount)
-            .forEach(queuedBlocks::add);
+  /** Gives up the copies that take too long, or whose target is silent or draining. */
+  private void abandonCopies() {
+    if (runningCopies.isEmpty()) {
+      return;
+    }
+    long nowNanos = term.getLoop().nanoTime();
+    Set<WorkerInfo> targets = new HashSet<>(sessions.listResponsive());
+    List<BlockId> abandoned =
+        runningCopies.entrySet().stream()
+            .filter(copy ->
+                nowNanos - copy.getValue().startNanos() > COPY_TIMEOUT_NANOS
+                    || !targets.contains(copy.getValue().target()))
+            .map(Map.Entry::getKey)
+            .toList();
+    abandoned.forEach(runningCopies::remove);
+    changedBlocks.addAll(abandoned);
+  }
+
+  private boolean isCopying(BlockId block) {
+    return runningCopies.containsKey(block) || unrecordedBlocks.contains(block);
+  }
+
+  /** A block without a live holder changes again when one returns, and one in flight at its end. */
+  private void updateQueue() {
+    for (int count = 0; count < MAX_BLOCKS_PER_PASS && !changedBlocks.isEmpty(); count++) {
+      BlockId block = changedBlocks.removeFirst();
+      RepairQueue.Entry entry = queue.findEntry(block);
+      if (blocks.listLiveHolders(block).isEmpty()
+          || (blocks.countSchedulableCopies(block) >= goals.getCopyCount(block)
+              && (entry == null || !entry.isForced))) {
+        queue.removeBlock(block);
+      } else if (!isCopying(block)) {
+        queueBlock(block);
       }
     }
-    if (queuedBlocks.isEmpty() && !hasDeferredResult) {
-      healthyVersion = term.getState().getVersion();
-    }
-    attemptsByBlock.keySet().retainAll(queuedBlocks);
-    queuedBlocks.removeAll(runningCopies.keySet());
-    sortQueue();
   }
 
-  private void sortQueue() {
-    record Candidate(BlockId block, int safeCopyCount, int attemptCount) {}
-    List<BlockId> sortedBlocks =
-        queuedBlocks.stream()
-            .map(block ->
-                new Candidate(
-                    block,
-                    blocks.countSchedulableCopies(block),
-                    attemptsByBlock.computeIfAbsent(block, _ -> new Attempts()).count))
-            .sorted(
-                Comparator.<Candidate>comparingInt(
-                        candidate -> candidate.safeCopyCount() + candidate.attemptCount())
-                    .thenComparingInt(Candidate::safeCopyCount))
-            .map(Candidate::block)
-            .toList();
-    queuedBlocks.clear();
-    queuedBlocks.addAll(sortedBlocks);
-  }
-
-  /** Returns whether {@code block} has a source and possible targets, all of which lack space. */
-  private boolean isBlockedByFullDisks(BlockId block, List<WorkerInfo> workers) {
-    Set<String> usedDomains = blocks.listSchedulableDomains(block);
-    long maxFreeBytes =
-        workers.stream()
-            .filter(worker -> !usedDomains.contains(worker.getFailureDomain()))
-            .mapToLong(
-                worker -> sessions.getLastHeartbeat(worker.getIncarnation()).getFreeDiskBytes())
-            .max()
-            .orElse(Long.MAX_VALUE);
-    return maxFreeBytes < DiskSpace.estimateFileBytes(blocks.getLength(block))
-        && !blocks.listLiveHolders(block).isEmpty();
+  private RepairQueue.Entry queueBlock(BlockId block) {
+    return queue.putBlock(block, blocks.countSchedulableCopies(block), term.getLoop().nanoTime());
   }
 
   private void startCopies() {
+    if (isStopped) {
+      return;
+    }
+    updateQueue();
+    if (!changedBlocks.isEmpty()) {
+      // The queue lacks blocks that may be more urgent than its first.
+      schedulePass();
+      return;
+    }
+    if (queue.findReadyEntry(null) == null && queuedMoves.isEmpty()) {
+      return;
+    }
+    List<WorkerInfo> targets =
+        sessions.listResponsive().stream()
+            .sorted(Comparator.comparingLong(this::getFreeBytes).reversed())
+            .toList();
+    List<WorkerInfo> freeSlots = listFreeSlots(targets);
+    RepairQueue.Entry lastSkipped = null;
+    int skippedCount = 0;
+    for (int count = 0;
+        count < MAX_BLOCKS_PER_PASS && skippedCount < MAX_SKIPPED_BLOCKS && !freeSlots.isEmpty();
+        count++) {
+      RepairQueue.Entry entry = queue.findReadyEntry(lastSkipped);
+      if (entry == null) {
+        break;
+      } else if (!isRepairable(entry, targets)) {
+        queue.deferEntry(entry);
+      } else if (!tryStartCopy(entry, targets, freeSlots)) {
+        lastSkipped = entry;
+        skippedCount++;
+      }
+    }
+    queuedMoves.removeIf(move -> tryStartMove(move, freeSlots));
+  }
+
+  /** Lists each target once for every further copy that it can take, in random order. */
+  private List<WorkerInfo> listFreeSlots(List<WorkerInfo> targets) {
     Map<Long, Integer> copyCounts = new HashMap<>();
     runningCopies
         .values()
         .forEach(copy -> copyCounts.merge(copy.target().getIncarnation(), 1, Integer::sum));
     List<WorkerInfo> freeSlots = new ArrayList<>();
-    List<WorkerInfo> workers = sessions.listResponsive();
-    for (WorkerInfo worker : workers) {
+    for (WorkerInfo worker : targets) {
       int slotCount = MAX_COPIES_PER_TARGET - copyCounts.getOrDefault(worker.getIncarnation(), 0);
       freeSlots.addAll(Collections.nCopies(slotCount, worker));
     }
     Collections.shuffle(freeSlots, random);
-    for (Iterator<BlockId> queue = queuedBlocks.iterator();
-        queue.hasNext() && !freeSlots.isEmpty(); ) {
-      // A block that finds no source or target now returns with the next scan.
-      startCopy(queue.next(), workers, freeSlots);
-      queue.remove();
+    return freeSlots;
+  }
+
+  /** Returns whether a copy is due and possible. {@code targets} has the emptiest disk first. */
+  private boolean isRepairable(RepairQueue.Entry entry, List<WorkerInfo> targets) {
+    BlockId block = entry.block;
+    if (isCopying(block) || blocks.listLiveHolders(block).isEmpty()) {
+      return false;
     }
-    queuedMoves.removeIf(move -> tryStartMove(move, freeSlots));
+    Set<String> usedDomains = blocks.listSchedulableDomains(block);
+    int expectedCopyCount = countExpectedCopies(block, usedDomains);
+    Optional<Long> maxFreeBytes =
+        targets.stream()
+            .filter(worker -> !usedDomains.contains(worker.getFailureDomain()))
+            .findFirst()
+            .map(this::getFreeBytes);
+    boolean isUrgent = expectedCopyCount < BlockClient.DURABLE_COPY_COUNT;
+    long fileBytes = DiskSpace.estimateFileBytes(blocks.getLength(block));
+    queue.setBlockedBytes(
+        entry, isUrgent && maxFreeBytes.orElse(fileBytes) < fileBytes ? fileBytes : 0);
+    boolean isThirdCopyDue =
+        expectedCopyCount < goals.getCopyCount(block)
+            && !hasDiskShortage
+            && queue.getBlockedBytes() == 0
+            && term.getLoop().nanoTime() - entry.createNanos >= THIRD_COPY_DELAY_NANOS;
+    return (isUrgent || entry.isForced || isThirdCopyDue)
+        && maxFreeBytes.orElse(0L) > blocks.getLength(block);
+  }
+
+  /** A holder that restarts counts too, unless the block has no safe copy meanwhile. */
+  private int countExpectedCopies(BlockId block, Set<String> safeDomains) {
+    Set<String> domains = new HashSet<>(safeDomains);
+    blocks.listReadableHolders(block).stream()
+        .filter(holder -> !safeDomains.isEmpty() && departures.isRestarting(holder))
+        .forEach(holder -> domains.add(holder.getInfo().getFailureDomain()));
+    return domains.size();
+  }
+
+  private boolean tryStartCopy(
+      RepairQueue.Entry entry, List<WorkerInfo> targets, List<WorkerInfo> freeSlots) {
+    Set<String> usedDomains = blocks.listSchedulableDomains(entry.block);
+    long length = blocks.getLength(entry.block);
+    Predicate<WorkerInfo> isPossibleTarget =
+        worker -> !usedDomains.contains(worker.getFailureDomain()) && getFreeBytes(worker) > length;
+    if (targets.stream().filter(isPossibleTarget).allMatch(entry.triedTargets::contains)) {
+      entry.triedTargets.clear();
+    }
+    for (int slot = 0; slot < freeSlots.size(); slot++) {
+      WorkerInfo target = freeSlots.get(slot);
+      if (isPossibleTarget.test(target) && entry.triedTargets.add(target)) {
+        entry.isForced = false;
+        queue.recordAttempt(entry);
+        startCopy(entry.block, freeSlots.remove(slot));
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean tryStartMove(CopyPlanner.Copy move, List<WorkerInfo> freeSlots) {
-    if (runningCopies.containsKey(move.block()) || !blocks.isReferenced(move.block())) {
+    if (isCopying(move.block()) || !blocks.isReferenced(move.block())) {
       return true;
     } else if (!freeSlots.remove(move.holder())) {
       return false;
     }
-    runningCopies.put(move.block(), new Copy(move.holder(), term.getLoop().nanoTime()));
-    requestCopy(Peer.of(move.holder()), move.block());
+    startCopy(move.block(), move.holder());
     return true;
   }
 
-  private void startCopy(BlockId block, List<WorkerInfo> workers, List<WorkerInfo> freeSlots) {
-    if (blocks.listLiveHolders(block).isEmpty()) {
-      return;
-    }
-    Set<String> usedDomains = blocks.listSchedulableDomains(block);
-    Predicate<WorkerInfo> isPossibleTarget =
-        worker ->
-            !usedDomains.contains(worker.getFailureDomain())
-                && sessions.getLastHeartbeat(worker.getIncarnation()).getFreeDiskBytes()
-                    > blocks.getLength(block);
-    Attempts attempts = attemptsByBlock.computeIfAbsent(block, _ -> new Attempts());
-    if (workers.stream().filter(isPossibleTarget).allMatch(attempts.triedTargets::contains)) {
-      attempts.triedTargets.clear();
-    }
-    for (int slot = 0; slot < freeSlots.size(); slot++) {
-      WorkerInfo target = freeSlots.get(slot);
-      if (isPossibleTarget.test(target) && attempts.triedTargets.add(target)) {
-        attempts.count++;
-        runningCopies.put(block, new Copy(freeSlots.remove(slot), term.getLoop().nanoTime()));
-        requestCopy(Peer.of(target), block);
-        return;
-      }
-    }
+  private void startCopy(BlockId block, WorkerInfo target) {
+    runningCopies.put(block, new Copy(target, term.getLoop().nanoTime()));
+    requestCopy(Peer.of(target), block);
   }
 
+  private long getFreeBytes(WorkerInfo worker) {
+    return sessions.getLastHeartbeat(worker.getIncarnation()).getFreeDiskBytes();
+  }
+
+  /**
+   * The target asks a draining holder last, whose link is needed for the blocks that only it has.
+   */
   private void requestCopy(Peer target, BlockId block) {
-    CopyRequest.Builder request =
-        CopyRequest.newBuilder()
-            .setBlock(blocks.describeBlock(block))
-            .addAllHolders(blocks.listLiveHolders(block));
+    CopyRequest.Builder request = CopyRequest.newBuilder().setBlock(blocks.describeBlock(block));
+    blocks.listReadableHolders(block).stream()
+        .filter(WorkerRecord::getUp)
+        .sorted(Comparator.comparing(WorkerRecord::getDraining))
+        .forEach(holder -> request.addHolders(holder.getInfo()));
     term.sendMessage(target, LeaderMessage.newBuilder().setCopy(request));
   }
 }

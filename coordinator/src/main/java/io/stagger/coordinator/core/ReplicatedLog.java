@@ -18,11 +18,14 @@ public interface ReplicatedLog {
    */
   record HistorySegment(long id, long lastVersion) {}
 
-  /** What the log replicates. The log calls it on the event loop. */
+  /** What the log replicates. The log calls it on the event loop, with one exception. */
   interface StateMachine {
     /** Applies a committed entry deterministically, and returns the reply for its proposer. */
     byte[] applyEntry(byte[] entry);
 
+    /**
+     * Any thread may call it, as long as no entry is applied and no snapshot restored meanwhile.
+     */
     byte[] takeSnapshot();
 
     void restoreSnapshot(byte[] snapshot);

@@ -15,15 +15,12 @@ import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.StageView;
 import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.coordinator.proto.WorkerState;
-import io.stagger.coordinator.proto.WorkerView;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -32,11 +29,17 @@ final class ViewBuilder {
   private final ClusterState state;
   private final WorkerSessions sessions;
   private final JobMonitor monitor;
+  private final WorkerDepartures departures;
 
-  ViewBuilder(ClusterState state, WorkerSessions sessions, JobMonitor monitor) {
+  ViewBuilder(
+      ClusterState state,
+      WorkerSessions sessions,
+      JobMonitor monitor,
+      WorkerDepartures departures) {
     this.state = state;
     this.sessions = sessions;
     this.monitor = monitor;
+    this.departures = departures;
   }
 
   List<JobView> listJobs() {
@@ -108,24 +111,15 @@ final class ViewBuilder {
   }
 
   ClusterView describeCluster() {
-    Set<String> busyNodeIds = new HashSet<>();
-    for (JobStage stage : state.getJobs().listRunningStages()) {
-      stage.listLiveWorkers().forEach(member -> busyNodeIds.add(member.getNodeId()));
-    }
-    Map<String, WorkerView.Builder> workers = new LinkedHashMap<>();
-    for (WorkerRecord worker : state.getWorkers().listWorkers()) {
-      workers.put(worker.getInfo().getNodeId(), WorkerView.newBuilder().setInfo(worker.getInfo()));
-    }
     BlockTable blocks = state.getBlocks();
+    Set<BlockId> candidates = new HashSet<>(blocks.listUnderReplicatedBlocks());
+    state.getWorkers().listWorkers().stream()
+        .filter(worker -> worker.getUp() && !isUp(worker))
+        .forEach(worker -> candidates.addAll(blocks.listHeldBlocks(worker.getInfo().getNodeId())));
+    Set<String> neededNodeIds = new HashSet<>();
     long underReplicatedCount = 0;
     long unavailableCount = 0;
-    for (BlockId block : blocks.listBlocks()) {
-      List<WorkerRecord> holders = blocks.listHolders(block);
-      for (WorkerRecord holder : holders) {
-        WorkerView.Builder view = Objects.requireNonNull(workers.get(holder.getInfo().getNodeId()));
-        view.setBlockCount(view.getBlockCount() + 1)
-            .setBlockBytes(view.getBlockBytes() + blocks.getLength(block));
-      }
+    for (BlockId block : candidates) {
       List<WorkerRecord> readable = blocks.listReadableHolders(block);
       List<WorkerInfo> copies =
           readable.stream()
@@ -135,7 +129,9 @@ final class ViewBuilder {
       if (WorkerTable.countFailureDomains(copies) < BlockClient.DURABLE_COPY_COUNT) {
         underReplicatedCount++;
         unavailableCount += readable.stream().anyMatch(this::isUp) ? 0 : 1;
-        holders.forEach(holder -> busyNodeIds.add(holder.getInfo().getNodeId()));
+        blocks
+            .listHolders(block)
+            .forEach(holder -> neededNodeIds.add(holder.getInfo().getNodeId()));
       }
     }
     ClusterView.Builder cluster =
@@ -146,18 +142,17 @@ final class ViewBuilder {
             .setUnderReplicatedBlockCount(underReplicatedCount)
             .setUnavailableBlockCount(unavailableCount)
             .addAllUnreportedNames(state.getRestore().listUnreportedNames());
-    workers.forEach((nodeId, view) ->
-        cluster.addWorkers(
-            view.setState(
-                    getWorkerState(
-                        state.getWorkers().getWorker(nodeId),
-                        busyNodeIds.contains(nodeId) || retainsBlocks(nodeId)))
-                .setFreeDiskBytes(
-                    Math.max(
-                        0,
-                        sessions
-                            .getLastHeartbeat(view.getInfo().getIncarnation())
-                            .getFreeDiskBytes()))));
+    for (WorkerRecord worker : state.getWorkers().listWorkers()) {
+      WorkerInfo info = worker.getInfo();
+      cluster
+          .addWorkersBuilder()
+          .setInfo(info)
+          .setState(getWorkerState(worker, neededNodeIds.contains(info.getNodeId())))
+          .setBlockCount(blocks.countHeldBlocks(info.getNodeId()))
+          .setBlockBytes(blocks.sumHeldBytes(info.getNodeId()))
+          .setFreeDiskBytes(
+              Math.max(0, sessions.getLastHeartbeat(info.getIncarnation()).getFreeDiskBytes()));
+    }
     return cluster.build();
   }
 
@@ -172,12 +167,14 @@ final class ViewBuilder {
     return worker.getUp() && sessions.hasAnswered(worker.getInfo(), 0);
   }
 
-  private WorkerState getWorkerState(WorkerRecord worker, boolean busy) {
+  private WorkerState getWorkerState(WorkerRecord worker, boolean hasNeededCopy) {
     if (!isUp(worker)) {
       return WorkerState.WORKER_STATE_DOWN;
     } else if (!worker.getDraining()) {
       return WorkerState.WORKER_STATE_UP;
     }
-    return busy ? WorkerState.WORKER_STATE_DRAINING : WorkerState.WORKER_STATE_DRAINED;
+    return hasNeededCopy || !departures.isDrained(worker)
+        ? WorkerState.WORKER_STATE_DRAINING
+        : WorkerState.WORKER_STATE_DRAINED;
   }
 }

@@ -11,7 +11,10 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,10 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The blocks that retained manifests name, and the workers whose disks hold them. */
 public final class BlockTable {
   private static final class Block {
+    private final BlockId id;
     private final long length;
     private final int checksum;
     private final Set<String> holders = new LinkedHashSet<>(4);
@@ -32,19 +38,72 @@ public final class BlockTable {
 
     private int referenceCount;
 
-    Block(long length, int checksum) {
+    Block(BlockId id, long length, int checksum) {
+      this.id = id;
       this.length = length;
       this.checksum = checksum;
     }
+  }
+
+  /** The blocks that one worker holds. */
+  private static final class Holdings {
+    private final Set<Block> blocks = new LinkedHashSet<>();
+    private long byteCount;
+
+    /** The number of its blocks that are under-replicated. */
+    private int neededCount;
   }
 
   private final WorkerTable workers;
   private final RestoreState restore;
   private final Map<BlockId, Block> blocks = new LinkedHashMap<>();
 
+  // Derived indexes, whose order may differ between replicas.
+  private final Map<String, Holdings> holdingsByNodeId = new HashMap<>();
+  private final Set<BlockId> underReplicatedIds = new LinkedHashSet<>();
+  private Consumer<BlockId> changeListener = _ -> {};
+
   BlockTable(WorkerTable workers, RestoreState restore) {
     this.restore = restore;
     this.workers = workers;
+    workers.setStateListener(nodeId -> getHoldings(nodeId).blocks.forEach(this::classifyBlock));
+  }
+
+  /** {@code listener} gets each block whose holders, or their states, have changed. */
+  public void setChangeListener(Consumer<BlockId> listener) {
+    changeListener = listener;
+  }
+
+  public Set<BlockId> listUnderReplicatedBlocks() {
+    return Collections.unmodifiableSet(underReplicatedIds);
+  }
+
+  public List<BlockId> listHeldBlocks(String nodeId) {
+    return getHoldings(nodeId).blocks.stream().map(block -> block.id).toList();
+  }
+
+  public int countHeldBlocks(String nodeId) {
+    return getHoldings(nodeId).blocks.size();
+  }
+
+  public long sumHeldBytes(String nodeId) {
+    return getHoldings(nodeId).byteCount;
+  }
+
+  /** Returns whether {@code nodeId} holds an under-replicated block. */
+  public boolean hasNeededCopy(String nodeId) {
+    return getHoldings(nodeId).neededCount > 0;
+  }
+
+  /** Returns whether {@code nodeId} holds a block that has no live holder. */
+  public boolean hasUnavailableCopy(String nodeId) {
+    return hasNeededCopy(nodeId)
+        && getHoldings(nodeId).blocks.stream()
+            .anyMatch(block -> listLiveHolders(block.id).isEmpty());
+  }
+
+  private Holdings getHoldings(String nodeId) {
+    return Objects.requireNonNullElseGet(holdingsByNodeId.get(nodeId), Holdings::new);
   }
 
   public static List<BlockId> listBlockIds(Manifest manifest) {
@@ -134,7 +193,7 @@ public final class BlockTable {
   }
 
   public boolean isUnderReplicated(BlockId id) {
-    return countSchedulableCopies(id) < BlockClient.DURABLE_COPY_COUNT;
+    return underReplicatedIds.contains(id) || !isReferenced(id);
   }
 
   /** Returns whether no worker holds the block, or can have got it in a lost history. */
@@ -190,13 +249,22 @@ public final class BlockTable {
       BlockRef reference = entry.getBlock();
       Block block = blocks.get(reference.getId());
       if (block == null) {
-        block = new Block(reference.getLength(), reference.getCrc32C());
+        block = new Block(reference.getId(), reference.getLength(), reference.getCrc32C());
         blocks.put(reference.getId(), block);
-        reference.getHoldersList().forEach(holder -> updateHolder(reference.getId(), holder, true));
+        for (long incarnation : reference.getHoldersList()) {
+          WorkerRecord holder = workers.findIncarnation(incarnation);
+          if (holder != null) {
+            setHolder(block, holder.getInfo().getNodeId(), true);
+          }
+        }
+        classifyBlock(block);
       }
       block.referenceCount += difference;
       if (block.referenceCount == 0) {
-        blocks.remove(reference.getId());
+        clearHolders(block);
+        blocks.remove(block.id);
+        underReplicatedIds.remove(block.id);
+        changeListener.accept(block.id);
       }
     }
   }
@@ -207,27 +275,57 @@ public final class BlockTable {
     WorkerRecord worker = workers.findIncarnation(incarnation);
     if (block != null && worker != null) {
       setHolder(block, worker.getInfo().getNodeId(), present);
+      classifyBlock(block);
     }
   }
 
   void markUnreadable(BlockId id, long incarnation) {
     WorkerRecord worker = workers.findIncarnation(incarnation);
     if (worker != null && listReadableHolders(id).contains(worker)) {
-      Objects.requireNonNull(blocks.get(id)).unreadableHolders.add(worker.getInfo().getNodeId());
+      Block block = Objects.requireNonNull(blocks.get(id));
+      block.unreadableHolders.add(worker.getInfo().getNodeId());
+      classifyBlock(block);
     }
   }
 
-  void replaceInventory(String nodeId, Set<BlockId> inventory) {
-    blocks.forEach((id, block) -> setHolder(block, nodeId, inventory.contains(id)));
+  void replaceInventory(String nodeId, Collection<BlockId> inventory) {
+    Set<BlockId> presentIds = new HashSet<>(inventory);
+    for (BlockId id :
+        Stream.concat(listHeldBlocks(nodeId).stream(), inventory.stream()).distinct().toList()) {
+      Block block = blocks.get(id);
+      if (block != null) {
+        setHolder(block, nodeId, presentIds.contains(id));
+        classifyBlock(block);
+      }
+    }
   }
 
-  private static void setHolder(Block block, String nodeId, boolean present) {
+  private void setHolder(Block block, String nodeId, boolean present) {
     block.unreadableHolders.remove(nodeId);
-    if (present) {
-      block.holders.add(nodeId);
-    } else {
-      block.holders.remove(nodeId);
+    if (!(present ? block.holders.add(nodeId) : block.holders.remove(nodeId))) {
+      return;
     }
+    Holdings holdings = holdingsByNodeId.computeIfAbsent(nodeId, _ -> new Holdings());
+    int sign = present ? 1 : -1;
+    holdings.byteCount += sign * block.length;
+    holdings.neededCount += underReplicatedIds.contains(block.id) ? sign : 0;
+    if (present) {
+      holdings.blocks.add(block);
+    } else if (holdings.blocks.remove(block) && holdings.blocks.isEmpty()) {
+      holdingsByNodeId.remove(nodeId);
+    }
+  }
+
+  private void clearHolders(Block block) {
+    List.copyOf(block.holders).forEach(nodeId -> setHolder(block, nodeId, false));
+  }
+
+  private void classifyBlock(Block block) {
+    boolean lacksCopies = countSchedulableCopies(block.id) < BlockClient.DURABLE_COPY_COUNT;
+    if (lacksCopies ? underReplicatedIds.add(block.id) : underReplicatedIds.remove(block.id)) {
+      block.holders.forEach(nodeId -> getHoldings(nodeId).neededCount += lacksCopies ? 1 : -1);
+    }
+    changeListener.accept(block.id);
   }
 
   List<BlockHolders> snapshotHolders() {
@@ -244,9 +342,10 @@ public final class BlockTable {
   void restoreHolders(BlockHolders stored) {
     // Reinsertion restores the order of the table too, so that all replicas write equal snapshots.
     Block block = Objects.requireNonNull(blocks.remove(stored.getId()));
-    block.holders.clear();
-    block.holders.addAll(stored.getNodeIdsList());
+    clearHolders(block);
+    stored.getNodeIdsList().forEach(nodeId -> setHolder(block, nodeId, true));
     block.unreadableHolders.addAll(stored.getUnreadableNodeIdsList());
     blocks.put(stored.getId(), block);
+    classifyBlock(block);
   }
 }

@@ -45,6 +45,10 @@ public final class EntryApplier {
         case MARK_DOWN -> workers.markDown(entry.getMarkDown().getIncarnationsList());
         case RECORD_MOUNTS -> workers.recordMounts(entry.getRecordMounts());
         case DRAIN_WORKER -> workers.drainWorker(entry.getDrainWorker());
+        case RECORD_NOTICES ->
+            workers.recordNotices(entry.getRecordNotices().getIncarnationsList());
+        case EXPIRE_WORKERS ->
+            workers.expireWorkers(entry.getExpireWorkers().getIncarnationsList());
         case REMOVE_WORKER -> workers.removeWorker(entry);
         case UPDATE_REPLICAS -> workers.updateReplicas(entry.getUpdateReplicas());
         case RECORD_RESTORE -> restores.recordRestore(entry.getRecordRestore());

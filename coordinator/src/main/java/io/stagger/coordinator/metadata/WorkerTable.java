@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,20 @@ public final class WorkerTable {
   private final Map<String, WorkerRecord> byNodeId = new TreeMap<>();
   private final Map<Long, WorkerRecord> byIncarnation = new HashMap<>();
   private final Set<WorkerInfo> tombstones = new LinkedHashSet<>();
+
+  private Consumer<String> stateListener = _ -> {};
+
+  /** {@code listener} gets the node id of each worker whose state or failure domain has changed. */
+  void setStateListener(Consumer<String> listener) {
+    stateListener = listener;
+  }
+
+  /** After a restore, a worker that has not reported may hold any block or output. */
+  public static boolean isExpirable(WorkerRecord worker) {
+    return worker.getInfo().getIsEphemeral()
+        && !worker.getUp()
+        && !worker.getHasOutdatedInventory();
+  }
 
   public static int countFailureDomains(Collection<WorkerInfo> workers) {
     return (int) workers.stream().map(WorkerInfo::getFailureDomain).distinct().count();
@@ -118,9 +133,19 @@ public final class WorkerTable {
   void putWorker(WorkerRecord worker) {
     // The logs of earlier releases register removed workers again.
     tombstones.remove(createTombstone(worker.getInfo()));
+    WorkerRecord previous = findWorker(worker.getInfo().getNodeId());
     removeWorker(worker.getInfo().getNodeId());
     byNodeId.put(worker.getInfo().getNodeId(), worker);
     byIncarnation.put(worker.getInfo().getIncarnation(), worker);
+    if (previous != null
+        && (previous.getUp() != worker.getUp()
+            || previous.getDraining() != worker.getDraining()
+            || !previous
+                .getInfo()
+                .getFailureDomain()
+                .equals(worker.getInfo().getFailureDomain()))) {
+      stateListener.accept(worker.getInfo().getNodeId());
+    }
   }
 
   void removeWorker(String nodeId) {

@@ -7,7 +7,6 @@ import io.stagger.coordinator.proto.RecordMounts;
 import io.stagger.coordinator.proto.ReplicaUpdate;
 import io.stagger.coordinator.proto.ReplicaUpdates;
 import io.stagger.coordinator.proto.WorkerRecord;
-import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.List;
@@ -15,8 +14,8 @@ import java.util.Set;
 
 /**
  * Membership. A registration makes a worker up, a failure makes it down, and removal leaves a
- * tombstone. A new incarnation replaces the old one, and counts as a holder only of the blocks that
- * it reports.
+ * tombstone. Expiry leaves none, so that the worker can return with its blocks. A new incarnation
+ * replaces the old one, and counts as a holder only of the blocks that it reports.
  */
 final class WorkerTransitions {
   private static final int MAX_RETIRED_INCARNATIONS = 8;
@@ -50,6 +49,9 @@ final class WorkerTransitions {
     }
     if (found != null && previousIncarnation != info.getIncarnation()) {
       markDown(List.of(previousIncarnation));
+      if (previous.getHasNotice()) {
+        worker.clearHasNotice().clearDraining();
+      }
       worker.clearRetiredIncarnations().addRetiredIncarnations(previousIncarnation);
       previous.getRetiredIncarnationsList().stream()
           .limit(MAX_RETIRED_INCARNATIONS)
@@ -62,9 +64,10 @@ final class WorkerTransitions {
     }
     workers.putWorker(worker.build());
     if (state.getMetadataVersion() > 0) {
+      new ExpiredHosts(workers).recordRegistration(info.getHost());
       state.getRestore().recordRegistration(registration, previous.getInfo());
     }
-    blocks.replaceInventory(info.getNodeId(), Set.copyOf(registration.getInventoryList()));
+    blocks.replaceInventory(info.getNodeId(), registration.getInventoryList());
   }
 
   void recordMounts(RecordMounts command) {
@@ -93,7 +96,28 @@ final class WorkerTransitions {
   }
 
   void drainWorker(String nodeId) {
-    workers.putWorker(workers.getWorker(nodeId).toBuilder().setDraining(true).build());
+    workers.putWorker(
+        workers.getWorker(nodeId).toBuilder().setDraining(true).clearHasNotice().build());
+  }
+
+  void recordNotices(List<Long> incarnations) {
+    for (long incarnation : incarnations) {
+      WorkerRecord worker = workers.findIncarnation(incarnation);
+      if (worker != null && !worker.getDraining()) {
+        workers.putWorker(worker.toBuilder().setDraining(true).setHasNotice(true).build());
+      }
+    }
+  }
+
+  void expireWorkers(List<Long> incarnations) {
+    for (long incarnation : incarnations) {
+      WorkerRecord worker = workers.findIncarnation(incarnation);
+      if (worker != null && WorkerTable.isExpirable(worker)) {
+        blocks.replaceInventory(worker.getInfo().getNodeId(), Set.of());
+        workers.removeWorker(worker.getInfo().getNodeId());
+        new ExpiredHosts(workers).recordExpiry(worker);
+      }
+    }
   }
 
   void removeWorker(LogEntry entry) {
@@ -103,7 +127,7 @@ final class WorkerTransitions {
       return;
     }
     WorkerRecord worker = workers.getWorker(nodeId);
-    if (worker.getUp() && !(worker.getDraining() && hasNoNeededCopy(worker))) {
+    if (worker.getUp() && !(worker.getDraining() && !blocks.hasNeededCopy(nodeId))) {
       throw new StaggerException(
           ErrorCode.CONFLICT,
           "worker '" + nodeId + "' is up and not drained; drain it and wait for the state DRAINED");
@@ -112,15 +136,6 @@ final class WorkerTransitions {
     blocks.replaceInventory(nodeId, Set.of());
     workers.removeWorker(nodeId);
     workers.addTombstone(worker.getInfo());
-  }
-
-  private boolean hasNoNeededCopy(WorkerRecord worker) {
-    for (BlockId block : blocks.listBlocks()) {
-      if (blocks.isUnderReplicated(block) && blocks.listHolders(block).contains(worker)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   void updateReplicas(ReplicaUpdates updates) {

@@ -145,11 +145,19 @@ final class StateMachineAdapter extends BaseStateMachine {
     return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(reply)));
   }
 
-  /** Runs on the thread that applies entries, so the state matches the applied index. */
+  /**
+   * Runs on the thread that applies entries, so the state matches the applied index and cannot
+   * change. That thread also encodes it, while the event loop goes on serving workers and reads.
+   */
   @Override
   public long takeSnapshot() throws IOException {
     TermIndex applied = getLastAppliedTermIndex();
-    byte[] content = invoker.invoke(ReplicatedLog.StateMachine::takeSnapshot);
+    var machine = new CompletableFuture<ReplicatedLog.StateMachine>();
+    invoker.invoke(current -> {
+      machine.complete(current);
+      return new byte[0];
+    });
+    byte[] content = machine.join().takeSnapshot();
     Path file = snapshots.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
     MD5Hash digest = computeDigest(content);
     try {

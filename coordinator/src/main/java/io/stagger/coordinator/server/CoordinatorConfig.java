@@ -1,6 +1,7 @@
 package io.stagger.coordinator.server;
 
 import io.stagger.api.StaggerException;
+import io.stagger.coordinator.core.CoordinatorSettings;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param forceVote the operator's override: vote without comparing logs with the peers that are
  *     down. Entries that only those peers hold are lost.
  * @param listenHost the address to bind, if it differs from the host in {@code coordinators}
+ * @param copyCount see {@link CoordinatorSettings}
  */
 public record CoordinatorConfig(
     String nodeId,
@@ -19,7 +21,8 @@ public record CoordinatorConfig(
     Path dataDirectory,
     Path credentialsDirectory,
     boolean forceVote,
-    @Nullable String listenHost) {
+    @Nullable String listenHost,
+    int copyCount) {
   public CoordinatorConfig {
     coordinators = List.copyOf(coordinators);
     List<String> ids = coordinators.stream().map(CoordinatorAddress::id).toList();
@@ -35,7 +38,14 @@ public record CoordinatorConfig(
       Path dataDirectory,
       Path credentialsDirectory,
       boolean forceVote) {
-    this(nodeId, coordinators, dataDirectory, credentialsDirectory, forceVote, null);
+    this(
+        nodeId,
+        coordinators,
+        dataDirectory,
+        credentialsDirectory,
+        forceVote,
+        null,
+        CoordinatorSettings.DEFAULT.copyCount());
   }
 
   String getBindHost() {

@@ -83,7 +83,7 @@ public final class CoordinatorServer implements AutoCloseable {
                 new RemoteBlockClient(loop, ioPool, network),
                 ratisLog,
                 new SplittableRandom(network.getLocalPeer().incarnation()),
-                CoordinatorSettings.DEFAULT));
+                CoordinatorSettings.DEFAULT.withCopyCount(config.copyCount())));
     loop.execute(coreCreation);
     Coordinator core = awaitTask(coreCreation);
     log.setStateMachine(core);

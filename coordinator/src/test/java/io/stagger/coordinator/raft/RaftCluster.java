@@ -44,6 +44,7 @@ final class RaftCluster implements AutoCloseable {
     final NettyEventLoop eventLoop = new NettyEventLoop("test-loop");
     final RatisLog log;
     volatile boolean leader;
+    volatile Runnable beforeSnapshot = () -> {};
 
     Member(RaftSettings settings) throws IOException {
       log = new RatisLog(settings, eventLoop);
@@ -82,6 +83,7 @@ final class RaftCluster implements AutoCloseable {
 
     @Override
     public byte[] takeSnapshot() {
+      beforeSnapshot.run();
       return String.join("\n", entries).getBytes(UTF_8);
     }
 

@@ -226,6 +226,7 @@ final class SimulatedCluster {
     private @Nullable Path dataDirectory;
     private @Nullable WorkerNode node;
     private @Nullable HaltReport haltReport;
+    private boolean isEphemeral;
 
     WorkerSlot(String host, int index) {
       super(host, index);
@@ -251,6 +252,18 @@ final class SimulatedCluster {
     /** Applies from the next start. */
     void setFailureDomain(String name) {
       failureDomain = name;
+    }
+
+    /** Applies from the next start. */
+    void setEphemeral(boolean isEphemeral) {
+      this.isEphemeral = isEphemeral;
+    }
+
+    /** Acts as SIGTERM does: the process exits once the leader permits it. */
+    void requestStop() {
+      SimulatedProcess process = getProcess();
+      WorkerNode runningNode = Objects.requireNonNull(node);
+      process.execute(() -> runningNode.requestStop(process::kill));
     }
 
     /** Ends a running process as an exhausted heap does: its successor gets its report. */
@@ -354,7 +367,8 @@ final class SimulatedCluster {
                   Objects.requireNonNullElse(failureDomain, getHost()),
                   memoryBytes,
                   addresses,
-                  dataDirectory),
+                  dataDirectory,
+                  isEphemeral),
               new ObservedHistory(disk, loop.createTaskPool(1)),
               StageFactory::createStage,
               _ -> loop.kill());

@@ -33,8 +33,8 @@ class DocumentedCommandsTest {
       generate points --points 200 --dimensions 3 --shape topics --output points
       generate points --points 20 --shape embeddings --output embeddings
       manifest points --shard 0/1
-      cluster init --cluster template --coordinator-hosts 127.0.0.1 --port 7500 --allowed-root /data
-      cluster start --cluster c --coordinators 1 --workers 3 --worker-memory 256m --worker-threads 1 --warm-up false --coordinator-java-option=-Xmx256m --worker-java-option=-Xss1m --no-wait
+      cluster init --cluster template --coordinator-hosts 127.0.0.1 --port 7500 --copies 3 --allowed-root /data
+      cluster start --cluster c --coordinators 1 --copies 3 --ephemeral --workers 3 --worker-memory 256m --worker-threads 1 --warm-up false --coordinator-java-option=-Xmx256m --worker-java-option=-Xss1m --no-wait
       cluster wait --cluster c --workers 3 --timeout 2m
       cluster status --cluster c --json
       cluster dashboard --cluster c
@@ -85,7 +85,7 @@ class DocumentedCommandsTest {
   private static final String FOREGROUND_LINES =
       """
       coordinator --cluster c --id coordinator-0 --data-directory moved --force-vote
-      worker --cluster c --index 1 --host HOST --bind-host HOST --failure-domain rack --worker-port 7410 --advertised-worker-port 7410 --worker-memory 256m
+      worker --cluster c --index 1 --host HOST --bind-host HOST --failure-domain rack --worker-port 7410 --advertised-worker-port 7410 --worker-memory 256m --ephemeral false
       cluster start --cluster supervised --foreground --coordinators 1 --workers 2 --worker-memory 256m --warm-up false --worker-cpus CPU
       """;
 

@@ -153,7 +153,6 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   @Test
-  @ExpectedToFail("A move relieves the fullest holder, even if that gains too little for the job.")
   void movesFromADiskThatCanBarelyLeaveItsReserveDoNotFillTheTarget() {
     assertJobCompletesAfterMoves(/* targetPercent= */ 90);
   }
@@ -477,6 +476,7 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   private void assertJobCompletes(String jobId) {
+    assertThat(awaitEnd(jobId).getFailure().getMessage()).isEmpty();
     assertThat(awaitEnd(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
     kMeans.checkFinalResult(client.readRound(jobId, false));
     assertThat(getBlocks().listBlocks()).allMatch(block -> countFiles(block) >= 2);

@@ -37,6 +37,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -73,6 +74,7 @@ public final class WorkerNode {
   private boolean hasUnreportedRollback;
   private @Nullable HaltReport previousHalt;
   private @Nullable MountTable mounts;
+  private @Nullable Runnable onStopPermit;
 
   /**
    * Creates a worker, which does nothing until {@link #start}.
@@ -129,6 +131,14 @@ public final class WorkerNode {
     this.mounts = mounts;
   }
 
+  /** Announces that this process will exit. {@code onPermit} may run more than once. */
+  public void requestStop(Runnable onPermit) {
+    onStopPermit = onPermit;
+    if (heartbeatCount > 0) {
+      sendHeartbeat();
+    }
+  }
+
   private void loadHistory() {
     history.loadHistory(environment.store().listBlocks(), this::joinCluster, onFatalError);
   }
@@ -160,6 +170,7 @@ public final class WorkerNode {
             .setSeenPosition(history.getPosition())
             .setSendMillis(environment.loop().currentTimeMillis())
             .setOutputVersion(outputVersion)
+            .setIsStopping(onStopPermit != null)
             .setFreeDiskBytes(environment.store().getFreeBytes())
             .setFirstCollectableScope(history.getFirstCollectableScope())
             .addAllAttempts(attempts.takeReports())
@@ -198,6 +209,7 @@ public final class WorkerNode {
           }
         }
         case DIRECTORY_DELETION -> directoryDeleter.handleRequest(message.getDirectoryDeletion());
+        case STOP_PERMIT -> Optional.ofNullable(onStopPermit).ifPresent(Runnable::run);
         case VERIFICATION_REQUEST ->
             surplusCopies.verifyCopy(sender, message.getVerificationRequest());
         case PASSED_VERIFICATION ->
@@ -310,6 +322,7 @@ public final class WorkerNode {
             .setFailureDomain(settings.failureDomain())
             .setThreadCount(environment.computePool().getThreadCount())
             .setMemoryBytes(settings.memoryBytes())
+            .setIsEphemeral(settings.isEphemeral())
             .setDiskId(environment.store().getDiskId());
     Registration.Builder registration =
         Registration.newBuilder()

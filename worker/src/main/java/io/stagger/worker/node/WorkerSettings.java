@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBytes the memory that jobs may use, heap and native together
  * @param coordinators the transport addresses of the coordinators, with any incarnation
  * @param dataDirectory null for a simulated worker
+ * @param isEphemeral whether its machine may vanish with its disk
  */
 public record WorkerSettings(
     String nodeId,
     String failureDomain,
     long memoryBytes,
     List<Peer> coordinators,
-    @Nullable Path dataDirectory) {
+    @Nullable Path dataDirectory,
+    boolean isEphemeral) {
   public WorkerSettings {
     coordinators = List.copyOf(coordinators);
   }
@@ -25,7 +27,7 @@ public record WorkerSettings(
   /** Creates the settings of a worker that has no data directory. */
   public WorkerSettings(
       String nodeId, String failureDomain, long memoryBytes, List<Peer> coordinators) {
-    this(nodeId, failureDomain, memoryBytes, coordinators, null);
+    this(nodeId, failureDomain, memoryBytes, coordinators, null, false);
   }
 
   /** Returns the file that stores which published outputs the worker has seen. */

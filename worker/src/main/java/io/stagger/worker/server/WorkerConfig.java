@@ -13,6 +13,7 @@ import java.util.List;
  * @param coordinators the transport addresses of the coordinators
  * @param memoryBytes the memory that jobs may use, heap and native together
  * @param allowedRoots the directories and {@code s3://} prefixes that jobs may read and write
+ * @param isEphemeral whether its machine may vanish with its disk
  */
 public record WorkerConfig(
     String nodeId,
@@ -25,7 +26,8 @@ public record WorkerConfig(
     String failureDomain,
     int threadCount,
     long memoryBytes,
-    List<String> allowedRoots) {
+    List<String> allowedRoots,
+    boolean isEphemeral) {
   public WorkerConfig {
     coordinators = List.copyOf(coordinators);
     allowedRoots = List.copyOf(allowedRoots);

@@ -37,6 +37,7 @@ public final class WorkerServer implements AutoCloseable {
 
   private final FileDisk disk;
   private final WorkerThreads threads;
+  private final CompletableFuture<WorkerNode> startedNode = new CompletableFuture<>();
 
   private WorkerServer(FileDisk disk, WorkerThreads threads) {
     this.disk = disk;
@@ -121,6 +122,14 @@ public final class WorkerServer implements AutoCloseable {
     log.warn("The write or read has ended; this worker continues");
   }
 
+  /** Tells the leader that this worker will stop. The result completes once it may. */
+  public CompletableFuture<Void> requestStop() {
+    var permit = new CompletableFuture<Void>();
+    return startedNode
+        .thenAcceptAsync(node -> node.requestStop(() -> permit.complete(null)), threads.eventLoop())
+        .thenCompose(_ -> permit);
+  }
+
   @Override
   public void close() {
     threads.onClose().run();
@@ -160,7 +169,8 @@ public final class WorkerServer implements AutoCloseable {
             config.failureDomain(),
             config.memoryBytes(),
             coordinators,
-            config.dataDirectory());
+            config.dataDirectory(),
+            config.isEphemeral());
     var node =
         new WorkerNode(
             environment,
@@ -182,5 +192,6 @@ public final class WorkerServer implements AutoCloseable {
     new MountScanner(config.allowedRoots())
         .startScans(eventLoop, threads.blockingPool(), node::setMounts);
     node.start();
+    startedNode.complete(node);
   }
 }

@@ -1,0 +1,121 @@
+package io.stagger.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.coordinator.metadata.BlockTable;
+import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
+import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.JobSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The cluster forgets ephemeral workers that stay down. */
+class WorkerExpiryScenarioTest extends EphemeralScenario {
+  private static final Duration EXPIRY_TIME = Duration.ofSeconds(140);
+
+  @Test
+  void onlyAnEphemeralWorkerExpiresAndItCanReturn() {
+    startPools(4, 4, 2);
+    WorkerSlot permanent = cluster.listWorkers().get(1);
+    permanent.setEphemeral(false);
+    restartWorker(permanent, LARGE_MEMORY_BYTES);
+    simulator.runFor(Duration.ofSeconds(5));
+
+    cluster.listWorkers().subList(0, 2).forEach(NodeSlot::losePower);
+    simulator.runFor(EXPIRY_TIME);
+    assertThat(listWorkerIds()).containsExactly("worker-1", "worker-2", "worker-3");
+
+    cluster.listWorkers().getFirst().startIfStopped();
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(getState().getWorkers().listSchedulable()).hasSize(3);
+  }
+
+  @Test
+  void theLastCopiesExpireLateAndCountAgainWhenTheyReturn() {
+    startPools(4, 4, 2);
+    importDatasets(3);
+    List<WorkerSlot> holders = cluster.listWorkers().subList(0, 2);
+
+    holders.forEach(NodeSlot::losePower);
+    simulator.runFor(Duration.ofMinutes(14));
+    assertThat(listWorkerIds()).hasSize(4);
+    simulator.runFor(Duration.ofMinutes(2));
+    assertThat(listWorkerIds()).hasSize(2);
+    BlockTable blocks = getState().getBlocks();
+    assertThat(blocks.listBlocks()).anyMatch(blocks::isLost);
+
+    holders.getFirst().startIfStopped();
+    simulator.runFor(Duration.ofSeconds(40));
+    assertCopyCount(2);
+  }
+
+  @Test
+  void noWorkerExpiresWhileAllAreDown() {
+    startPools(3, 3, 2);
+
+    cluster.listWorkers().forEach(NodeSlot::losePower);
+    simulator.runFor(Duration.ofMinutes(20));
+
+    assertThat(listWorkerIds()).hasSize(3);
+  }
+
+  @Test
+  void noWorkerExpiresBeforeItHasReportedAfterARestore() {
+    startPools(3, 3, 2);
+    var backup = cluster.getConsensus().takeBackup();
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(2));
+    cluster.getConsensus().declareRestore(backup);
+
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+    cluster.listWorkers().subList(0, 2).forEach(NodeSlot::startIfStopped);
+    simulator.runFor(EXPIRY_TIME);
+
+    assertThat(getState().getRestore().listUnreportedNames()).containsExactly("worker-2");
+  }
+
+  @Test
+  void noJobCompletesWithoutTheShardsOfExpiredHosts(@TempDir Path root) throws IOException {
+    startPools(4, 4, 2);
+    var disks = new MachineLocalDirectory(root, cluster);
+    for (int host = 0; host < 4; host++) {
+      Files.writeString(disks.mountHost("host-" + host).resolve("part-" + host), "1\t2\n");
+    }
+    var input = InputSpec.newBuilder().setLocation(disks.getPath().toString());
+    JobSpec spec = workload.createSpec().setInput(input.putOptions("file-count", "any")).build();
+    simulator.runFor(Duration.ofSeconds(2));
+
+    cluster.listWorkers().subList(2, 4).forEach(NodeSlot::losePower);
+    simulator.runFor(EXPIRY_TIME);
+
+    assertThat(listWorkerIds()).containsExactly("expired-hosts", "worker-0", "worker-1");
+    assertThat(findFailure(spec)).contains("shards may be missing", "expired-hosts");
+    assertCompletesCorrectly(submitJob(workload.createSpec()));
+
+    returnWorker(2);
+    assertThat(findFailure(spec)).contains("expired-hosts");
+    returnWorker(3);
+    assertThat(findFailure(spec)).isEmpty();
+    assertThat(listWorkerIds()).hasSize(4);
+
+    cluster.listWorkers().getLast().losePower();
+    simulator.runFor(EXPIRY_TIME);
+    client.call(service -> service.removeWorker("expired-hosts"));
+    assertThat(findFailure(spec)).isEmpty();
+  }
+
+  private void returnWorker(int index) {
+    cluster.listWorkers().get(index).startIfStopped();
+    simulator.runFor(Duration.ofSeconds(5));
+  }
+
+  private String findFailure(JobSpec spec) {
+    return awaitEnd(submitJob(spec.toBuilder())).getFailure().getMessage();
+  }
+}
