@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deletion removes only the directories that are at the path while the request runs. */
 class OutputDeletionScenarioTest extends OutputScenario {
@@ -34,6 +35,22 @@ class OutputDeletionScenarioTest extends OutputScenario {
 
     for (int host = 0; host < 3; host++) {
       assertThat(getPath(host, "data")).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A record has only one machine's real path")
+  void aDeletionFollowsEachMachinesLink() throws IOException {
+    for (int host = 0; host < 3; host++) {
+      Path target = Files.createDirectory(getPath(host, "disk-" + host));
+      Files.createSymbolicLink(getPath(host, "link"), target.getFileName());
+    }
+    exportJob(awaitEnd(submitJob(workload.createSpec())).getId(), "link/out");
+
+    deleteOutput("link/out");
+
+    for (int host = 0; host < 3; host++) {
+      assertThat(getPath(host, "link/out")).doesNotExist();
     }
   }
 

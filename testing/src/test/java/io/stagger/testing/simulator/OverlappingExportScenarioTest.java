@@ -568,6 +568,34 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     assertWholeOutput("out");
   }
 
+  @Test
+  @ExpectedToFail("A restore entry fails every unfinished export")
+  void aRecordedExportCompletesAfterADeclaredRestore() throws IOException {
+    String exportId = overwriteUntilRecord();
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    cluster.getConsensus().declareRestore(cluster.getConsensus().takeBackup());
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+
+    restartStoppedWorkers();
+
+    assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+  }
+
+  @Test
+  @ExpectedToFail("A later attempt writes the output again, instead of renaming what is prepared")
+  void aRecordedExportCompletesWithoutItsResult() throws IOException {
+    String exportId = overwriteUntilRecord();
+    for (WorkerSlot worker : cluster.listWorkers()) {
+      worker.losePower();
+      worker.replaceDisk(new SimulatedDisk());
+    }
+
+    restartStoppedWorkers();
+    simulator.runFor(Duration.ofMinutes(3));
+
+    assertThat(getJobState(exportId)).isEqualTo(JobState.JOB_STATE_COMPLETE);
+  }
+
   /** Stops every node between two renames, and starts only the coordinators again. */
   private String restoreBackupOfRunningAttempt(Consumer<Backup> restore) {
     awaitEnd(submitExport("out", true, "first"));
