@@ -5,6 +5,7 @@ import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.exact.ExactRoundStage;
 import io.stagger.worker.export.ExportStage;
 import io.stagger.worker.fixedpoint.FixedPointStage;
+import io.stagger.worker.fixedpoint.eager.EagerStage;
 import io.stagger.worker.graphimport.GraphImportStage;
 import io.stagger.worker.graphimport.VertexJoinStage;
 import io.stagger.worker.listing.ListingStage;
@@ -15,6 +16,12 @@ import io.stagger.worker.stage.StageContext;
 /** Chooses the stage class for an assignment. */
 public final class StageFactory {
   private StageFactory() {}
+
+  private static Stage createFixedPointStage(StageContext context) {
+    return context.getAssignment().hasGrid()
+        ? new EagerStage(context)
+        : new FixedPointStage(context);
+  }
 
   public static Stage createStage(StageContext context) {
     StageAssignment assignment = context.getAssignment();
@@ -27,7 +34,7 @@ public final class StageFactory {
           graph ? new GraphImportStage(context) : new PointImportStage(context);
       case STAGE_KIND_JOIN -> new VertexJoinStage(context);
       case STAGE_KIND_ITERATE ->
-          graph ? new FixedPointStage(context) : new ExactRoundStage(context);
+          graph ? createFixedPointStage(context) : new ExactRoundStage(context);
       case STAGE_KIND_EXPORT -> ExportStage.createStage(context);
       case STAGE_KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalArgumentException("unknown stage kind " + assignment.getKindValue());

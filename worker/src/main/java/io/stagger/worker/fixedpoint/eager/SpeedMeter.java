@@ -1,0 +1,115 @@
+package io.stagger.worker.fixedpoint.eager;
+
+import io.stagger.worker.fixedpoint.eager.proto.WorkerStatus;
+import java.util.Arrays;
+
+/**
+ * Measures this worker's slowdown: the time of its recent tasks over the time that the median other
+ * worker of its group takes for the same work. Only tasks of one class are compared.
+ */
+final class SpeedMeter {
+  static final int OPEN_CLASS = 0;
+  static final int PUBLISH_CLASS = 1;
+  static final int RESIDUAL_CLASS = 2;
+
+  /** The class of a dense task. Each further class has half the work. */
+  private static final int FIRST_TASK_CLASS = 3;
+
+  private static final int CLASS_COUNT = FIRST_TASK_CLASS + 7;
+
+  /** A worker becomes slow above the first slowdown, and stays so down to the second. */
+  private static final double SLOW_THRESHOLD = 1.6;
+
+  private static final double RECOVERY_THRESHOLD = 1.25;
+
+  /** Shorter measurements show the operating system's time slices, and not a worker's speed. */
+  private static final double MIN_WINDOW_NANOS = 50e6;
+
+  private static final double RATE_DECAY_PER_TASK = 0.8;
+
+  private final Grid grid;
+  private final StatusBoard board;
+  private final int threadCount;
+  private final double[] classNanos = new double[CLASS_COUNT];
+  private final double[] classWork = new double[CLASS_COUNT];
+  private double actualNanos;
+  private double expectedNanos;
+  private double measuredNanos;
+  private int sampleCount;
+  private double taskNanos;
+  private double slowdown = 1;
+  private boolean isSlow;
+
+  SpeedMeter(Grid grid, StatusBoard board, int threadCount) {
+    this.grid = grid;
+    this.board = board;
+    this.threadCount = threadCount;
+  }
+
+  /** Returns the class of a task that has done {@code work} of {@code denseWork}. */
+  static int classifyTask(long work, long denseWork) {
+    return FIRST_TASK_CLASS + Math.max(0, Math.getExponent((double) denseWork / (double) work));
+  }
+
+  /** A task beyond the last class is mostly overhead, and counts only for the mean duration. */
+  void recordTask(int taskClass, long work, long nanos) {
+    taskNanos += (1 - RATE_DECAY_PER_TASK) * ((double) nanos - taskNanos);
+    if (taskClass >= CLASS_COUNT) {
+      return;
+    }
+    classNanos[taskClass] = RATE_DECAY_PER_TASK * classNanos[taskClass] + (double) nanos;
+    classWork[taskClass] = RATE_DECAY_PER_TASK * classWork[taskClass] + (double) work;
+    double medianRate = computeMedianRate(taskClass);
+    if (medianRate == 0) {
+      return;
+    }
+    double threadNanos = (double) nanos / threadCount;
+    double decay = Math.exp(-threadNanos / Math.max(MIN_WINDOW_NANOS, 2 * taskNanos));
+    actualNanos = decay * actualNanos + (double) nanos;
+    expectedNanos = decay * expectedNanos + medianRate * (double) work;
+    measuredNanos += threadNanos;
+    if (++sampleCount > 1 && measuredNanos >= MIN_WINDOW_NANOS && expectedNanos > 0) {
+      slowdown = actualNanos / expectedNanos;
+      isSlow = slowdown > (isSlow ? RECOVERY_THRESHOLD : SLOW_THRESHOLD);
+    }
+  }
+
+  /** Returns 0 unless half of the present peers have run such a task. */
+  private double computeMedianRate(int taskClass) {
+    int[] slots = grid.listSlots(grid.getLocalGroup());
+    double[] rates = new double[slots.length];
+    int peerCount = 0;
+    int rateCount = 0;
+    for (int slot : slots) {
+      if (slot != grid.getLocalSlot() && !board.isAbsent(slot)) {
+        peerCount++;
+        WorkerStatus status = board.getWorkerStatus(slot);
+        if (taskClass < status.getRatesCount() && status.getRates(taskClass) > 0) {
+          rates[rateCount++] = status.getRates(taskClass);
+        }
+      }
+    }
+    Arrays.sort(rates, 0, rateCount);
+    return 2 * rateCount < peerCount ? 0 : rates[(rateCount - 1) / 2];
+  }
+
+  double getSlowdown() {
+    return slowdown;
+  }
+
+  boolean isSlow() {
+    return isSlow;
+  }
+
+  /** Returns the time in which this worker would now run each of {@code unitCount} units once. */
+  long estimateStepNanos(int unitCount) {
+    return (long) (taskNanos * Math.max(1, (double) unitCount / threadCount));
+  }
+
+  void addRates(WorkerStatus.Builder status) {
+    for (int taskClass = 0; taskClass < CLASS_COUNT; taskClass++) {
+      status.addRates(
+          classWork[taskClass] == 0 ? 0 : (float) (classNanos[taskClass] / classWork[taskClass]));
+    }
+  }
+}
