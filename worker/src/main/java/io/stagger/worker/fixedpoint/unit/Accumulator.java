@@ -53,7 +53,7 @@ final class Accumulator {
     Arrays.fill(urgentNorms, 0);
   }
 
-  /** Combines {@code count} entries into their positions. It may overwrite the entries. */
+  /** Combines {@code count} entries into their ascending positions, and overwrites the entries. */
   synchronized void addEntries(
       double[] entries,
       int firstEntry,
@@ -67,15 +67,18 @@ final class Accumulator {
       Arrays.fill(values, job.getIdentity());
     }
     if (holdsChanges) {
+      if (isUrgent) {
+        flagUrgentChanges(entries, firstEntry, positions, firstPosition, count);
+      }
       addChanges(entries, firstEntry, positions, firstPosition, count);
     } else {
       job.getKernel().scatterMinima(entries, firstEntry, positions, firstPosition, count, values);
-    }
-    if (isUrgent || !holdsChanges) {
       flagEntries(entries, firstEntry, positions, firstPosition, count);
     }
+    layout.sumByList(entries, firstEntry, positions, firstPosition, count, norms);
   }
 
+  /** Replaces each entry by the growth of its position's magnitude. */
   private void addChanges(
       double[] entries, int firstEntry, int[] positions, int firstPosition, int count) {
     double[] changes = values;
@@ -84,18 +87,26 @@ final class Accumulator {
       double previous = changes[position];
       double next = previous + entries[firstEntry + index];
       changes[position] = next;
-      norms[layout.findList(position)] += Math.abs(next) - Math.abs(previous);
+      entries[firstEntry + index] = Math.abs(next) - Math.abs(previous);
     }
+  }
+
+  private void flagUrgentChanges(
+      double[] entries, int firstEntry, int[] positions, int firstPosition, int count) {
+    flagEntries(entries, firstEntry, positions, firstPosition, count);
+    double[] magnitudes = new double[count];
+    for (int index = 0; index < count; index++) {
+      magnitudes[index] = Math.abs(entries[firstEntry + index]);
+    }
+    layout.sumByList(magnitudes, 0, positions, firstPosition, count, urgentNorms);
   }
 
   private void flagEntries(
       double[] entries, int firstEntry, int[] positions, int firstPosition, int count) {
-    double[] flaggedNorms = holdsChanges ? urgentNorms : norms;
     for (int index = 0; index < count; index++) {
       int position = positions[firstPosition + index];
       if (entries[firstEntry + index] != 0) {
         flags[position >>> 6] |= 1L << position;
-        flaggedNorms[layout.findList(position)] += Math.abs(entries[firstEntry + index]);
       }
     }
   }

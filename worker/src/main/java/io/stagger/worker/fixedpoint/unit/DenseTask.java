@@ -12,6 +12,9 @@ final class DenseTask {
   /** A candidate has changed this many times as much as the others, relative to its size. */
   private static final double MIN_ACTIVITY_RATIO = 6;
 
+  /** New candidates with less than this share of the other activity stay without sparse tasks. */
+  private static final double MAX_UNCOVERED_SHARE = 0.1;
+
   private final UnitJob job;
   private final GraphBlock block;
   private final VertexProgram program;
@@ -28,6 +31,10 @@ final class DenseTask {
 
   private double firstChange;
   private double totalActivity;
+
+  /** The activity of the vertices that were not slow before this task. */
+  private double otherActivity;
+
   private double lastChange;
   private boolean hasRejectedUpdate;
 
@@ -93,30 +100,43 @@ final class DenseTask {
    */
   SlowSubgraph selectSlowVertices(SlowSubgraph previous, SourceIndex.Rows rows) {
     VertexSet candidates = selectCandidates(previous);
-    SlowEdges.Builder builder = new SlowEdges.Builder(block, tile, candidates);
-    double[] residuals = new double[candidates.getCount()];
-    for (int index = 0; index < residuals.length; index++) {
-      int vertex = candidates.getVertex(index);
-      if (vertex < tile.firstVertex || vertex >= tile.endVertex) {
-        tile.loadTile(vertex);
-      }
-      residuals[index] = state.computeUpdate(tile, vertex) - state.getValues()[vertex];
-      builder.addNearRow(index);
-    }
-    builder.addFarRows();
-    SlowSubgraph subgraph = new SlowSubgraph(job.getJob(), program, builder.build(rows));
-    for (int index = 0; index < subgraph.getVertices().getCount(); index++) {
-      int vertex = subgraph.getVertices().getVertex(index);
-      subgraph.initializeVertex(
-          index, residuals[candidates.findIndex(vertex)], contributionChanges[vertex]);
+    SlowEdges edges =
+        isCovered(candidates, previous.getEdges().candidates())
+            ? previous.getEdges()
+            : extractEdges(candidates, rows);
+    SlowSubgraph subgraph = new SlowSubgraph(job.getJob(), program, edges);
+    for (int index = 0; index < edges.vertices().getCount(); index++) {
+      int vertex = edges.vertices().getVertex(index);
+      tile.includeVertex(vertex);
+      double residual = state.computeUpdate(tile, vertex) - state.getValues()[vertex];
+      subgraph.initializeVertex(index, residual, contributionChanges[vertex]);
       contributionChanges[vertex] = 0;
       lastChange -= lastChanges[vertex];
     }
     return subgraph;
   }
 
+  /** Returns whether the new candidates have too little activity to pay for an extraction. */
+  private boolean isCovered(VertexSet candidates, VertexSet previousCandidates) {
+    double newActivity = 0;
+    for (int index = 0; index < candidates.getCount(); index++) {
+      int vertex = candidates.getVertex(index);
+      newActivity += previousCandidates.findIndex(vertex) < 0 ? activities[vertex] : 0;
+    }
+    return newActivity <= MAX_UNCOVERED_SHARE * otherActivity;
+  }
+
+  private SlowEdges extractEdges(VertexSet candidates, SourceIndex.Rows rows) {
+    SlowEdges.Builder builder = new SlowEdges.Builder(block, tile, candidates);
+    for (int index = 0; index < candidates.getCount(); index++) {
+      builder.addNearRow(index);
+    }
+    builder.addFarRows();
+    return builder.build(rows);
+  }
+
   private VertexSet selectCandidates(SlowSubgraph previous) {
-    double otherActivity = totalActivity;
+    otherActivity = totalActivity;
     for (int index = 0; index < previous.getVertices().getCount(); index++) {
       int vertex = previous.getVertices().getVertex(index);
       otherActivity -= activities[vertex];

@@ -70,7 +70,16 @@ final class EdgeBuffer {
     loadWeights(firstEdge, edgeCount);
   }
 
+  /** Loads the tile that starts at {@code vertex}, unless the loaded one has that vertex. */
+  void includeVertex(int vertex) {
+    if (vertex < firstVertex || vertex >= endVertex) {
+      loadTile(vertex);
+    }
+  }
+
+  /** Also empties the tile, whose weights it overwrites. */
   void loadFarEdges(int firstEdge, int edgeCount) {
+    endVertex = firstVertex;
     MemorySegment.copy(
         storedFarSources, INT32, (long) Integer.BYTES * firstEdge, farSources, 0, edgeCount);
     loadWeights(block.getNearEdgeCount() + firstEdge, edgeCount);

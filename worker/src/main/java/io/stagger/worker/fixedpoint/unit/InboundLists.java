@@ -44,6 +44,10 @@ final class InboundLists {
     if (source == Section.EXPLICIT) {
       return null;
     }
+    int[] targets = decodedLists.get(source);
+    if (targets != null) {
+      return targets;
+    }
     TargetList list = lists.get(source);
     if (list == null) {
       throw new IllegalStateException(

@@ -10,12 +10,14 @@ import java.util.Arrays;
  * below the count of slow vertices is one of them, and any other is that count plus an index into
  * {@code rows}.
  *
+ * @param candidates the vertices from which the slow ones were selected
  * @param offsets the first edge of each slow vertex, followed by the edge count
  * @param weights the weight of each edge, or no elements
  * @param leakShares the share of each slow vertex's out-edges that lead to other near vertices
  * @param rows the far rows that have an edge from a slow vertex
  */
 record SlowEdges(
+    VertexSet candidates,
     VertexSet vertices,
     int[] offsets,
     int[] targets,
@@ -24,6 +26,7 @@ record SlowEdges(
     SourceIndex.Rows rows) {
   static final SlowEdges EMPTY =
       new SlowEdges(
+          VertexSet.EMPTY,
           VertexSet.EMPTY,
           new int[1],
           new int[0],
@@ -66,9 +69,10 @@ record SlowEdges(
       }
     }
 
-    /** Adds the edges from candidates in the row of {@code candidate}, which the buffer has. */
+    /** Adds the edges from candidates in the row of {@code candidate}. */
     void addNearRow(int candidate) {
       int vertex = candidates.getVertex(candidate);
+      buffer.includeVertex(vertex);
       int row = vertex - buffer.firstVertex;
       for (int edge = buffer.nearOffsets[row]; edge < buffer.nearOffsets[row + 1]; edge++) {
         int source = candidates.findIndex(vertex + buffer.nearSources[edge]);
@@ -126,6 +130,7 @@ record SlowEdges(
       double[] sortedWeights = new double[buffer.isWeighted ? sortedTargets.length : 0];
       sortEdges(offsets.clone(), sortedTargets, sortedWeights);
       return new SlowEdges(
+          candidates,
           new VertexSet(slowVertices.toIntArray()),
           offsets,
           sortedTargets,

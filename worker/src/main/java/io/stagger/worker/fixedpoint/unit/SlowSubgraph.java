@@ -40,6 +40,10 @@ final class SlowSubgraph {
     changes = new double[activities.length + edges.rows().positions().length];
   }
 
+  SlowEdges getEdges() {
+    return edges;
+  }
+
   VertexSet getVertices() {
     return edges.vertices();
   }

@@ -197,18 +197,10 @@ public final class SourceIndex {
       int[] targets =
           ListMerger.mergeLists(
               ranges, (int) (getFirstVertex(stripe + 1) - getFirstVertex(stripe)));
-      TargetLayout merged = alignTargets(stripe, targets);
-      for (ListMerger.Range range : ranges) {
-        int[] positions = range.values();
-        for (int row = range.from(); row < range.to(); row++) {
-          positions[row] = targets[positions[row]];
-        }
-      }
-      return merged;
+      return divideTargets(stripe, targets);
     }
 
-    /** Divides the merged {@code targets} by unit, and replaces each by its position. */
-    private TargetLayout alignTargets(int stripe, int[] targets) {
+    private TargetLayout divideTargets(int stripe, int[] targets) {
       TargetList[] lists = new TargetList[firstUnits[stripe + 1] - firstUnits[stripe]];
       for (int list = 0, from = 0, base = 0; list < lists.length; list++) {
         int unit = firstUnits[stripe] + list;
@@ -218,13 +210,7 @@ public final class SourceIndex {
         from = to;
         base = limit;
       }
-      TargetLayout layout = new TargetLayout(lists);
-      for (int list = 0, target = 0; list < lists.length; list++) {
-        for (int index = 0, count = lists[list].getTargetCount(); index < count; index++) {
-          targets[target++] = layout.getStart(list) + index;
-        }
-      }
-      return layout;
+      return new TargetLayout(lists);
     }
   }
 

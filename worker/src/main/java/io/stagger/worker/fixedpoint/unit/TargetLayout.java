@@ -1,32 +1,17 @@
 package io.stagger.worker.fixedpoint.unit;
 
-import java.util.Arrays;
-
-/**
- * Consecutive positions for the entries of some target lists. Each list starts at a multiple of 8,
- * so a small table gives the list of a position without a branch. Immutable.
- */
+/** Consecutive positions for the entries of some target lists. Immutable. */
 final class TargetLayout {
-  private static final int ALIGNMENT_BITS = 3;
-
   private final TargetList[] lists;
 
   /** The first position of each list, followed by the position count. */
   private final int[] starts;
 
-  private final int[] alignedLists;
-
   TargetLayout(TargetList... lists) {
     this.lists = lists;
     starts = new int[lists.length + 1];
     for (int list = 0; list < lists.length; list++) {
-      int alignedCount = Math.ceilDiv(lists[list].getTargetCount(), 1 << ALIGNMENT_BITS);
-      starts[list + 1] = starts[list] + (alignedCount << ALIGNMENT_BITS);
-    }
-    alignedLists = new int[getPositionCount() >>> ALIGNMENT_BITS];
-    for (int list = 0; list < lists.length; list++) {
-      Arrays.fill(
-          alignedLists, starts[list] >>> ALIGNMENT_BITS, starts[list + 1] >>> ALIGNMENT_BITS, list);
+      starts[list + 1] = starts[list] + lists[list].getTargetCount();
     }
   }
 
@@ -47,7 +32,18 @@ final class TargetLayout {
     return starts[lists.length];
   }
 
-  int findList(int position) {
-    return alignedLists[position >>> ALIGNMENT_BITS];
+  /** Adds each of {@code count} terms to the sum of its position's list. The positions ascend. */
+  void sumByList(
+      double[] terms, int firstTerm, int[] positions, int firstPosition, int count, double[] sums) {
+    for (int index = 0, list = 0; index < count; ) {
+      while (starts[list + 1] <= positions[firstPosition + index]) {
+        list++;
+      }
+      double sum = 0;
+      for (int end = starts[list + 1]; index < count && positions[firstPosition + index] < end; ) {
+        sum += terms[firstTerm + index++];
+      }
+      sums[list] += sum;
+    }
   }
 }

@@ -158,7 +158,7 @@ class UnitPropertyTest {
   }
 
   /** Solves {@code x = 1 + A x} exactly with the released API. A's columns sum to less than 0.5. */
-  private static final class ReleasedJob implements FixedPointAlgorithm, FixedPointJob {
+  static final class ReleasedJob implements FixedPointAlgorithm, FixedPointJob {
     @Override
     public String getName() {
       return "released";

@@ -1,0 +1,92 @@
+package io.stagger.worker.fixedpoint.unit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stagger.algorithms.graph.PageRank;
+import io.stagger.algorithms.graph.ShortestPaths;
+import io.stagger.api.JobParameters;
+import io.stagger.api.fixedpoint.FixedPointAlgorithm;
+import io.stagger.api.graph.VertexIds;
+import io.stagger.worker.dataset.StoredGraphMetadata;
+import io.stagger.worker.dataset.UnitEdges;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Two small units of a graph with 5 billion vertices, which are 2^32 indexes apart. */
+class LargeIndexTest {
+  private static final int UNIT_COUNT = 16_386;
+  private static final int MIDDLE_UNIT = UNIT_COUNT - 2;
+  private static final int LAST_UNIT = UNIT_COUNT - 1;
+  private static final long MIDDLE_VERTEX = 1L << 32;
+  private static final double UNREACHED = Double.POSITIVE_INFINITY;
+
+  private final StoredGraphMetadata graph = createGraph();
+
+  private static StoredGraphMetadata createGraph() {
+    LongStream fillers = LongStream.range(1, MIDDLE_UNIT).map(unit -> 3 + ((unit - 1) << 18));
+    long[] firstVertices =
+        LongStream.concat(
+                LongStream.concat(LongStream.of(0), fillers),
+                LongStream.of(MIDDLE_VERTEX, MIDDLE_VERTEX + 3, 5_000_000_000L))
+            .toArray();
+    return new StoredGraphMetadata(firstVertices, 128_000_000_000L, false, true, false);
+  }
+
+  private UnitJob createJob(FixedPointAlgorithm algorithm, Map<String, String> parameters) {
+    return UnitJob.create(algorithm, new JobParameters(parameters, Map.of()), graph, Map.of());
+  }
+
+  /** Vertex 0 of the unit has an edge of weight {@code i + 1} to target {@code i}. */
+  private Unit openUnit(UnitJob job, int index, long... targets) {
+    long first = graph.firstVertices()[index];
+    UnitEdges edges =
+        new UnitEdges(
+            first,
+            new VertexIds.Numeric(LongStream.range(first, first + 3).toArray()),
+            targets.length,
+            new int[targets.length],
+            targets,
+            LongStream.rangeClosed(1, targets.length).asDoubleStream().toArray());
+    return job.openUnit(index, EdgeList.encodeBlock(edges), Map.of());
+  }
+
+  @Test
+  void minimaReachTheTargetsOnBothSidesOf2To32() {
+    UnitJob job = createJob(new ShortestPaths(), Map.of("source", "0"));
+    Unit first = openUnit(job, 0, MIDDLE_VERTEX, 4_999_999_999L, MIDDLE_VERTEX + 2);
+    Unit middle = openUnit(job, MIDDLE_UNIT, 1);
+    SourceIndex index = SourceIndex.derive(job, 0, List.of(first, middle));
+    Outbox outbox = index.createOutbox();
+    double[] aggregates = first.publishValues(outbox).aggregates();
+
+    middle.addTargetList(index.listTargets(MIDDLE_UNIT));
+    outbox.drainSections(new int[] {MIDDLE_UNIT}, 0).forEach(middle::queueSection);
+    middle.runTask(aggregates, 0, List.of(), outbox);
+    first.runTask(aggregates, 0, List.of(outbox), outbox);
+
+    assertThat(middle.copyValues()).containsExactly(1, UNREACHED, 3);
+    assertThat(first.copyValues()).containsExactly(0, 2, UNREACHED);
+    assertThat(index.listTargets(LAST_UNIT).decodeTargets())
+        .containsExactly((int) (4_999_999_999L - MIDDLE_VERTEX - 3));
+  }
+
+  @Test
+  void certificateCountsOneRoundingForEachUnit() {
+    UnitJob job = createJob(new PageRank(), Map.of());
+
+    double errorBound =
+        job.computeCertificate(new UnitTotals(0, new double[] {1, 0, 1}, 0)).errorBound();
+
+    assertThat(errorBound).isBetween(3 * UNIT_COUNT * 0x1p-53 / 0.15, 1e-10);
+  }
+
+  @Test
+  void refusesAnAlgorithmWithIntIndexes() {
+    assertThatThrownBy(() -> createJob(new UnitPropertyTest.ReleasedJob(), Map.of()))
+        .hasMessageContaining("5000000000 vertices")
+        .hasMessageContaining("LargeGraphAlgorithm");
+  }
+}

@@ -1,0 +1,102 @@
+package io.stagger.worker.fixedpoint.unit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SectionCodecTest {
+  private static final int LIST_LENGTH = 1000;
+  private static final int[] TARGETS = IntStream.range(0, LIST_LENGTH).map(i -> 300 * i).toArray();
+
+  private final SectionCodec codec = SectionCodec.getThreadInstance();
+
+  private Section encodeSection(int source, int kind, int[] positions, double[] values) {
+    codec.reserveEntries(positions.length);
+    System.arraycopy(positions, 0, codec.getPositions(), 0, positions.length);
+    System.arraycopy(values, 0, codec.getValues(), 0, values.length);
+    TargetList list = TargetList.encodeTargets(70_000, source, TARGETS, 0, LIST_LENGTH, 0);
+    Section section = codec.encodeSection(list, kind, positions.length);
+    return Section.decodeFrame(Section.encodeFrame(List.of(section))).getFirst();
+  }
+
+  private static int[] drawPositions(SplittableRandom random, double density) {
+    return IntStream.range(0, LIST_LENGTH)
+        .filter(position -> position == 9 || random.nextDouble() < density)
+        .toArray();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1074, -1020, -300, 0, 1000})
+  void decodedChangesAndRemaindersAddUpExactly(int exponent) {
+    SplittableRandom random = new SplittableRandom(exponent);
+    for (int trial = 0; trial < 200; trial++) {
+      int[] positions = drawPositions(random, Math.pow(random.nextDouble(1.2), 4));
+      int spread = trial % 2 == 0 ? 3 : 400;
+      double[] changes = new double[positions.length];
+      // 255 / 256 rounds up to the next power of two.
+      Arrays.setAll(
+          changes,
+          _ ->
+              Math.scalb(
+                  random.nextBoolean() ? 255.0 / 256 : random.nextDouble(-1, 1),
+                  exponent - random.nextInt(spread)));
+      int source = trial % 3 == 0 ? Section.EXPLICIT : 1 << 20;
+
+      Section section = encodeSection(source, SectionCodec.CHANGES, positions, changes);
+      double[] remainders = codec.getValues().clone();
+      int count = codec.decodeEntries(section, source == Section.EXPLICIT ? null : TARGETS);
+
+      assertThat(Arrays.copyOf(codec.getPositions(), count))
+          .isEqualTo(Arrays.stream(positions).map(position -> TARGETS[position]).toArray());
+      double maxChange = Arrays.stream(changes).map(Math::abs).max().orElseThrow();
+      assertThat(IntStream.range(0, count))
+          .allMatch(entry -> codec.getValues()[entry] + remainders[entry] == changes[entry])
+          .allMatch(entry -> Math.abs(remainders[entry]) <= maxChange / 120 + Double.MIN_NORMAL);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1.08", "0.5, 1.36", "0.05, 2.4"})
+  void choosesACompactEncodingOfPositions(double density, double maxBytesPerValue) {
+    SplittableRandom random = new SplittableRandom(1);
+    int[] positions = drawPositions(random, density);
+    double[] changes = random.doubles(positions.length).toArray();
+
+    Section section = encodeSection(3, SectionCodec.CHANGES, positions, changes);
+
+    assertThat((double) section.getByteCount()).isLessThan(maxBytesPerValue * positions.length);
+    double norm = Arrays.stream(changes).sum();
+    assertThat(section.getChange()).isBetween(norm * 15 / 16, norm);
+  }
+
+  @Test
+  void totalsKeepEveryBit() {
+    double[] totals = {-0.0, Double.MIN_VALUE, Double.NEGATIVE_INFINITY, Math.PI};
+    Section section = encodeSection(0, SectionCodec.TOTALS, new int[] {0, 7, 8, 999}, totals);
+    Arrays.fill(codec.getValues(), 0);
+
+    int count = codec.decodeEntries(section, null);
+
+    assertThat(section.isTotals()).isTrue();
+    assertThat(Arrays.copyOf(codec.getValues(), count)).isEqualTo(totals);
+  }
+
+  @Test
+  void rejectsATruncatedFrame() {
+    Section section = encodeSection(0, SectionCodec.MINIMA, new int[] {1}, new double[] {2});
+    ByteBuffer frame = Section.encodeFrame(List.of(section));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Section.decodeFrame(frame.limit(frame.limit() - 1)))
+        .withMessageContaining("unit 70000");
+  }
+}
