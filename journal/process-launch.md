@@ -130,3 +130,12 @@ The interpreter alone took 3.1 s. Without any cache the command took 1.22 s, so 
 The metadata of a `--local` cluster cannot outlive its command, so its coordinator now applies entries at once, without Ratis (ce23c6f). This was not timed alone.
 A trace of 10,000 edges on 16 cores has workers launched at 0.32 s and registered at 0.87 s, and the exit at 1.36 s. Two JVM starts in sequence remain.
 Workers inside the client's JVM would save one of them and compile each method once. That was built later ([local-cluster](local-cluster.md)), as was a faster client ([client-start](client-start.md)).
+
+## The first local command
+
+It trained its cache before it did any work, which took 15 to 20 s, to save about a second in each later command.
+Now it runs without the cache, and a process of the lowest priority trains it once the command has ended.
+PageRank on 80,000 edges, one run each at a load average of 37 on 32 cores: 2.7 s for the first command, 2.4 s during the training, and 1.6 s with the cache.
+
+Training beside the job would take its cores. A cache in the archive would need the user's exact JDK build.
+The cost is a process that outlives the command. If it is killed, as when a container ends, the installation has no cache until its next build.

@@ -40,32 +40,57 @@ select_aot_options() {
 
 # Creates the caches of a cluster's workers, coordinators and clients.
 create_aot_caches() {
-  create_caches "$aot_directory" train_cluster
+  if claim_cache_directory "$aot_directory"; then
+    echo "Recording classes and profiles for faster starts (once for each build)" >&2
+    create_caches "$aot_directory" train_cluster
+    select_aot_options
+  fi
 }
 
 # Creates the cache of --local, whose one JVM has all three roles.
 create_local_aot_cache() {
-  create_caches "$aot_directory/local" train_local
+  if claim_cache_directory "$aot_directory/local"; then
+    create_caches "$aot_directory/local" train_local
+  fi
+}
+
+# Does that once this command has ended, since it takes longer than most local jobs.
+schedule_local_aot_cache() {
+  if claim_cache_directory "$aot_directory/local"; then
+    # Job control gives it a process group of its own, which an interrupt of the command misses.
+    set -m
+    (
+      trap '' HUP
+      renice -n 19 -p "$(sh -c 'echo $PPID')" || true
+      while kill -0 $$; do sleep 1; done
+      create_caches "$aot_directory/local" train_local
+    ) </dev/null &>/dev/null &
+    set +m
+  fi
+}
+
+# claim_cache_directory DIRECTORY: empties and stamps it, unless it is current or read-only.
+claim_cache_directory() {
+  if [[ -n ${STAGGER_SKIP_CDS:-} ]] || is_cache_directory_current "$1" ||
+    ! mkdir -p "$1" 2>/dev/null || [[ ! -w $1 ]]; then
+    return 1
+  fi
+  rm -f "$1"/{checksums,worker.options,*.aot}
+  sync "$1"
+  installation=$(describe_installation)
+  echo "$installation" >"$1/stamp"
 }
 
 # create_caches DIRECTORY TRAINING_FUNCTION
 create_caches() {
   local cache_directory=$1 work_directory=$1/work.$$
-  if [[ -n ${STAGGER_SKIP_CDS:-} ]] || is_cache_directory_current "$cache_directory" ||
-    ! mkdir -p "$cache_directory" 2>/dev/null || [[ ! -w $cache_directory ]]; then
-    return
-  fi
-  rm -f "$cache_directory"/{checksums,worker.options,*.aot}
-  sync "$cache_directory"
-  describe_installation >"$cache_directory/stamp"
-  echo "Recording classes and profiles for faster starts (once for each build)" >&2
   train_and_assemble "$2" </dev/null >"$cache_directory/log" 2>&1 ||
     echo "That failed; see $cache_directory/log" >&2
   rm -rf "$work_directory"
-  select_aot_options
 }
 
-# train_and_assemble TRAINING_FUNCTION: that function must record worker.conf.
+# train_and_assemble TRAINING_FUNCTION: that function must record worker.conf. The caches are
+# dropped if a build has replaced the jars meanwhile.
 train_and_assemble() {
   mkdir "$work_directory" || return
   generate_input web graph --edges 6m &
@@ -77,6 +102,7 @@ train_and_assemble() {
   "$1" && assemble_cache worker "$worker_options" "@$work_directory/worker.options" && wait &&
     echo "\"-XX:AOTCache=$cache_directory/worker.aot\"" >>"$work_directory/worker.options" &&
     sync "$work_directory"/{*.aot,worker.options} "$cache_directory/vector.jar" &&
+    [[ $(describe_installation) == "$installation" ]] &&
     mv -f "$work_directory"/{*.aot,worker.options} "$cache_directory" &&
     describe_worker_files "$cache_directory" >"$cache_directory/checksums"
 }
