@@ -195,7 +195,8 @@ public final class GraphBlockWriter {
   private void writeFarSources(long[] farTargets, MemorySegment section) {
     int nearCount = offsets[vertexCount];
     for (int edge = 0; edge + 1 < farTargets.length; edge++) {
-      int endBit = farTargets[edge] == farTargets[edge + 1] ? 0 : Integer.MIN_VALUE;
+      long difference = farTargets[edge] ^ farTargets[edge + 1];
+      int endBit = (int) ((difference | -difference) >>> 63) << 31;
       section.setAtIndex(INT32, edge, getSource(nearCount + edge) | endBit);
     }
   }

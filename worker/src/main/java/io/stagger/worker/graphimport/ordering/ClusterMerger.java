@@ -24,7 +24,7 @@ final class ClusterMerger {
   private static final int MAX_REPORT_COUNT = 3;
 
   /** More edges of one cluster do not improve the cut. */
-  private static final int MAX_CLUSTER_EDGE_COUNT = 32;
+  private static final int MAX_CLUSTER_EDGE_COUNT = 128;
 
   /**
    * One in this many vertices without an outside neighbor votes for leaving its cluster as it is.

@@ -26,8 +26,8 @@ final class ClusterOrdering {
 
   private static final int SMALL_CLUSTER_BITS = 14;
 
-  /** Without structure, this share of the sampled edges still ends up inside a cluster. */
-  private static final double MIN_INTERNAL_FRACTION = 0.25;
+  /** A random graph gives about 0.1, and graphs with sites 0.5 to 0.8. */
+  private static final double MIN_LOCALITY = 0.25;
 
   private final OrderingPlan plan;
   private final Labels labelSpace;
@@ -219,13 +219,13 @@ final class ClusterOrdering {
 
     @Override
     public byte[] reduceSummaries(List<byte[]> summaries) {
-      return KeyRanges.selectRanges(summaries).encode();
+      return KeyRanges.selectRanges(summaries, SMALL_CLUSTER_BITS).encode();
     }
 
     @Override
     public Step planNextStep(byte[] result) {
       KeyRanges ranges = KeyRanges.decode(result);
-      return ranges.getLocalFraction() < MIN_INTERNAL_FRACTION && plan.idOrderStep().isPresent()
+      return ranges.locality() < MIN_LOCALITY && plan.idOrderStep().isPresent()
           ? plan.idOrderStep().get()
           : new MovePhase(plan, ranges, SAMPLE, TARGET_VOTE, LAST_VOTE);
     }

@@ -4,7 +4,6 @@ import io.stagger.worker.graphimport.pieces.EdgeRuns;
 import io.stagger.worker.graphimport.pieces.IdPool;
 import io.stagger.worker.graphimport.pieces.IdTable;
 import io.stagger.worker.graphimport.pieces.PageCodec;
-import io.stagger.worker.graphimport.pieces.PieceWriter;
 import io.stagger.worker.pipeline.Piece;
 import io.stagger.worker.pipeline.TaskContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -49,9 +48,7 @@ final class EdgeSample {
 
   /** Stores the range's edges and sources, and sends the sample with the sources' labels. */
   void sendSample(long[] labels, TaskContext context) {
-    new PageCodec(pool)
-        .writePage(runs, 0, runs.runCount, new PieceWriter())
-        .flushPiece(context, Output.EDGES.number, 0);
+    new PageCodec(pool).storeRuns(runs, context, Output.EDGES.number);
     LinkExchange.storeIds(
         Arrays.copyOf(runs.sources, runs.runCount), pool, context, Output.SOURCE_IDS);
     RangePhase.storeLongs(estimateMemoryBytes(), context, Output.MEMORY_BYTES);

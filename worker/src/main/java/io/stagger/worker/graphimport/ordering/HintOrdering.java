@@ -157,13 +157,13 @@ final class HintOrdering {
 
     @Override
     public byte[] reduceSummaries(List<byte[]> summaries) {
-      return KeyRanges.selectRanges(summaries).encode();
+      return KeyRanges.selectRanges(summaries, 0).encode();
     }
 
     @Override
     public Step planNextStep(byte[] result) {
       KeyRanges ranges = KeyRanges.decode(result);
-      return ranges.getLocalFraction() < MIN_SHORT_EDGE_FRACTION
+      return ranges.locality() < MIN_SHORT_EDGE_FRACTION
           ? new ClusterOrdering(plan).createFirstPhase()
           : new MovePhase(plan, ranges, SAMPLE, TARGET_POSITION, SOURCE_POSITION);
     }

@@ -11,10 +11,20 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** The splitters of the sort keys, and how many of the tested edges that order keeps local. */
-record KeyRanges(long localEdgeCount, long testedEdgeCount, long[] splitters) {
-  /** Returns one range for each of the {@code summaries} of {@link KeySample#encode}. */
-  static KeyRanges selectRanges(List<byte[]> summaries) {
+/**
+ * The splitters of the sort keys.
+ *
+ * @param locality the share of the tested edges that are local, minus the probability that two
+ *     random vertices are in one cluster. A cluster that has swallowed the graph thus counts as
+ *     none.
+ */
+record KeyRanges(double locality, long[] splitters) {
+  /**
+   * Returns one range for each of the {@code summaries} of {@link KeySample#encode}.
+   *
+   * @param subclusterBits the low bits in which the keys of one cluster differ, before their ties
+   */
+  static KeyRanges selectRanges(List<byte[]> summaries, int subclusterBits) {
     long localEdgeCount = 0;
     long testedEdgeCount = 0;
     LongArrayList keys = LongArrayList.of(0);
@@ -30,29 +40,34 @@ record KeyRanges(long localEdgeCount, long testedEdgeCount, long[] splitters) {
       }
     }
     int[] order = INTEGERS.computeOrder(keys.elements(), keys.size());
+    long[] sortedKeys = Permutations.gatherLongs(keys.elements(), order);
+    double[] sortedWeights = Arrays.stream(order).mapToDouble(weights::getDouble).toArray();
     return new KeyRanges(
-        localEdgeCount,
-        testedEdgeCount,
-        IdRanges.selectSplitters(
-            Permutations.gatherLongs(keys.elements(), order),
-            Arrays.stream(order).mapToDouble(weights::getDouble).toArray(),
-            summaries.size()));
+        (double) localEdgeCount / Math.max(1, testedEdgeCount)
+            - sumSquaredShares(sortedKeys, KeySample.TIE_BITS + subclusterBits),
+        IdRanges.selectSplitters(sortedKeys, sortedWeights, summaries.size()));
   }
 
   static KeyRanges decode(byte[] bytes) {
     PieceReader reader = new PieceReader(bytes);
-    return new KeyRanges(reader.readNumber(), reader.readNumber(), reader.readLongArray());
+    return new KeyRanges(Double.longBitsToDouble(reader.readNumber()), reader.readLongArray());
   }
 
   byte[] encode() {
     return new PieceWriter()
-        .writeNumber(localEdgeCount)
-        .writeNumber(testedEdgeCount)
+        .writeNumber(Double.doubleToLongBits(locality))
         .writeLongArray(splitters)
         .toByteArray();
   }
 
-  double getLocalFraction() {
-    return (double) localEdgeCount / Math.max(1, testedEdgeCount);
+  private static double sumSquaredShares(long[] sortedKeys, int shift) {
+    double sum = 0;
+    for (int start = 0, end = 1; end <= sortedKeys.length; end++) {
+      if (end == sortedKeys.length || (sortedKeys[end] ^ sortedKeys[start]) >>> shift != 0) {
+        sum += Math.pow((double) (end - start) / sortedKeys.length, 2);
+        start = end;
+      }
+    }
+    return sum;
   }
 }

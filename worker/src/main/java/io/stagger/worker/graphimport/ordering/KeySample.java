@@ -10,7 +10,7 @@ import java.util.Arrays;
 /** Sort keys of one range's vertices, each of which stands for {@code strideBytes} of memory. */
 record KeySample(long strideBytes, long[] keys) {
   /** Random low bits, so that a splitter can divide any number of vertices with one key. */
-  private static final int TIE_BITS = 10;
+  static final int TIE_BITS = 10;
 
   private static final int MIN_COUNT_PER_RANGE = 64;
   private static final int MIN_TOTAL_COUNT = 8192;

@@ -2,7 +2,7 @@ package io.stagger.worker.graphimport.ordering;
 
 /** The outputs of the ordering's phases. */
 enum Output {
-  /** One page with a run for each source, by ascending id. */
+  /** Pages with a run for each source, by ascending id. */
   EDGES(0, false),
   /** The ids of the nodes that have out-links. */
   SOURCE_IDS(1, false),

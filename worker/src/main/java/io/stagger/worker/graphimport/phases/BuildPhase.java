@@ -78,7 +78,7 @@ final class BuildPhase implements Phase {
     int firstUnit = (int) Math.ceilDiv(worker * getTaskCount(), workerCount);
     int endUnit = (int) Math.ceilDiv((worker + 1) * getTaskCount(), workerCount);
     long[] counts = {
-      (long) GraphBlockWriter.readFarRowCount(block),
+      GraphBlockWriter.readFarRowCount(block),
       countEdgesOutside(edges, task, task + 1),
       countEdgesOutside(edges, firstUnit, endUnit)
     };

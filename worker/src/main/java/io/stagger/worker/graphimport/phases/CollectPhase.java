@@ -30,7 +30,7 @@ final class CollectPhase implements Phase {
   /** For each id range: an id array, then for each id its claimed index plus 1, or 0. */
   static final int REQUESTS = 0;
 
-  /** One page of ranks. A run's key is the work of the rows that its source sends or receives. */
+  /** Pages of ranks. A run's key is the work of the rows that its source sends or receives. */
   static final int EDGES = 1;
 
   /** The id array of the claimed vertices. */
@@ -101,7 +101,7 @@ final class CollectPhase implements Phase {
     }
     RemoteRowEstimator estimator = new RemoteRowEstimator(plan, runs, claims);
     runs.keys = estimator.computeWorkByRun();
-    new PageCodec(INTEGERS).writePage(runs, 0, runs.runCount, writer).flushPiece(context, EDGES, 0);
+    new PageCodec(INTEGERS).storeRuns(runs, context, EDGES);
     return new PieceWriter()
         .writeNumber(claimedIds.length)
         .writeNumber(Arrays.stream(claimedIds).map(pool::getTextLength).sum())

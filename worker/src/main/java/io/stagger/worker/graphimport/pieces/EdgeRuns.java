@@ -74,6 +74,38 @@ public final class EdgeRuns {
   }
 
   /**
+   * Returns a copy whose runs are in a stable order by group. It reads sequentially and writes one
+   * stream for each group, which the cache holds. {@link #reorderRuns} would miss it in each read.
+   *
+   * @param groupOffsets the {@link Permutations#computeGroupOffsets} of {@code groupByRun}
+   */
+  EdgeRuns sortByGroup(int[] groupByRun, int[] groupOffsets) {
+    int[] edgeCursors = new int[groupOffsets.length];
+    for (int run = 0; run < runCount; run++) {
+      edgeCursors[groupByRun[run] + 1] += getDegree(run);
+    }
+    Permutations.accumulateCounts(edgeCursors);
+    int[] runCursors = groupOffsets.clone();
+    EdgeRuns result = new EdgeRuns(weighted, runCount, getEdgeCount());
+    result.runCount = runCount;
+    result.keys = hasKeys() ? new long[runCount] : keys;
+    for (int run = 0; run < runCount; run++) {
+      int group = groupByRun[run];
+      int position = runCursors[group]++;
+      int firstEdge = edgeCursors[group];
+      int degree = getDegree(run);
+      edgeCursors[group] = firstEdge + degree;
+      result.sources[position] = sources[run];
+      result.offsets[position + 1] = firstEdge + degree;
+      if (hasKeys()) {
+        result.keys[position] = keys[run];
+      }
+      copyEdges(offsets[run], result, firstEdge, degree);
+    }
+    return result;
+  }
+
+  /**
    * Returns these edges with one run for each source, by ascending id. The edges of a source keep
    * their order. There must be no keys, and this object must not be used afterward.
    */

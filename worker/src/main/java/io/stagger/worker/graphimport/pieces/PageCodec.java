@@ -12,6 +12,8 @@ import java.util.List;
  * indexes in that list as if they were integer ids.
  */
 public final class PageCodec {
+  private static final int STORED_PAGE_EDGE_COUNT = 1 << 15;
+
   private final IdPool pool;
   private final long[] block = new long[PieceWriter.BLOCK_VALUE_COUNT];
 
@@ -49,11 +51,23 @@ public final class PageCodec {
     return runs.weighted ? writer.writeDoubles(runs.weights, fromEdge, toEdge) : writer;
   }
 
+  /** Writes all runs to partition 0 of {@code output}, in pages that stay in the CPU cache. */
+  public void storeRuns(EdgeRuns runs, TaskContext context, int output) {
+    PieceWriter writer = new PieceWriter();
+    for (int start = 0, end = 1; end <= runs.runCount; end++) {
+      if (end == runs.runCount
+          || runs.offsets[end] - runs.offsets[start] >= STORED_PAGE_EDGE_COUNT) {
+        writePage(runs, start, end, writer).flushPiece(context, output, 0);
+        start = end;
+      }
+    }
+  }
+
   /** Writes the runs of each range as one page to that partition of {@code output}. */
   public void partitionRuns(
       EdgeRuns runs, int[] rangeByRun, int rangeCount, TaskContext context, int output) {
     int[] offsets = Permutations.computeGroupOffsets(rangeByRun, rangeCount);
-    EdgeRuns sorted = runs.reorderRuns(Permutations.orderByGroup(rangeByRun, offsets));
+    EdgeRuns sorted = runs.sortByGroup(rangeByRun, offsets);
     PieceWriter writer = new PieceWriter();
     for (int range = 0; range < rangeCount; range++) {
       if (offsets[range] < offsets[range + 1]) {

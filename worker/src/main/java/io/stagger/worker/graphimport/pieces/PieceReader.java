@@ -15,22 +15,21 @@ public final class PieceReader {
     Arrays.setAll(BYTE_MASKS, length -> length >= Long.BYTES ? -1 : (1L << (8 * length)) - 1);
   }
 
-  private final byte[] bytes;
+  private byte[] bytes;
   private int position;
+  private boolean hasPadding;
 
   public PieceReader(Piece piece) {
-    this(piece.bytes(), piece.offset(), piece.length());
+    this(piece.bytes(), piece.offset());
   }
 
   public PieceReader(byte[] bytes) {
-    this(bytes, 0, bytes.length);
+    this(bytes, 0);
   }
 
-  private PieceReader(byte[] input, int offset, int length) {
-    // Every value is loaded as eight bytes, which may extend beyond the piece.
-    boolean hasPadding = input.length - offset - length >= Long.BYTES;
-    bytes = hasPadding ? input : Arrays.copyOfRange(input, offset, offset + length + Long.BYTES);
-    position = hasPadding ? offset : 0;
+  private PieceReader(byte[] input, int offset) {
+    bytes = input;
+    position = offset;
   }
 
   static long decodeZigzag(long value) {
@@ -117,6 +116,12 @@ public final class PieceReader {
   }
 
   private void readBlock(long[] values, int from, int count) {
+    if (!hasPadding && bytes.length - position < 9 * count + 2 * Long.BYTES) {
+      // Every value is loaded as eight bytes, which could extend beyond the array.
+      bytes = Arrays.copyOfRange(bytes, position, bytes.length + Long.BYTES);
+      position = 0;
+      hasPadding = true;
+    }
     int width = bytes[position++];
     if (width == PieceWriter.VARIABLE_WIDTH) {
       readVariableWidth(values, from, count);
