@@ -10,6 +10,7 @@ import io.stagger.coordinator.proto.StageCommit;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
+import io.stagger.transport.proto.CopyResult;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
@@ -17,6 +18,7 @@ import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.LeaderReply;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.StageKind;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,18 +33,34 @@ final class CommitQueue {
     long getId() {
       return commit.getRequest().getRequestId();
     }
+
+    Request addHolders(CommitRepair repair) {
+      StageCommit.Builder repaired = commit.toBuilder();
+      repaired
+          .getRequestBuilder()
+          .setManifest(repair.addHolders(commit.getRequest().getManifest()));
+      return new Request(sender, repaired.build());
+    }
   }
 
   private final Term term;
+  private final WorkerSessions sessions;
   private final Admission admission;
   private final JobMonitor monitor;
   private final JobAborter aborter;
   private final CommitRule rule;
   private final Map<Long, Request> requests = new LinkedHashMap<>();
+  private final Map<Long, CommitRepair> repairs = new HashMap<>();
   private final Set<Long> proposedIds = new HashSet<>();
 
-  CommitQueue(Term term, Admission admission, JobMonitor monitor, JobAborter aborter) {
+  CommitQueue(
+      Term term,
+      WorkerSessions sessions,
+      Admission admission,
+      JobMonitor monitor,
+      JobAborter aborter) {
     this.term = term;
+    this.sessions = sessions;
     this.admission = admission;
     this.monitor = monitor;
     this.aborter = aborter;
@@ -58,11 +76,18 @@ final class CommitQueue {
                 .setRequest(message)
                 .setReleasesUploads(true)
                 .build());
-    requests.put(request.getId(), request);
-    processRequest(request);
+    // A retry must not replace a request whose blocks have gained holders.
+    processRequest(requests.computeIfAbsent(request.getId(), _ -> request));
+  }
+
+  void onCopyResult(Peer sender, CopyResult result) {
+    repairs.values().forEach(repair -> repair.recordResult(sender.incarnation(), result));
   }
 
   void processRequests() {
+    repairs.keySet().retainAll(requests.keySet());
+    repairs.forEach(
+        (id, repair) -> requests.computeIfPresent(id, (_, request) -> request.addHolders(repair)));
     List.copyOf(requests.values()).forEach(this::processRequest);
   }
 
@@ -75,9 +100,17 @@ final class CommitQueue {
       case REJECTED -> answerRequest(request, false);
       case FENCED -> requests.remove(request.getId());
       case DEFERRED -> {}
+      case UNDER_REPLICATED -> {
+        if (!repairs
+            .computeIfAbsent(request.getId(), _ -> new CommitRepair(term, sessions))
+            .tryRequestCopies(request.commit().getRequest().getManifest())) {
+          answerRequest(request, false);
+        }
+      }
       case CONFLICTING -> resolveConflict(request.commit().getRequest());
       case ACCEPTABLE -> {
-        if (isAdmitted(request.commit().getRequest())) {
+        if (checkInputUnchanged(request.commit().getRequest())
+            && isAdmitted(request.commit().getRequest())) {
           proposedIds.add(request.getId());
           term.proposeEntry(
               LogEntry.newBuilder().setCommit(request.commit()),
@@ -134,6 +167,20 @@ final class CommitQueue {
     LeaderReply.Builder reply =
         LeaderReply.newBuilder().setRequestId(request.getId()).setCommitted(committed);
     term.sendMessage(request.sender(), LeaderMessage.newBuilder().setReply(reply));
+  }
+
+  /** A stage that runs again must list the files that the job has read before. */
+  private boolean checkInputUnchanged(CommitRequest request) {
+    JobStage stage =
+        Objects.requireNonNull(term.getState().getJobs().findAttempt(request.getAttemptId()));
+    String name = RecomputePolicy.findChangedInput(stage.job(), request.getManifest());
+    if (name != null) {
+      aborter.failJob(
+          stage.job(),
+          FailureKind.FAILURE_KIND_INVALID_INPUT,
+          "the files of '%s' have changed since the job first read them".formatted(name));
+    }
+    return name == null;
   }
 
   /** An import's commit carries the job's estimate, and waits until that fits. */

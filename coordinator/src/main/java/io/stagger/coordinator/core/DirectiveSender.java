@@ -9,20 +9,25 @@ import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.AssignmentTree;
 import io.stagger.transport.DeflatedMessages;
 import io.stagger.transport.Peer;
+import io.stagger.transport.grid.SlotTable;
 import io.stagger.transport.proto.ActiveAttempt;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.Directive;
 import io.stagger.transport.proto.Heartbeat;
 import io.stagger.transport.proto.LeaderMessage;
+import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.Membership;
 import io.stagger.transport.proto.PlacementChange;
+import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Tells each worker which attempts it belongs to, and delivers their assignments. */
@@ -30,9 +35,11 @@ final class DirectiveSender {
   private static final long RESEND_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RESEND_BYTES_PER_TICK = 4 << 20;
 
+  private record Binding(WorkerInfo worker, int epoch) {}
+
   /** A running attempt, indexed for lookup by incarnation. */
   private record PublishedAttempt(
-      JobStage stage, Map<Long, Integer> liveMembers, ByteBuffer assignment, long startNanos) {}
+      JobStage stage, Map<Long, Binding> liveMembers, ByteBuffer assignment, long startNanos) {}
 
   private final Term term;
   private final ClusterState state;
@@ -78,17 +85,24 @@ final class DirectiveSender {
         !jobIds.containsAll(runningJobIds)
             && state.getJobs().listActiveJobs().stream()
                 .anyMatch(job -> !JobTable.isAuxiliary(job));
+    List<Runnable> joinerDeliveries = new ArrayList<>();
     Map<Long, PublishedAttempt> current = new LinkedHashMap<>();
     for (JobStage stage : state.getJobs().listRunningStages()) {
       PublishedAttempt attempt = attempts.get(stage.getAttemptId());
       if (attempt == null) {
         attempt = indexAttempt(stage);
-        sendAssignment(attempt, 0, stage.getAssignment().getMembersCount());
+        AssignmentTree.distribute(
+            term.getNetwork(), stage.getAssignment().getMembersList(), attempt.assignment());
       } else if (attempt.stage().getAttempt().getChangesCount()
           != stage.getAttempt().getChangesCount()) {
-        attempt =
+        int publishedEpoch = attempt.stage().getAttempt().getChangesCount();
+        PublishedAttempt updated =
             new PublishedAttempt(
                 stage, indexLiveMembers(stage), attempt.assignment(), attempt.startNanos());
+        updated.liveMembers().values().stream()
+            .filter(binding -> binding.epoch() > publishedEpoch)
+            .forEach(binding -> joinerDeliveries.add(() -> sendAssignment(updated, binding)));
+        attempt = updated;
         changed = true;
       }
       current.put(stage.getAttemptId(), attempt);
@@ -102,6 +116,8 @@ final class DirectiveSender {
           .listWorkers()
           .forEach(worker -> sendDirective(Peer.of(worker.getInfo()), false));
     }
+    // A joiner accepts its assignment only after a directive that lists its binding.
+    joinerDeliveries.forEach(Runnable::run);
   }
 
   void requestReplies(List<WorkerInfo> workers) {
@@ -116,13 +132,13 @@ final class DirectiveSender {
     }
     sendDirective(worker, heartbeat.getTerm() < term.getNumber());
     attempts.forEach((attemptId, attempt) -> {
-      Integer member = attempt.liveMembers().get(worker.incarnation());
+      Binding member = attempt.liveMembers().get(worker.incarnation());
       if (member != null
-          && findReport(heartbeat, attemptId).isEmpty()
+          && findReport(heartbeat, attemptId, member).isEmpty()
           && term.getLoop().nanoTime() - attempt.startNanos() > RESEND_DELAY_NANOS
           && resendBudgetBytes > 0) {
         resendBudgetBytes -= attempt.assignment().remaining();
-        sendAssignment(attempt, member, member + 1);
+        sendAssignment(attempt, member);
       }
     });
   }
@@ -167,12 +183,17 @@ final class DirectiveSender {
                         .listForHost(worker.host(), heartbeat.getOutputVersion()))
             .setReplyRequested(replyRequested);
     attempts.forEach((attemptId, attempt) -> {
-      if (attempt.liveMembers().containsKey(worker.incarnation())) {
+      Binding binding = attempt.liveMembers().get(worker.incarnation());
+      if (binding != null) {
         List<PlacementChange> changes = attempt.stage().getAttempt().getChangesList();
-        int epoch = findReport(heartbeat, attemptId).map(AttemptReport::getEpoch).orElse(0);
+        int epoch =
+            findReport(heartbeat, attemptId, binding)
+                .map(AttemptReport::getEpoch)
+                .orElse(binding.epoch());
         directive.addAttempts(
             ActiveAttempt.newBuilder()
                 .setAttemptId(attemptId)
+                .setBindingEpoch(binding.epoch())
                 .setBaseEpoch(epoch)
                 .addAllChanges(changes.stream().skip(epoch).toList()));
       }
@@ -190,9 +211,23 @@ final class DirectiveSender {
         .setStateVersion(state.getVersion());
   }
 
-  private void sendAssignment(PublishedAttempt attempt, int start, int end) {
-    List<WorkerInfo> members = attempt.stage().getAssignment().getMembersList();
-    AssignmentTree.distribute(term.getNetwork(), members.subList(start, end), attempt.assignment());
+  /** A worker that joins starts at its binding, and from the latest checkpoint. */
+  private void sendAssignment(PublishedAttempt attempt, Binding binding) {
+    ByteBuffer encoded = attempt.assignment();
+    if (binding.epoch() > 0) {
+      JobStage stage =
+          Objects.requireNonNull(state.getJobs().findAttempt(attempt.stage().getAttemptId()));
+      StageAssignment.Builder assignment =
+          stage.getAssignment().toBuilder()
+              .addAllEarlierChanges(
+                  stage.getAttempt().getChangesList().subList(0, binding.epoch()));
+      Manifest checkpoint = stage.findAttemptCheckpoint();
+      if (checkpoint != null) {
+        assignment.setCheckpoint(checkpoint);
+      }
+      encoded = DeflatedMessages.encodeMessage(assignment.build());
+    }
+    AssignmentTree.distribute(term.getNetwork(), List.of(binding.worker()), encoded);
   }
 
   private PublishedAttempt indexAttempt(JobStage stage) {
@@ -201,17 +236,21 @@ final class DirectiveSender {
         stage, indexLiveMembers(stage), assignment, term.getLoop().nanoTime());
   }
 
-  private static Map<Long, Integer> indexLiveMembers(JobStage stage) {
-    Map<Long, Integer> members = new HashMap<>();
-    stage.getLiveMembers().stream()
-        .forEach(member ->
-            members.put(stage.getAssignment().getMembers(member).getIncarnation(), member));
+  private static Map<Long, Binding> indexLiveMembers(JobStage stage) {
+    SlotTable slots = stage.getSlots();
+    Map<Long, Binding> members = new LinkedHashMap<>();
+    for (int slot : slots.getLiveSlots().stream().toArray()) {
+      WorkerInfo worker = slots.getWorker(slot);
+      members.put(worker.getIncarnation(), new Binding(worker, slots.getBindingEpoch(slot)));
+    }
     return members;
   }
 
-  private static Optional<AttemptReport> findReport(Heartbeat heartbeat, long attemptId) {
+  private static Optional<AttemptReport> findReport(
+      Heartbeat heartbeat, long attemptId, Binding binding) {
     return heartbeat.getAttemptsList().stream()
         .filter(report -> report.getAttemptId() == attemptId)
+        .filter(report -> report.getBindingEpoch() == binding.epoch())
         .findAny();
   }
 }

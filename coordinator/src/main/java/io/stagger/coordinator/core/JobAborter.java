@@ -30,6 +30,7 @@ final class JobAborter {
   private final WorkerSessions sessions;
   private final JobMonitor monitor;
   private final DeferredFailures deferredFailures;
+  private final RecomputePolicy recomputations;
 
   JobAborter(
       Term term, WorkerSessions sessions, JobMonitor monitor, DeferredFailures deferredFailures) {
@@ -37,6 +38,7 @@ final class JobAborter {
     this.sessions = sessions;
     this.monitor = monitor;
     this.deferredFailures = deferredFailures;
+    recomputations = new RecomputePolicy(term, sessions, monitor);
     blocks = term.getState().getBlocks();
   }
 
@@ -69,6 +71,8 @@ final class JobAborter {
   void failJob(JobRecord job, Failure failure) {
     if (term.getState().getOutputs().isRecordedExport(job)) {
       postponeExport(job, failure.getMessage());
+      return;
+    } else if (recomputations.tryAbandon(job, failure)) {
       return;
     }
     EndJob.Builder end =
@@ -105,21 +109,42 @@ final class JobAborter {
 
   void retainJobs(Collection<String> jobIds) {
     retriesByJob.keySet().retainAll(jobIds);
+    recomputations.retainJobs(jobIds);
   }
 
-  /** Fails the job if a block is gone for good, and makes it wait if the holders may return. */
+  RecomputePolicy getRecomputations() {
+    return recomputations;
+  }
+
+  /**
+   * Returns whether a holder of each block answers. If not, the data is recomputed. If that is
+   * impossible, the job waits for holders that may return, and fails if a block is gone for good.
+   */
   boolean checkReadable(JobRecord job, Manifest manifest) {
     BlockId unavailable = null;
     for (BlockId block : BlockTable.listBlockIds(manifest)) {
       if (blocks.listLiveHolders(block).stream().noneMatch(sessions::isResponsive)) {
         unavailable = block;
         if (blocks.isLost(block)) {
-          failJob(job, FailureKind.FAILURE_KIND_DATA_LOST, blocks.describeUnavailable(block));
-          return false;
+          break;
         }
       }
     }
-    return monitor.proceedUnlessBlocked(
-        job, unavailable == null ? null : blocks.describeUnavailable(unavailable));
+    if (unavailable == null) {
+      return true;
+    }
+    boolean isLost = blocks.isLost(unavailable);
+    RecomputePolicy.Obstacle obstacle = recomputations.recomputeData(job, manifest, isLost);
+    String reason =
+        blocks.describeUnavailable(unavailable)
+            + (obstacle == null
+                ? "; recomputing it"
+                : "; it cannot be recomputed: " + obstacle.cause());
+    if (isLost && obstacle != null && !obstacle.isTemporary()) {
+      failJob(job, FailureKind.FAILURE_KIND_DATA_LOST, reason);
+    } else {
+      monitor.setWaitReason(job.getId(), reason);
+    }
+    return false;
   }
 }

@@ -59,6 +59,8 @@ final class JobMonitor {
           storeNanosByJob.putIfAbsent(jobId, term.getLoop().nanoTime() + STORE_INTERVAL_NANOS);
         }
         evictEndedJobs();
+      } else if (stage.hasGrid() && stage.getAttempt().getChangesCount() > 0) {
+        getActivity(jobId).addWorkers(stage.listLiveWorkers());
       }
     }
   }

@@ -52,6 +52,10 @@ final class LateWorkerPolicy {
     if (stage.getRecord().getView().getAttemptCount() > MAX_RESTART_COUNT) {
       return null;
     }
+    // With a grid, only the listing waits for a silent member, and a returned one takes its slot.
+    if (stage.hasGrid() && stage.getAttempt().getNextSequence() > 0) {
+      return null;
+    }
     List<WorkerInfo> members = stage.listLiveWorkers();
     // A silence of half the age is as long as the work before it, which a restart repeats.
     Set<WorkerInfo> late = selectDispensable(stage, members, attemptAge.dividedBy(2));

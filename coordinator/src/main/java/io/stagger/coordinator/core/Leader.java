@@ -11,6 +11,7 @@ import io.stagger.transport.proto.LastCommitRequest;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.LeaderReply;
 import io.stagger.transport.proto.LocateRequest;
+import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.WorkerMessage;
 import java.time.Duration;
@@ -79,7 +80,7 @@ final class Leader {
             aborter,
             confirmer,
             settings.maxRunningJobs());
-    commits = new CommitQueue(term, admission, monitor, aborter);
+    commits = new CommitQueue(term, sessions, admission, monitor, aborter);
     leases = new LeaseTracker(term, sessions, blockClient, random);
     views = new ViewBuilder(term.getState(), sessions, monitor, departures);
   }
@@ -139,7 +140,10 @@ final class Leader {
       case LOCATE -> locateBlock(sender, message.getLocate());
       case LAST_COMMIT -> answerLastCommit(sender, message.getLastCommit());
       case INVENTORY -> collectGarbage(sender, message.getInventory());
-      case COPY_RESULT -> repair.onCopyResult(sender, message.getCopyResult());
+      case COPY_RESULT -> {
+        repair.onCopyResult(sender, message.getCopyResult());
+        commits.onCopyResult(sender, message.getCopyResult());
+      }
       case DIRECTORY_REPORT -> outputDeleter.recordReport(sender, message.getDirectoryReport());
       case LEADERLESS_WORKER_COUNT -> {}
       case BODY_NOT_SET -> LOG.warn("ignoring an unknown control message from {}", sender);
@@ -212,8 +216,9 @@ final class Leader {
           LeaderReply.newBuilder()
               .setRequestId(request.getRequestId())
               .setNextSequence(stage.getAttempt().getNextSequence());
-      if (stage.getRecord().hasCheckpoint()) {
-        reply.setCheckpoint(stage.getRecord().getCheckpoint());
+      Manifest checkpoint = stage.findAttemptCheckpoint();
+      if (checkpoint != null) {
+        reply.setCheckpoint(checkpoint);
       }
       term.sendMessage(sender, LeaderMessage.newBuilder().setReply(reply));
     }

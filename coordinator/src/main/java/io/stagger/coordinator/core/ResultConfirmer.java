@@ -28,7 +28,8 @@ final class ResultConfirmer {
   private static final long CONFIRMATION_TIMEOUT_NANOS = Duration.ofMillis(700).toNanos();
 
   /** The wait for the holders of a committed result to answer (P1). */
-  private record Confirmation(long probe, long startNanos, Queue<BlockId> unconfirmedBlocks) {}
+  private record Confirmation(
+      Manifest result, long probe, long startNanos, Queue<BlockId> unconfirmedBlocks) {}
 
   private final Term term;
   private final BlockTable blocks;
@@ -58,11 +59,15 @@ final class ResultConfirmer {
 
   void confirmResult(JobRecord job) {
     Manifest result = JobStage.getLastStage(job).getRecord().getResult();
+    // A recomputation replaces the result.
+    confirmationsByJob.computeIfPresent(
+        job.getId(), (_, earlier) -> earlier.result().equals(result) ? earlier : null);
     Confirmation confirmation =
         confirmationsByJob.computeIfAbsent(
             job.getId(),
             _ ->
                 new Confirmation(
+                    result,
                     sessions.startProbe(),
                     term.getLoop().nanoTime(),
                     new ArrayDeque<>(BlockTable.listBlockIds(result))));

@@ -127,12 +127,20 @@ final class Term {
    * A failure needs no handling, because the next reconciliation decides again.
    */
   void proposeDecision(String description, LogEntry.Builder entry) {
+    proposeDecision(description, entry, _ -> {}, _ -> {});
+  }
+
+  void proposeDecision(
+      String description,
+      LogEntry.Builder entry,
+      Consumer<EntryReply> onApplied,
+      Consumer<Throwable> onFailure) {
     if (pendingDecisions.add(description)) {
       LOG.info("{}", description);
       proposeEntry(
           entry,
-          _ -> pendingDecisions.remove(description),
-          _ -> pendingDecisions.remove(description));
+          onApplied.andThen(_ -> pendingDecisions.remove(description)),
+          onFailure.andThen(_ -> pendingDecisions.remove(description)));
     }
   }
 

@@ -65,7 +65,12 @@ public final class JobActivity {
             stage.getAssignment().getMembersCount(),
             isInherited,
             new HashMap<>()));
-    for (WorkerInfo worker : stage.getAssignment().getMembersList()) {
+    addWorkers(stage.getAssignment().getMembersList());
+  }
+
+  /** Adds those of an attempt's {@code members} that the job has not had yet. */
+  public void addWorkers(List<WorkerInfo> members) {
+    for (WorkerInfo worker : members) {
       getWorker(worker.getNodeId());
       detector.getWorker(worker.getNodeId()).setThreadCount(worker.getThreadCount());
     }
@@ -76,6 +81,8 @@ public final class JobActivity {
     AttemptReport previous = attempt.reports().put(nodeId, report.toBuilder().clearSpans().build());
     if (previous == null) {
       previous = attempt.isInherited() ? report : AttemptReport.getDefaultInstance();
+    } else if (previous.getBindingEpoch() != report.getBindingEpoch()) {
+      previous = AttemptReport.getDefaultInstance();
     }
     getWorker(nodeId).recordReport(attempt.kind(), report, workers.size());
     detector.getWorker(nodeId).recordReport(previous, report, nowMillis);

@@ -3,11 +3,14 @@ package io.stagger.coordinator.metadata;
 import io.stagger.coordinator.proto.AttemptRecord;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.SlotChange;
 import io.stagger.coordinator.proto.StageRecord;
 import io.stagger.coordinator.proto.StageView;
 import io.stagger.coordinator.proto.StartAttempt;
 import io.stagger.storage.BlockClient;
+import io.stagger.transport.grid.SlotTable;
 import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.Grid;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.PlacementChange;
@@ -16,11 +19,13 @@ import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Starts and aborts stage attempts, and changes their placement when members are lost. */
+/** Starts and aborts stage attempts, and changes their slots. */
 final class AttemptTransitions {
   private final ClusterState state;
   private final JobTable jobs;
@@ -34,11 +39,16 @@ final class AttemptTransitions {
     Set<Long> excluded = Set.copyOf(command.getExcludedIncarnationsList());
     for (JobStage stage : JobStage.listStages(jobs.getJob(command.getJobId()))) {
       if (stage.getKind() == command.getKind() && stage.isStartable()) {
-        List<WorkerInfo> members = chooseMembers(stage, excluded);
+        List<WorkerInfo> members =
+            command.hasGrid() ? listSlotWorkers(stage, command) : chooseMembers(stage, excluded);
         int minDomainCount = command.getAllowsSingleDomain() ? 1 : BlockClient.DURABLE_COPY_COUNT;
         if (WorkerTable.countFailureDomains(members) >= minDomainCount) {
-          StageAssignment.Builder assignment =
-              createAssignment(stage, members, excluded, command.getMaxPartitionsPerWorker());
+          StageAssignment.Builder assignment = createAssignment(stage, members, excluded);
+          if (command.hasGrid()) {
+            assignment.setGrid(command.getGrid());
+          } else if (stage.getKind() != StageKind.STAGE_KIND_EXPORT) {
+            addOwners(assignment, command.getMaxPartitionsPerWorker());
+          }
           if (command.getRefreshesHolders() && stage.hasDurableInput()) {
             refreshHolders(assignment);
           }
@@ -49,6 +59,18 @@ final class AttemptTransitions {
         }
       }
     }
+  }
+
+  /** Returns no worker if the state has outdated the grid since the leader planned it. */
+  private List<WorkerInfo> listSlotWorkers(JobStage stage, StartAttempt command) {
+    WorkerTable workers = state.getWorkers();
+    if (!command.getSlotIncarnationsList().stream().allMatch(workers::isUp)
+        || command.getGrid().getHomeSlotsCount() != stage.getSource().getPartitionCount()) {
+      return List.of();
+    }
+    return command.getSlotIncarnationsList().stream()
+        .map(incarnation -> Objects.requireNonNull(workers.findIncarnation(incarnation)).getInfo())
+        .toList();
   }
 
   private List<WorkerInfo> chooseMembers(JobStage stage, Set<Long> excluded) {
@@ -63,7 +85,7 @@ final class AttemptTransitions {
   }
 
   private StageAssignment.Builder createAssignment(
-      JobStage stage, List<WorkerInfo> members, Set<Long> excluded, int maxPartitionCount) {
+      JobStage stage, List<WorkerInfo> members, Set<Long> excluded) {
     JobRecord job = stage.job();
     Set<String> absentHosts = new TreeSet<>();
     state.getWorkers().listWorkers().forEach(worker -> absentHosts.add(worker.getInfo().getHost()));
@@ -90,21 +112,11 @@ final class AttemptTransitions {
     }
     // A checkpoint can be recomputed, so the stage does not wait for an unreadable one.
     if (stage.getRecord().hasCheckpoint()
+        && !stage.getRecord().getIsCheckpointOutdated()
         && isReadable(stage.getRecord().getCheckpoint(), excluded)) {
       assignment.setCheckpoint(stage.getRecord().getCheckpoint());
     }
-    if (stage.getKind() != StageKind.STAGE_KIND_EXPORT) {
-      BitSet allMembers = new BitSet();
-      allMembers.set(0, members.size());
-      OwnerChooser chooser = new OwnerChooser(state.getBlocks(), assignment, allMembers);
-      IntStream partitions = IntStream.range(0, assignment.getSource().getPartitionCount());
-      int[] owners =
-          chooser.replaceLostOwners(partitions.map(chooser::findPreferredOwner).toArray());
-      if (maxPartitionCount > 0) {
-        chooser.limitShares(owners, maxPartitionCount);
-      }
-      IntStream.of(owners).forEach(assignment::addInitialOwners);
-    } else {
+    if (stage.getKind() == StageKind.STAGE_KIND_EXPORT) {
       state.getOutputs().addToAssignment(assignment);
       long termFirstScope = state.listScopeRanges().getLast().getFirstScope();
       assignment
@@ -112,6 +124,18 @@ final class AttemptTransitions {
           .setIsFromEarlierTerm(JobTable.parseScope(job) < termFirstScope);
     }
     return assignment;
+  }
+
+  private void addOwners(StageAssignment.Builder assignment, int maxPartitionCount) {
+    BitSet allMembers = new BitSet();
+    allMembers.set(0, assignment.getMembersCount());
+    OwnerChooser chooser = new OwnerChooser(state.getBlocks(), assignment, allMembers);
+    IntStream partitions = IntStream.range(0, assignment.getSource().getPartitionCount());
+    int[] owners = chooser.replaceLostOwners(partitions.map(chooser::findPreferredOwner).toArray());
+    if (maxPartitionCount > 0) {
+      chooser.limitShares(owners, maxPartitionCount);
+    }
+    IntStream.of(owners).forEach(assignment::addInitialOwners);
   }
 
   /** A manifest names the incarnations that wrote its blocks, which restarts and repair outdate. */
@@ -175,6 +199,16 @@ final class AttemptTransitions {
     }
   }
 
+  void changeSlots(SlotChange command) {
+    JobStage stage = jobs.findAttempt(command.getAttemptId());
+    if (stage != null
+        && stage.getAttempt().getChangesCount() == command.getBaseEpoch()
+        && command.getChange().getBindingsList().stream()
+            .allMatch(binding -> state.getWorkers().isUp(binding.getWorker().getIncarnation()))) {
+      recordChange(stage, command.getChange());
+    }
+  }
+
   void removeDownMembers() {
     for (JobStage listed : jobs.listRunningStages()) {
       JobStage stage = jobs.findAttempt(listed.getAttemptId());
@@ -186,12 +220,20 @@ final class AttemptTransitions {
 
   private void removeDownMembers(JobStage stage) {
     StageAssignment assignment = stage.getAssignment();
-    BitSet live = stage.getLiveMembers();
+    SlotTable slots = stage.getSlots();
+    BitSet live = slots.getLiveSlots();
     PlacementChange.Builder change = PlacementChange.newBuilder();
     live.stream()
-        .filter(member -> !state.getWorkers().isUp(assignment.getMembers(member).getIncarnation()))
+        .filter(member -> !state.getWorkers().isUp(slots.getWorker(member).getIncarnation()))
         .forEach(change::addLostMembers);
     if (change.getLostMembersCount() == 0) {
+      return;
+    } else if (stage.hasGrid()) {
+      if (canContinue(stage, slots.applyChange(change.build()))) {
+        recordChange(stage, change.build());
+      } else {
+        abortAttempt(stage.getAttemptId());
+      }
       return;
     }
     change.getLostMembersList().forEach(live::clear);
@@ -214,6 +256,29 @@ final class AttemptTransitions {
         change.addPartitions(partition).addNewOwners(owners[partition]);
       }
     }
+    recordChange(stage, change.build());
+  }
+
+  /** Returns whether the attempt of {@code stage}, which has a grid, can run on {@code slots}. */
+  private boolean canContinue(JobStage stage, SlotTable slots) {
+    List<WorkerInfo> survivors = slots.getLiveSlots().stream().mapToObj(slots::getWorker).toList();
+    Grid grid = stage.getAssignment().getGrid();
+    boolean lacksInputHost =
+        stage.getRecord().getCheckpoint().getNeedsAllHosts()
+            && !listHosts(survivors).containsAll(listHosts(stage.getAssignment().getMembersList()));
+    return !lacksInputHost
+        && WorkerTable.countFailureDomains(survivors) >= BlockClient.DURABLE_COPY_COUNT
+        && isReadable(stage.getAssignment().getSource(), Set.of())
+        && IntStream.range(0, grid.getHomeSlotsCount())
+            .allMatch(unit ->
+                slots.isLive(grid.getHomeSlots(unit)) || slots.isLive(grid.getStandbySlots(unit)));
+  }
+
+  private static Set<String> listHosts(List<WorkerInfo> workers) {
+    return workers.stream().map(WorkerInfo::getHost).collect(Collectors.toSet());
+  }
+
+  private void recordChange(JobStage stage, PlacementChange change) {
     AttemptRecord.Builder attempt = stage.getAttempt().toBuilder().addChanges(change);
     jobs.putJob(stage.replaceRecord(stage.getRecord().toBuilder().setAttempt(attempt)));
   }

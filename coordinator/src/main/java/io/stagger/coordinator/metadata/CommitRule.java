@@ -26,6 +26,8 @@ public final class CommitRule {
     ACCEPTABLE,
     /** The import under this attempt is not durable yet. */
     DEFERRED,
+    /** A block needs another copy, since a holder is down. */
+    UNDER_REPLICATED,
     REJECTED,
     /** {@link CatalogRules#findConflict} has the reason, for which the leader ends the attempt. */
     CONFLICTING,
@@ -42,7 +44,8 @@ public final class CommitRule {
   public Verdict evaluateCommit(StageCommit commit) {
     CommitRequest request = commit.getRequest();
     JobStage stage = state.getJobs().findAttempt(request.getAttemptId());
-    if (stage == null || !stage.hasLiveMember(commit.getIncarnation())) {
+    if (stage == null
+        || !stage.hasLiveBinding(commit.getIncarnation(), request.getBindingEpoch())) {
       return Verdict.FENCED;
     } else if (stage.getAttempt().getCommittedRequestIdsList().contains(request.getRequestId())) {
       return Verdict.COMMITTED;
@@ -69,7 +72,7 @@ public final class CommitRule {
     boolean layout = request.getKind() == CommitKind.COMMIT_KIND_LAYOUT;
     return layout || state.getBlocks().isCommittable(request.getManifest())
         ? Verdict.ACCEPTABLE
-        : Verdict.REJECTED;
+        : Verdict.UNDER_REPLICATED;
   }
 
   void applyCommit(StageCommit commit) {
@@ -98,7 +101,7 @@ public final class CommitRule {
             .clearCommittedRequestIds()
             .addCommittedRequestIds(request.getRequestId())
             .addAllCommittedRequestIds(requestIds.stream().limit(MAX_REMEMBERED_REQUESTS).toList());
-    StageRecord.Builder record = stage.getRecord().toBuilder();
+    StageRecord.Builder record = stage.getRecord().toBuilder().clearIsCheckpointOutdated();
     switch (request.getKind()) {
       case COMMIT_KIND_CHECKPOINT ->
           record
@@ -138,6 +141,7 @@ public final class CommitRule {
         job.clearResultMayExceedDisk();
       }
     }
+    RecomputeTransitions.dropReplacedStages(job);
     updateAcceptance(job);
   }
 

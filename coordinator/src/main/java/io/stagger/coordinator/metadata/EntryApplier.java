@@ -14,6 +14,7 @@ public final class EntryApplier {
   private final LeaseTransitions leases;
   private final CommitRule commits;
   private final RestoreTransition restores;
+  private final RecomputeTransitions recomputations;
 
   public EntryApplier(ClusterState state) {
     this.state = state;
@@ -23,6 +24,7 @@ public final class EntryApplier {
     termination = new JobTermination(state);
     leases = new LeaseTransitions(state, termination);
     commits = new CommitRule(state);
+    recomputations = new RecomputeTransitions(state, submission);
     restores = new RestoreTransition(state, workers, termination);
   }
 
@@ -56,6 +58,12 @@ public final class EntryApplier {
         case START_ATTEMPT ->
             attempts.startAttempt(entry.getStartAttempt(), entry.getReservesGenerations());
         case ABORT_ATTEMPT -> attempts.abortAttempt(entry.getAbortAttempt());
+        case CHANGE_SLOTS -> attempts.changeSlots(entry.getChangeSlots());
+        case RECOMPUTE_STAGE -> recomputations.recomputeStage(entry.getRecomputeStage());
+        case ABANDON_RECOMPUTATION ->
+            recomputations.abandonRecomputation(entry.getAbandonRecomputation());
+        case RECOMPUTE_RESULT ->
+            reply.setJobId(recomputations.recomputeResult(entry.getRecomputeResult()));
         case COMMIT -> commits.applyCommit(entry.getCommit());
         case ADMIT_MODEL -> commits.admitModel(entry.getAdmitModel());
         case ADMIT_RESULT -> commits.admitResult(entry.getAdmitResult());

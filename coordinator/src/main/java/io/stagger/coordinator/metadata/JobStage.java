@@ -4,14 +4,17 @@ import io.stagger.coordinator.proto.AttemptRecord;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobRecordOrBuilder;
 import io.stagger.coordinator.proto.StageRecord;
+import io.stagger.transport.grid.SlotTable;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.PlacementChange;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One stage of a job, as of one version of the job's record. */
 public record JobStage(JobRecord job, int index) {
@@ -29,6 +32,17 @@ public record JobStage(JobRecord job, int index) {
 
   public StageKind getKind() {
     return getRecord().getView().getKind();
+  }
+
+  public StageState getState() {
+    if (isFinished()) {
+      return StageState.FINISHED;
+    } else if (isRunning()) {
+      return getAttempt().getChangesList().stream().anyMatch(PlacementChange::getRequestsHandover)
+          ? StageState.HANDING_OVER
+          : StageState.RUNNING;
+    }
+    return isStartable() ? StageState.STARTABLE : StageState.BLOCKED;
   }
 
   public boolean isRunning() {
@@ -111,21 +125,41 @@ public record JobStage(JobRecord job, int index) {
         .anyMatch(stage -> stage.getView().getKind() == kind && !stage.hasResult());
   }
 
+  /** Returns whether workers can join the running attempt. */
+  public boolean hasGrid() {
+    return getAssignment().hasGrid();
+  }
+
+  public SlotTable getSlots() {
+    return SlotTable.of(getAssignment().getMembersList(), getAttempt().getChangesList());
+  }
+
   public BitSet getLiveMembers() {
-    BitSet live = new BitSet();
-    live.set(0, getAssignment().getMembersCount());
-    getAttempt()
-        .getChangesList()
-        .forEach(change -> change.getLostMembersList().forEach(live::clear));
-    return live;
+    return getSlots().getLiveSlots();
   }
 
   public List<WorkerInfo> listLiveWorkers() {
-    return getLiveMembers().stream().mapToObj(getAssignment()::getMembers).toList();
+    SlotTable slots = getSlots();
+    return slots.getLiveSlots().stream().mapToObj(slots::getWorker).toList();
   }
 
   public boolean hasLiveMember(long incarnation) {
-    return listLiveWorkers().stream().anyMatch(member -> member.getIncarnation() == incarnation);
+    return getSlots().findSlot(incarnation) >= 0;
+  }
+
+  /** A process that was lost and bound again must not act under its earlier binding. */
+  public boolean hasLiveBinding(long incarnation, int bindingEpoch) {
+    SlotTable slots = getSlots();
+    int slot = slots.findSlot(incarnation);
+    return slot >= 0 && slots.getBindingEpoch(slot) == bindingEpoch;
+  }
+
+  /** Returns the running attempt's last checkpoint, or else the one from which it has started. */
+  public @Nullable Manifest findAttemptCheckpoint() {
+    if (getAttempt().getNextSequence() > 0 && getRecord().hasCheckpoint()) {
+      return getRecord().getCheckpoint();
+    }
+    return getAssignment().hasCheckpoint() ? getAssignment().getCheckpoint() : null;
   }
 
   JobRecord.Builder replaceRecord(StageRecord.Builder record) {

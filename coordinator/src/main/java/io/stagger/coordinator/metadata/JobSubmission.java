@@ -77,15 +77,7 @@ public final class JobSubmission {
     if (entry.getLimitsSpecBytes()) {
       SpecRetention.checkSpecFits(jobs, spec);
     }
-    JobRecord.Builder job =
-        JobRecord.newBuilder()
-            .setSpec(spec)
-            .setSubmitMillis(state.getEntryMillis())
-            .putAllSubmitMillisByHost(entry.getMillisByHostMap())
-            .setSubmitCapacityBytes(
-                WorkerTable.computeMemoryCapacity(state.getWorkers().listSchedulable()))
-            .setUploads(collectUploads(spec));
-    planStages(job);
+    JobRecord.Builder job = createRecord(spec).putAllSubmitMillisByHost(entry.getMillisByHostMap());
     if (entry.getChecksModel()
         && !spec.getAlgorithm().isEmpty()
         && job.getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_POINTS) {
@@ -104,6 +96,19 @@ public final class JobSubmission {
     }
     jobs.putJob(job);
     return job.getId();
+  }
+
+  /** Returns the record of a new job, without its id. */
+  JobRecord.Builder createRecord(JobSpec spec) {
+    JobRecord.Builder job =
+        JobRecord.newBuilder()
+            .setSpec(spec)
+            .setSubmitMillis(state.getEntryMillis())
+            .setSubmitCapacityBytes(
+                WorkerTable.computeMemoryCapacity(state.getWorkers().listSchedulable()))
+            .setUploads(collectUploads(spec));
+    planStages(job);
+    return job;
   }
 
   /** Returns whether {@code job} imported a dataset that has been deleted since. */

@@ -129,7 +129,9 @@ public final class JobTable {
     }
     List<Manifest> manifests =
         new ArrayList<>(List.of(job.getSource(), job.getUploads(), job.getLastRound()));
-    for (StageRecord stage : job.getStagesList()) {
+    List<StageRecord> stages = new ArrayList<>(job.getStagesList());
+    stages.addAll(job.getEarlierStagesList());
+    for (StageRecord stage : stages) {
       manifests.add(stage.getResult());
       manifests.add(stage.getCheckpoint());
       manifests.add(stage.getPreviousCheckpoint());

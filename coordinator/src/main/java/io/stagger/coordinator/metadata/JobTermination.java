@@ -79,6 +79,8 @@ public final class JobTermination {
             .addAllStragglers(command.getStragglersList())
             .clearSource()
             .clearUploads()
+            .clearEarlierStages()
+            .clearRequiredInputVersions()
             .clearReservation();
     if (command.getOmitsUploadedFiles()) {
       ended.setSpec(SpecRetention.omitUploadedFiles(job.getSpec()));
@@ -136,8 +138,15 @@ public final class JobTermination {
               .setCreateMillis(state.getEntryMillis())
               .setManifest(result)
               .build());
+    } else if (!job.getRecomputedJobId().isEmpty()) {
+      // The job's own record pins the blocks until that of the original job does.
+      RecomputeTransitions.replaceResult(state, job.getRecomputedJobId(), result);
     } else {
       ended.setLastRound(result);
+      if (state.getMetadataVersion() > 0 && spec.getAttachmentsCount() > 0) {
+        // A recomputation needs the attachments, until the first export.
+        ended.setUploads(JobStage.collectRequiredUploads(job));
+      }
     }
   }
 
@@ -151,7 +160,8 @@ public final class JobTermination {
   void recordExport(String jobId) {
     JobRecord job = jobs.findJob(jobId);
     if (job != null) {
-      jobs.putJob(job.toBuilder().setExportVersion(state.getVersion()));
+      JobRecord.Builder exported = job.toBuilder().setExportVersion(state.getVersion());
+      jobs.putJob(JobTable.isActive(job) ? exported : exported.clearUploads());
     }
   }
 

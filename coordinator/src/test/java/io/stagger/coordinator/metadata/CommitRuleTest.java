@@ -70,7 +70,8 @@ class CommitRuleTest {
   void aCopyOnAnOldIncarnationDoesNotCount() {
     registerWorker("worker-4", 44, 4);
 
-    assertThat(commitCheckpoint(1, 1, 1L, 4L)).isEqualTo(Verdict.REJECTED);
+    assertThat(commitCheckpoint(1, 1, 1L, 4L)).isEqualTo(Verdict.UNDER_REPLICATED);
+    assertThat(JobTable.findLastRound(state.getJobs().getJob(jobId))).isNull();
   }
 
   @Test

@@ -23,6 +23,8 @@ import io.stagger.worker.node.ObservedHistory;
 import io.stagger.worker.node.WorkerEnvironment;
 import io.stagger.worker.node.WorkerNode;
 import io.stagger.worker.node.WorkerSettings;
+import io.stagger.worker.stage.Stage;
+import io.stagger.worker.stage.StageContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -54,6 +56,11 @@ final class SimulatedCluster {
 
   private Consumer<String> beforeTask = _ -> {};
   private Runnable beforeComputeTask = () -> {};
+  private Function<StageContext, Stage> stageFactory = StageFactory::createStage;
+
+  /** 0 draws the count at each start. */
+  private int threadCount;
+
   private final Set<String> localDirectories = new HashSet<>();
 
   /** Workers are spread over the failure domains in turn. */
@@ -109,6 +116,16 @@ final class SimulatedCluster {
   /** An exception of {@code listener} fails the compute task that it precedes. */
   void setComputeTaskListener(Runnable listener) {
     beforeComputeTask = listener;
+  }
+
+  /** Applies to the workers that start later. */
+  void setStageFactory(Function<StageContext, Stage> factory) {
+    stageFactory = factory;
+  }
+
+  /** Sets the compute threads of the workers that start later. */
+  void setThreadCount(int count) {
+    threadCount = count;
   }
 
   SimulatedConsensus getConsensus() {
@@ -343,7 +360,7 @@ final class SimulatedCluster {
               loop,
               CpuClock.NONE,
               new HostTaskPool(
-                  loop.createTaskPool(random.nextInt(1, 3)),
+                  loop.createTaskPool(threadCount > 0 ? threadCount : random.nextInt(1, 3)),
                   () -> {
                     beforeTask.accept(getHost());
                     beforeComputeTask.run();
@@ -370,7 +387,7 @@ final class SimulatedCluster {
                   dataDirectory,
                   isEphemeral),
               new ObservedHistory(disk, loop.createTaskPool(1)),
-              StageFactory::createStage,
+              stageFactory,
               _ -> loop.kill());
       node.setPreviousHalt(haltReport);
       haltReport = null;

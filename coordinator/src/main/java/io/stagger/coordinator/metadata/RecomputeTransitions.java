@@ -1,0 +1,133 @@
+package io.stagger.coordinator.metadata;
+
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.RecomputeStage;
+import io.stagger.coordinator.proto.StageRecord;
+import io.stagger.transport.proto.DatasetKind;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.StageKind;
+import java.util.List;
+
+/**
+ * Runs finished stages again whose results no holder can serve. The earlier results stay pinned
+ * until they are replaced, so that the job can return to them.
+ */
+final class RecomputeTransitions {
+  /** PageRank cannot certify every bound that it has reached by chance. */
+  private static final double MIN_TOLERANCE = 1e-10;
+
+  private final ClusterState state;
+  private final JobTable jobs;
+  private final JobSubmission submission;
+
+  RecomputeTransitions(ClusterState state, JobSubmission submission) {
+    this.state = state;
+    this.submission = submission;
+    jobs = state.getJobs();
+  }
+
+  void recomputeStage(RecomputeStage command) {
+    JobRecord job = jobs.getJob(command.getJobId());
+    int firstIndex = command.getStageIndex();
+    if (!JobTable.isActive(job) || !new JobStage(job, firstIndex).isFinished()) {
+      return;
+    }
+    JobRecord.Builder next =
+        job.toBuilder()
+            .putAllRequiredInputVersions(JobTermination.summarizeJob(job).getInputVersionsMap())
+            .putAllRequiredInputVersions(job.getRequiredInputVersionsMap());
+    if (job.getEarlierStagesCount() == 0) {
+      job.getStagesList().forEach(stage -> next.addEarlierStages(stage.toBuilder().clearAttempt()));
+    }
+    // A graph's checkpoint has values by index, and another import may give other indexes.
+    boolean keepsCheckpoints =
+        new JobStage(job, firstIndex).getKind() != StageKind.STAGE_KIND_IMPORT
+            || job.getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_POINTS;
+    for (int index = firstIndex; index < job.getStagesCount(); index++) {
+      StageRecord.Builder stage = next.getStagesBuilder(index);
+      // Readers keep their last committed round until the stage commits another.
+      if (stage.getView().getKind() == StageKind.STAGE_KIND_ITERATE && stage.hasResult()) {
+        stage.setCheckpoint(stage.getResult()).setIsCheckpointOutdated(true);
+      } else if (!keepsCheckpoints) {
+        stage.setIsCheckpointOutdated(true);
+      }
+      stage.clearAttempt().clearResult().getViewBuilder().clearEndMillis().clearFraction();
+    }
+    jobs.putJob(next);
+  }
+
+  void abandonRecomputation(String jobId) {
+    JobRecord job = jobs.getJob(jobId);
+    JobRecord.Builder next = job.toBuilder().clearEarlierStages();
+    for (int index = 0; index < job.getEarlierStagesCount(); index++) {
+      StageRecord.Builder stage = job.getEarlierStages(index).toBuilder();
+      stage.getViewBuilder().setAttemptCount(job.getStages(index).getView().getAttemptCount());
+      next.setStages(index, stage);
+    }
+    jobs.putJob(next);
+  }
+
+  /** Forgets the earlier stages of {@code job} once it has finished each of them again. */
+  static void dropReplacedStages(JobRecord.Builder job) {
+    for (int index = 0; index < job.getEarlierStagesCount(); index++) {
+      if (job.getEarlierStages(index).hasResult() && !job.getStages(index).hasResult()) {
+        return;
+      }
+    }
+    job.clearEarlierStages();
+  }
+
+  /** Submits a job whose result replaces that of the complete job {@code jobId}. */
+  String recomputeResult(String jobId) {
+    JobRecord original = jobs.getJob(jobId);
+    for (JobRecord job : jobs.listActiveJobs()) {
+      if (job.getRecomputedJobId().equals(jobId)) {
+        return job.getId();
+      }
+    }
+    JobSpec.Builder spec =
+        original.getSpec().toBuilder().clearIdempotencyKey().clearDeadlineMillis();
+    // An export repeats the original status, whose bound must hold for the new ranks too.
+    double errorBound = original.getSummary().getMetricsOrDefault("errorBound", 0);
+    if (spec.getAlgorithm().equals("pagerank")
+        && !spec.containsParameters("rounds")
+        && errorBound >= MIN_TOLERANCE) {
+      spec.putParameters("tolerance", Double.toString(errorBound));
+    }
+    JobRecord.Builder job =
+        submission
+            .createRecord(spec.build())
+            .setRecomputedJobId(jobId)
+            .putAllRequiredInputVersions(original.getSummary().getInputVersionsMap());
+    jobs.putJob(job.setId(JobTable.formatJobId(state.allocateScope())));
+    return job.getId();
+  }
+
+  /**
+   * Gives {@code result} to the job {@code jobId} and its waiting exports, if they still need it.
+   */
+  static void replaceResult(ClusterState state, String jobId, Manifest result) {
+    JobRecord original = state.getJobs().findJob(jobId);
+    if (original == null
+        || original.getState() != JobState.JOB_STATE_COMPLETE
+        || original.getExportVersion() > 0
+        || BlockTable.listBlockIds(original.getLastRound()).stream()
+            .noneMatch(block -> state.getBlocks().listLiveHolders(block).isEmpty())) {
+      return;
+    }
+    List<JobRecord> exports =
+        state.getJobs().listActiveJobs().stream()
+            .filter(job -> job.getSpec().getExport().getSourceJobId().equals(jobId))
+            .filter(job -> job.getSource().equals(original.getLastRound()))
+            .filter(job -> !JobStage.getLastStage(job).isFinished())
+            .toList();
+    state.getJobs().putJob(original.toBuilder().setLastRound(result));
+    for (JobRecord export : exports) {
+      JobRecord.Builder next = export.toBuilder().setSource(result);
+      next.getStagesBuilder(0).clearAttempt();
+      state.getJobs().putJob(next);
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package io.stagger.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.JobView;
+import io.stagger.formats.output.StagedOutput;
+import io.stagger.testing.disk.SimulatedDisk;
+import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
+import io.stagger.transport.proto.ExportSpec;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.WorkerInfo;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every holder of a block is gone, and the job computes the block again from its input. */
+class RecomputeScenarioTest extends ShortageScenario {
+  private static final int WORKER_COUNT = 8;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pageRankImportsItsGraphAgain(boolean returnsEmpty) {
+    String jobId = startIteration(workload.createSpec());
+
+    stopHolders(getDataset(jobId), jobId, returnsEmpty);
+    setSlowdown(1);
+
+    assertCompletesCorrectly(jobId);
+    assertThat(getJob(jobId).getStages(0).getAttemptCount()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void kMeansImportsItsPointsAgain(boolean returnsEmpty) {
+    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
+    String jobId = awaitIteration(attachCentroids(kMeans.createSpec()));
+
+    stopHolders(getDataset(jobId), jobId, returnsEmpty);
+    setSlowdown(1);
+
+    assertThat(awaitEnd(jobId).getFailure().getMessage()).isEmpty();
+    kMeans.checkFinalResult(client.readRound(jobId, false));
+    assertThat(getJob(jobId).getStages(0).getAttemptCount()).isEqualTo(2);
+  }
+
+  @Test
+  void aChangedInputMakesTheJobWaitForTheHolders() throws IOException {
+    String jobId = startIteration(workload.createSpec());
+    changeInput();
+
+    List<WorkerSlot> holders = stopHolders(getDataset(jobId), jobId, false);
+    setSlowdown(1);
+    simulator.runFor(Duration.ofSeconds(25));
+
+    assertThat(getJob(jobId).getWaitReason())
+        .contains("only on workers that do not answer", "the files of 'input' have changed");
+    holders.forEach(WorkerSlot::startIfStopped);
+    assertCompletesCorrectly(jobId);
+  }
+
+  @Test
+  void aChangedInputFailsTheJobIfTheDisksAreLost() throws IOException {
+    String jobId = startIteration(workload.createSpec());
+    changeInput();
+
+    stopHolders(getDataset(jobId), jobId, true);
+    setSlowdown(1);
+
+    JobView job = awaitEnd(jobId);
+    assertThat(job.getFailure().getKind()).isEqualTo(FailureKind.FAILURE_KIND_DATA_LOST);
+    assertThat(job.getFailure().getMessage())
+        .contains("every copy of block", "the files of 'input' have changed");
+  }
+
+  @Test
+  void holdersThatReturnEndTheRecomputation() {
+    String jobId = startIteration(workload.createSpec());
+    Manifest dataset = getDataset(jobId);
+    List<WorkerSlot> holders = stopHolders(dataset, jobId, false);
+    runUntil(() -> getRecord(jobId).getEarlierStagesCount() > 0);
+
+    holders.forEach(WorkerSlot::startIfStopped);
+    runUntil(() -> getRecord(jobId).getEarlierStagesCount() == 0);
+
+    assertThat(getDataset(jobId)).isEqualTo(dataset);
+    setSlowdown(1);
+    assertCompletesCorrectly(jobId);
+  }
+
+  @Test
+  void aResultThatIsLostBeforeCompletionIsComputedAgain() {
+    String jobId = startIteration(workload.createSpec());
+    setSlowdown(1);
+    simulator.runUntil(() -> getLastStage(jobId).isFinished(), Duration.ofMinutes(2));
+
+    stopHolders(getLastStage(jobId).getRecord().getResult(), jobId, true);
+
+    assertCompletesCorrectly(jobId);
+    assertThat(getJob(jobId).getStages(1).getAttemptCount()).isGreaterThan(1);
+  }
+
+  @Test
+  void anExportRecomputesALostResult(@TempDir Path directory) throws IOException {
+    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
+    String jobId = submitJob(attachCentroids(kMeans.createSpec()));
+    awaitEnd(jobId);
+    // The upload's lease expires, so that only the job's record keeps the attachment.
+    simulator.runFor(Duration.ofMinutes(3));
+    stopHolders(getRecord(jobId).getLastRound(), jobId, true);
+
+    Path output = directory.resolve("output");
+    try (StagedOutput staged = StagedOutput.create(output.toString(), false)) {
+      assertThat(exportResult(jobId, staged.getStagingLocation()).getState())
+          .isEqualTo(JobState.JOB_STATE_COMPLETE);
+      staged.publish(
+          "{\"%s\": 1}".formatted(StagedOutput.JOB_FILE_FIELD).getBytes(StandardCharsets.UTF_8));
+    }
+
+    kMeans.checkExportedResult(output);
+    assertThat(getJob(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    kMeans.checkFinalResult(client.readRound(jobId, false));
+  }
+
+  @Test
+  void anExportNeverRecomputesFromAChangedInput(@TempDir Path directory) throws IOException {
+    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
+    String jobId = submitJob(workload.createSpec());
+    awaitEnd(jobId);
+    changeInput();
+    stopHolders(getRecord(jobId).getLastRound(), jobId, true);
+
+    try (StagedOutput staged = StagedOutput.create(directory.resolve("output").toString(), false)) {
+      JobView export = exportResult(jobId, staged.getStagingLocation());
+
+      assertThat(export.getFailure().getKind()).isEqualTo(FailureKind.FAILURE_KIND_DATA_LOST);
+      assertThat(export.getFailure().getMessage()).contains("the files of 'input' have changed");
+    }
+  }
+
+  private JobView exportResult(String jobId, String location) {
+    return awaitEnd(
+        submitJob(
+            JobSpec.newBuilder()
+                .setExport(ExportSpec.newBuilder().setSourceJobId(jobId).setLocation(location))));
+  }
+
+  private String startIteration(JobSpec.Builder spec) {
+    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
+    return awaitIteration(spec);
+  }
+
+  private String awaitIteration(JobSpec.Builder spec) {
+    setSlowdown(50);
+    String jobId = submitJob(spec);
+    runUntil(() -> getJob(jobId).getAccepted());
+    assertThat(getLastStage(jobId).isFinished()).isFalse();
+    return jobId;
+  }
+
+  private void changeInput() throws IOException {
+    Files.writeString(
+        Path.of(workload.createSpec().getInput().getLocation()),
+        "0 1\n",
+        StandardOpenOption.APPEND);
+  }
+
+  private JobRecord getRecord(String jobId) {
+    return cluster.findLeader().getState().getJobs().getJob(jobId);
+  }
+
+  private Manifest getDataset(String jobId) {
+    return new JobStage(getRecord(jobId), 0).getRecord().getResult();
+  }
+
+  /** Stops all holders of a block of {@code manifest}, but not all of the job's attachment. */
+  private List<WorkerSlot> stopHolders(Manifest manifest, String jobId, boolean returnsEmpty) {
+    List<Set<String>> attachmentHosts = listHolderHosts(getRecord(jobId).getUploads());
+    Set<String> hosts =
+        listHolderHosts(manifest).stream()
+            .filter(candidate -> attachmentHosts.stream().noneMatch(candidate::containsAll))
+            .findFirst()
+            .orElseThrow();
+    List<WorkerSlot> holders =
+        cluster.listWorkers().stream().filter(worker -> hosts.contains(worker.getHost())).toList();
+    holders.forEach(WorkerSlot::losePower);
+    if (returnsEmpty) {
+      holders.forEach(holder -> holder.replaceDisk(new SimulatedDisk()));
+      holders.forEach(WorkerSlot::startIfStopped);
+    }
+    return holders;
+  }
+
+  private List<Set<String>> listHolderHosts(Manifest manifest) {
+    return manifest.getEntriesList().stream()
+        .map(entry ->
+            cluster.findLeader().getState().getBlocks().listLiveHolders(entry.getBlock()).stream()
+                .map(WorkerInfo::getHost)
+                .collect(Collectors.toSet()))
+        .toList();
+  }
+}
