@@ -2,7 +2,7 @@
 
 from stagger.client import Client, find_latest_output
 from stagger.errors import JobFailedError, StaggerError
-from stagger.jobs import Input, JobRequest, define_kmeans, define_pagerank
+from stagger.jobs import Input, JobRequest, define_assign, define_kmeans, define_pagerank
 from stagger.notebook import KMeansResult, kmeans, pagerank
 from stagger.outputs import Output, find_output
 from stagger.status import JobStatus, OutputRecord, Straggler
@@ -18,6 +18,7 @@ __all__ = [
     "OutputRecord",
     "StaggerError",
     "Straggler",
+    "define_assign",
     "define_kmeans",
     "define_pagerank",
     "find_latest_output",

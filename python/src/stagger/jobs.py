@@ -9,7 +9,8 @@ import numpy.typing as npt
 
 from stagger.errors import StaggerError
 from stagger.locations import S3_SCHEME, Location, resolve_input_location, resolve_location
-from stagger.outputs import Output, OutputVersion, find_whole_output
+from stagger.outputs import GENERATION_FILE, Output, OutputVersion, find_whole_output
+from stagger.storage import is_file
 
 OptionValue = str | int | float | bool | None
 
@@ -117,6 +118,8 @@ def define_kmeans(
     max_rounds: int = 30,
     seed: int | None = None,
     warm_start: Location | npt.NDArray[Any] | None = None,
+    distances: bool = False,
+    sample_per_cluster: int | None = None,
 ) -> JobRequest:
     """Describe k-means. `warm_start` is an earlier output directory, or `k` rows of centroids."""
     attachments = {}
@@ -138,10 +141,47 @@ def define_kmeans(
         "points",
         points,
         dataset=dataset,
-        parameters={"k": k, "metric": metric, "max-rounds": max_rounds, "seed": seed},
+        parameters={
+            "k": k,
+            "metric": metric,
+            "max-rounds": max_rounds,
+            "seed": seed,
+            "distances": distances or None,
+            "sample-per-cluster": sample_per_cluster,
+        },
         attachments=attachments,
         is_init_warm_start=is_init_warm_start,
         init_source=init_source,
+    )
+
+
+def define_assign(
+    points: Input | Location | None = None,
+    *,
+    centroids: Location | npt.NDArray[Any],
+    dataset: str | None = None,
+    metric: Literal["euclidean", "cosine"] = "euclidean",
+    distances: bool = False,
+) -> JobRequest:
+    """Describe the labelling of points. `centroids` is a 2-D array or a k-means output."""
+    if not isinstance(centroids, np.ndarray):
+        location = resolve_location(centroids)
+        # Only the catalog knows whether this machine has the current generation.
+        if not location.startswith(S3_SCHEME) and is_file(f"{location}/{GENERATION_FILE}"):
+            message = f"{location} is an output on the workers; pass its centroids as an array"
+            raise StaggerError("INVALID_INPUT", message)
+        output = centroids if isinstance(centroids, Output) else Output(location)
+        centroids = output.read_array("centroids")
+    if centroids.ndim != 2:
+        message = f"centroids must have 2 dimensions, but has the shape {centroids.shape}"
+        raise StaggerError("INVALID_INPUT", message)
+    return JobRequest(
+        "assign",
+        "points",
+        points,
+        dataset=dataset,
+        parameters={"k": len(centroids), "metric": metric, "distances": distances or None},
+        attachments={"centroids": encode_centroids(centroids, len(centroids))},
     )
 
 
@@ -166,7 +206,7 @@ def check_centroid_shape(shape: tuple[int, ...], k: OptionValue) -> None:
 
 
 def encode_centroids(centroids: npt.NDArray[Any], k: OptionValue) -> bytes:
-    """Return the attachment `init`."""
+    """Return the attachment `init` or `centroids`."""
     check_centroid_shape(centroids.shape, k)
     return centroids.astype("<f4").tobytes()
 

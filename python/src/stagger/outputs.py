@@ -21,6 +21,7 @@ from stagger.storage import is_file, list_entries, read_file, read_file_version,
 
 GENERATION_FILE = "_GENERATION"
 PART_NAME = re.compile(r"(?P<id>part-\d+\.(?P<format>tsv|parquet))(?i:\.(gz|gzip|zst|zstd|bz2))?")
+LABEL_ALGORITHMS = ("kmeans", "assign")
 CODECS_BY_MAGIC = {
     b"\x1f\x8b": "gzip",
     b"\x28\xb5\x2f\xfd": "zstd",
@@ -66,6 +67,7 @@ class Output:
     def read_table(self, name: str, *, ids: Literal["auto", "string"] = "auto") -> pd.DataFrame:
         """Read a table such as `ranks` or `assignments`, with the columns `id` and `value`.
 
+        The `assignments` of a job with `distances` and an id column also have `distance`.
         Parquet stores the type of its ids. TSV ids become int64 or uint64 if all of them are
         integers in canonical form, unless `ids` is "string". Bytes that are not UTF-8 are decoded
         with the error handler "surrogateescape".
@@ -112,7 +114,7 @@ class Output:
         parts = (part for table in tables for part in list_entries(f"{self.location}/{table}"))
         matches = (PART_NAME.fullmatch(part.name) for part in parts)
         formats = {match["format"] for match in matches if match}
-        if not formats and self.job.algorithm == "kmeans":
+        if not formats and self.job.algorithm in LABEL_ALGORITHMS:
             # Only the format "parquet" adds a table to the array of labels.
             formats = {"tsv"}
         if formats and output_format not in formats:
@@ -159,7 +161,7 @@ class Output:
         # Other tables, such as cluster-sizes or a custom job's, may have fewer rows.
         algorithm = self.job.algorithm
         is_vertex_table = algorithm in ("pagerank", "wcc", "bfs", "sssp")
-        has_all_rows = is_vertex_table or (algorithm, name) == ("kmeans", "assignments")
+        has_all_rows = is_vertex_table or (algorithm in LABEL_ALGORITHMS and name == "assignments")
         if has_all_rows and expected_count is not None and row_count < expected_count:
             raise StaggerError(
                 "NOT_FOUND",
@@ -187,12 +189,14 @@ class Output:
             raise StaggerError("UNAVAILABLE", f"{self.location}/{name} is truncated")
         if is_parquet:
             return parquet.ParquetFile(pa.BufferReader(content)).read()
-        return csv.read_csv(
+        column_types = {"f0": pa.binary(), "f1": pa.string(), "f2": pa.float32()}
+        table = csv.read_csv(
             pa.BufferReader(content),
-            csv.ReadOptions(column_names=["id", "value"]),
+            csv.ReadOptions(autogenerate_column_names=True),
             csv.ParseOptions(delimiter="\t", newlines_in_values=True),
-            csv.ConvertOptions(column_types={"id": pa.binary(), "value": pa.string()}),
+            csv.ConvertOptions(column_types=column_types),
         )
+        return table.rename_columns(["id", "value", "distance"][: table.num_columns])
 
     def _read_file(self, name: str) -> bytes:
         content = read_file(f"{self.location}/{name}")
@@ -272,7 +276,8 @@ def _decode_tsv_table(table: pa.Table, *, parses_ids: bool) -> pd.DataFrame:
         ids = pd.Series(decoded, dtype=object)
     else:
         ids = (_parse_integers(strings) if parses_ids else strings).to_pandas()
-    return pd.DataFrame({"id": ids, "value": values.to_pandas()})
+    others = {name: table[name].to_pandas() for name in table.column_names[2:]}
+    return pd.DataFrame({"id": ids, "value": values.to_pandas(), **others})
 
 
 def _parse_integers(strings: pa.ChunkedArray) -> pa.ChunkedArray:

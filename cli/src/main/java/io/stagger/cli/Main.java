@@ -8,6 +8,7 @@ import io.stagger.cli.data.GenerateCommands;
 import io.stagger.cli.data.ManifestCommand;
 import io.stagger.cli.data.VerifyCommands;
 import io.stagger.cli.demo.DemoCommand;
+import io.stagger.cli.job.AssignCommand;
 import io.stagger.cli.job.DatasetCommands;
 import io.stagger.cli.job.JobCommands;
 import io.stagger.cli.job.KMeansCommand;
@@ -48,6 +49,7 @@ public final class Main {
           DemoCommand.class,
           PageRankCommand.class,
           KMeansCommand.class,
+          AssignCommand.class,
           TraversalCommands.Components.class,
           TraversalCommands.ShortestPaths.class,
           TraversalCommands.BreadthFirstSearch.class,
@@ -84,7 +86,7 @@ public final class Main {
       EarlyClusterStart.startCluster();
     }
     if (hostsCluster) {
-      if (arguments[0].equals("kmeans")) {
+      if (List.of("kmeans", "assign").contains(arguments[0])) {
         ClassPreloading.startTask(Executors.callable(KernelWarmUp::runKMeans));
       }
       ClassPreloading.preloadCommand();

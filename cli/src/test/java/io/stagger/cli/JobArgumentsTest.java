@@ -183,7 +183,8 @@ class JobArgumentsTest {
     writeFile("zero.csv", createRows(20_000, ",") + "z,0.0,-0.0\n" + createRows(100, ","));
     String command = "kmeans --k 2 --input @zero.csv --id-column 1 --header false --detach";
 
-    runOnCluster(command + " --metric cosine").requireError(2, "row 20000 of the input");
+    runOnCluster(command + " --metric cosine")
+        .requireError(2, "zero.csv, line 20001: the point with the id 'z' is a zero vector");
 
     assertThat(client.listJobs().getLast().accepted()).isFalse();
     runOnCluster(command).requireSuccess();

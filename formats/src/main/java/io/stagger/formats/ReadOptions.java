@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param targetSeparator the character between the targets that one field of an edge lists
  * @param hasNumericFileOrder whether files of points are read by the numbers in their names
  * @param allowsRounding whether a coordinate may lose significant digits as a float32
+ * @param rejectsZeroVectors whether a point whose coordinates are all 0 is a bad row
  * @param ignoresUnmatchedIds whether to skip the value of an id that is not in the graph
  * @param sideInput null for the main input of a job
  * @param schema null if each file is read on its own
@@ -41,6 +42,7 @@ public record ReadOptions(
     boolean undirected,
     boolean allowsRounding,
     long maxBadRowCount,
+    boolean rejectsZeroVectors,
     boolean ignoresUnmatchedIds,
     @Nullable SideInput sideInput,
     @Nullable InputSchema schema) {
@@ -115,6 +117,7 @@ public record ReadOptions(
         isSet(options, "undirected"),
         isSet(options, "allow-rounding"),
         new JobParameters(options, Map.of()).getLong("max-bad-rows", 0),
+        false,
         isSet(options, "ignore-unmatched"),
         sideInput,
         null);
@@ -134,13 +137,21 @@ public record ReadOptions(
   }
 
   public ReadOptions withSchema(InputSchema inputSchema) {
-    return copyWith(sideInput, inputSchema);
+    return copyWith(sideInput, inputSchema, rejectsZeroVectors);
+  }
+
+  /** Returns the options of an input whose points need a direction if {@code isCosine}. */
+  public ReadOptions withCosineMetric(boolean isCosine) {
+    return copyWith(sideInput, schema, isCosine);
   }
 
   /** Returns the options of a side input with {@code mainOptions}, which have a schema. */
   public ReadOptions withMainOptions(ReadOptions mainOptions) {
     SideInput input = Objects.requireNonNull(sideInput);
-    return copyWith(new SideInput(input.name(), mainOptions, input.inheritsQuotes()), schema);
+    return copyWith(
+        new SideInput(input.name(), mainOptions, input.inheritsQuotes()),
+        schema,
+        rejectsZeroVectors);
   }
 
   /** Returns the length to which the main input pads its numeric ids with zeros, or 0. */
@@ -158,7 +169,10 @@ public record ReadOptions(
             .orElse(0);
   }
 
-  private ReadOptions copyWith(@Nullable SideInput newSideInput, @Nullable InputSchema newSchema) {
+  private ReadOptions copyWith(
+      @Nullable SideInput newSideInput,
+      @Nullable InputSchema newSchema,
+      boolean newRejectsZeroVectors) {
     return new ReadOptions(
         idType,
         hasHeader,
@@ -175,6 +189,7 @@ public record ReadOptions(
         undirected,
         allowsRounding,
         maxBadRowCount,
+        newRejectsZeroVectors,
         ignoresUnmatchedIds,
         newSideInput,
         newSchema);

@@ -15,7 +15,9 @@ import io.stagger.formats.output.ResultParts;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointMatrix;
 import io.stagger.reference.kmeans.KMeansVerifier;
+import io.stagger.reference.kmeans.LloydReference;
 import io.stagger.reference.kmeans.ReferenceMetric;
+import io.stagger.reference.kmeans.SampledLloyd;
 import io.stagger.reference.pagerank.ExpectedRanks;
 import io.stagger.reference.pagerank.PageRankReference;
 import io.stagger.reference.result.ResultTables;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -239,6 +242,17 @@ public final class VerifyCommands {
           centroids.values(), centroids.rowCount(), centroids.dimensionCount());
     }
 
+    private LloydReference.Clustering computeClustering(float[][] points, float[][] initialRows) {
+      float[][] initial = getMetric().prepareRows(initialRows);
+      int roundLimit = (int) getParameter(maxRounds, "max-rounds", 30);
+      long samplePerCluster = findParameter("sample-per-cluster").map(Long::valueOf).orElse(0L);
+      long seed = findParameter("seed").map(Long::valueOf).orElse(0L);
+      return samplePerCluster == 0
+          ? LloydReference.computeClustering(points, initial, roundLimit, getMetric())
+          : SampledLloyd.computeClustering(
+              points, initial, roundLimit, getMetric(), samplePerCluster, seed);
+    }
+
     private ReferenceMetric getMetric() {
       if (metric != null) {
         return metric;
@@ -252,26 +266,35 @@ public final class VerifyCommands {
     public Integer call() throws IOException {
       StagedOutput.restoreLocalOutput(result.toString());
       List<String> ids = new ArrayList<>();
+      ReadOptions options =
+          ReadOptions.parse(formatOptions.toMap())
+              .withCosineMetric(getMetric() == ReferenceMetric.COSINE);
+      float[][] points =
+          getMetric()
+              .prepareRows(
+                  KMeansVerifier.readPoints(listInput(input, formatOptions.toMap()), options, ids));
+      AtomicReference<LloydReference.Clustering> expected = new AtomicReference<>();
       KMeansVerifier.Report report =
           KMeansVerifier.verifyResult(
-              KMeansVerifier.readPoints(
-                  listInput(input, formatOptions.toMap()),
-                  ReadOptions.parse(formatOptions.toMap()),
-                  ids),
+              points,
               ids,
               init == null ? null : readCentroids(init),
-              (int) getParameter(maxRounds, "max-rounds", 30),
-              getMetric(),
+              initial -> expected.updateAndGet(_ -> computeClustering(points, initial)),
               result);
+      long wrongDistanceCount =
+          findParameter("distances").orElse("").equals("true")
+              ? KMeansVerifier.countWrongDistances(
+                  points, ids, Objects.requireNonNull(expected.get()), result)
+              : 0;
       OptionalDouble inertia =
           JobFile.findJob(result.toString())
               .map(job -> job.findMetric("inertia"))
               .orElse(OptionalDouble.empty());
       boolean matchesInertia = inertia.stream().allMatch(report::matchesInertia);
       return printVerdict(
-          report.isMatch() && matchesInertia,
+          report.isMatch() && matchesInertia && wrongDistanceCount == 0,
           report,
-          "%d of %d labels, %d of %d centroids and %d cluster sizes differ after %d rounds%s%s"
+          "%d of %d labels, %d of %d centroids and %d cluster sizes differ after %d rounds%s%s%s"
               .formatted(
                   report.wrongLabelCount(),
                   report.pointCount(),
@@ -279,6 +302,9 @@ public final class VerifyCommands {
                   report.clusterCount(),
                   report.wrongSizeCount(),
                   report.roundCount(),
+                  wrongDistanceCount == 0
+                      ? ""
+                      : "; %d distances differ".formatted(wrongDistanceCount),
                   matchesInertia ? "" : "; the inertia in job.json must be " + report.inertia(),
                   report.foreignSeedCount() == 0
                       ? ""

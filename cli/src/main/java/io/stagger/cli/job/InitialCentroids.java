@@ -9,14 +9,19 @@ import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.output.InputProtection;
+import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointMatrix;
 import io.stagger.formats.point.PointReader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the value of {@code --init}. */
+/** Reads the value of {@code --init} or {@code --centroids}. */
 public final class InitialCentroids {
   private InitialCentroids() {}
 
@@ -29,20 +34,22 @@ public final class InitialCentroids {
       @Nullable String input,
       Map<String, String> inputOptions,
       SideInputOptions sideOptions) {
-    return readFiles(CentroidFiles.listFiles(location), input, inputOptions, sideOptions);
+    return readFiles("init", CentroidFiles.listFiles(location), input, inputOptions, sideOptions);
   }
 
+  /** {@code name} is that of the option, without its dashes. */
   static PointMatrix readFiles(
+      String name,
       List<InputFile> files,
       @Nullable String input,
       Map<String, String> inputOptions,
       SideInputOptions sideOptions) {
     ReadOptions options =
-        ReadOptions.parseSideInput("init", sideOptions.getOptions("init"), inputOptions);
+        ReadOptions.parseSideInput(name, sideOptions.getOptions(name), inputOptions);
     FileHead head = FileHead.selectFirst(files, file -> PointReader.readHead(file, options));
     if (head.hasNames()) {
       List<String> names = listCoordinateNames(input, inputOptions, head, options);
-      List<Integer> selection = names.stream().map(name -> findColumn(head, name)).toList();
+      List<Integer> selection = names.stream().map(column -> findColumn(head, column)).toList();
       List<Integer> stated = ColumnSelection.resolveIndexes("--columns", options.columns(), head);
       if (!names.isEmpty()
           && (stated.isEmpty() || Set.copyOf(stated).equals(Set.copyOf(selection)))
@@ -51,7 +58,9 @@ public final class InitialCentroids {
         return PointMatrix.read(
             files,
             ReadOptions.parseSideInput(
-                "init", addColumns(sideOptions, head.formatSelection(selection)), inputOptions));
+                name,
+                addColumns(sideOptions.getOptions(name), head.formatSelection(selection)),
+                inputOptions));
       }
       boolean hasOtherNames =
           names.size() > 1
@@ -68,6 +77,21 @@ public final class InitialCentroids {
       }
     }
     return PointMatrix.read(files, options);
+  }
+
+  /** Returns the attachment of {@code centroids}: their rows in little-endian float32. */
+  static byte[] encodeAttachment(PointMatrix centroids) {
+    ByteBuffer bytes =
+        ByteBuffer.allocate(Math.multiplyExact(Float.BYTES, centroids.values().length));
+    bytes.order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().put(centroids.values());
+    return bytes.array();
+  }
+
+  /** Rejects an {@code output} whose replacement would delete the centroids at {@code location}. */
+  static void checkSurvivesOutput(String location, String output) throws IOException {
+    boolean isOutput = JobFile.findJob(location).isPresent();
+    InputProtection.checkInputSurvives(
+        isOutput ? JobFile.resolveName(location, StagedOutput.JOB_FILE) : location, false, output);
   }
 
   /** Returns whether the names state other positions than they have, as in {@code V1,V10,V2}. */
@@ -91,8 +115,7 @@ public final class InitialCentroids {
             : names.stream().filter(name::equalsIgnoreCase).findFirst().orElse(name));
   }
 
-  private static Map<String, String> addColumns(SideInputOptions sideOptions, String columns) {
-    Map<String, String> options = sideOptions.getOptions("init");
+  private static Map<String, String> addColumns(Map<String, String> options, String columns) {
     options.put("columns", columns);
     return options;
   }

@@ -5,17 +5,13 @@ import io.stagger.client.JobRequest;
 import io.stagger.client.OutputCatalog;
 import io.stagger.client.model.InputKind;
 import io.stagger.formats.location.FileAccess;
-import io.stagger.formats.output.InputProtection;
-import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointMatrix;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code stagger kmeans}. */
@@ -28,11 +24,6 @@ import picocli.CommandLine.Option;
       "  stagger kmeans --cluster prod --dataset vectors --k 2000 --warm-start yesterday --output today"
     })
 public final class KMeansCommand extends AlgorithmCommand {
-  enum Metric {
-    EUCLIDEAN,
-    COSINE
-  }
-
   @Option(names = "--k", required = true, paramLabel = "K", description = "The number of clusters.")
   int clusterCount;
 
@@ -63,10 +54,12 @@ public final class KMeansCommand extends AlgorithmCommand {
   @Nullable Long seed;
 
   @Option(
-      names = "--metric",
-      paramLabel = "euclidean|cosine",
-      description = "Cosine scales points and centroids to unit length. Default: euclidean.")
-  @Nullable Metric metric;
+      names = "--sample-per-cluster",
+      paramLabel = "N",
+      description = "Run the rounds on N x K rows, and then label every row. Default: all rows.")
+  @Nullable Integer samplePerCluster;
+
+  @Mixin LabelOptions labelOptions = new LabelOptions();
 
   @Option(
       names = "--no-pruning",
@@ -88,8 +81,9 @@ public final class KMeansCommand extends AlgorithmCommand {
     if (noPruning) {
       request.putParameter("pruning", false);
     }
-    if (metric != null) {
-      request.putParameter("metric", metric.name().toLowerCase(Locale.ROOT));
+    labelOptions.putParameters(request);
+    if (samplePerCluster != null) {
+      request.putParameter("sample-per-cluster", samplePerCluster);
     }
     if (seed != null) {
       request.putParameter("seed", seed);
@@ -102,6 +96,7 @@ public final class KMeansCommand extends AlgorithmCommand {
       checkInitSurvives(init);
       PointMatrix centroids =
           InitialCentroids.readFiles(
+              "init",
               CentroidFiles.listCurrentFiles(init, getWarmStartCatalog()),
               input,
               inputOptions,
@@ -110,10 +105,7 @@ public final class KMeansCommand extends AlgorithmCommand {
         throw StaggerException.invalidInput(
             "%s has %d rows, but --k is %d".formatted(init, centroids.rowCount(), clusterCount));
       }
-      ByteBuffer bytes =
-          ByteBuffer.allocate(Math.multiplyExact(Float.BYTES, centroids.values().length));
-      bytes.order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().put(centroids.values());
-      request.putAttachment("init", bytes.array());
+      request.putAttachment("init", InitialCentroids.encodeAttachment(centroids));
     }
     return request;
   }
@@ -129,8 +121,6 @@ public final class KMeansCommand extends AlgorithmCommand {
         return;
       }
     }
-    boolean isOutput = JobFile.findJob(init).isPresent();
-    InputProtection.checkInputSurvives(
-        isOutput ? JobFile.resolveName(init, StagedOutput.JOB_FILE) : init, false, output);
+    InitialCentroids.checkSurvivesOutput(init, output);
   }
 }

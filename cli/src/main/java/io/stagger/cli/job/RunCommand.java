@@ -59,6 +59,7 @@ public final class RunCommand extends JobHostCommand {
       Map.of(
           "pagerank", PageRankCommand::new,
           "kmeans", KMeansCommand::new,
+          "assign", AssignCommand::new,
           "wcc", TraversalCommands.Components::new,
           "sssp", TraversalCommands.ShortestPaths::new,
           "bfs", TraversalCommands.BreadthFirstSearch::new,

@@ -263,7 +263,9 @@ final class RunKey {
 
   private static Optional<String> findResultId(RunStep step, String location) {
     boolean dependsOnRowOrder =
-        step.command() instanceof KMeansCommand || step.command() instanceof SubmitCommand;
+        step.command() instanceof KMeansCommand
+            || step.command() instanceof AssignCommand
+            || step.command() instanceof SubmitCommand;
     return step.resultIdsByRewrittenOutput().entrySet().stream()
         .filter(entry -> isInOutput(location, entry.getKey()))
         .map(Map.Entry::getValue)

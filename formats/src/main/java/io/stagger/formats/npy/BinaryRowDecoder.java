@@ -28,6 +28,7 @@ final class BinaryRowDecoder implements RowDecoder {
   private final IntPredicate isSelected;
   private long nextRow;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private short[] halves = new short[0];
 
   /** All elements of a compressed column-major array, whose stream cannot seek. */
   private byte @Nullable [] bufferedElements;
@@ -211,6 +212,10 @@ final class BinaryRowDecoder implements RowDecoder {
     char kind = array.typeCode().charAt(0);
     if (kind == 'f' && elementBytes == Float.BYTES && stride == 1) {
       source.asFloatBuffer().get(target, start, count);
+    } else if (kind == 'f' && elementBytes == Short.BYTES && stride == 1) {
+      halves = halves.length < count ? new short[count] : halves;
+      source.asShortBuffer().get(halves, 0, count);
+      widenHalves(halves, target, start, count);
     } else {
       for (int index = 0; index < count; index++) {
         double value = convertElement(source, offset + index * elementBytes, kind, elementBytes);
@@ -225,6 +230,13 @@ final class BinaryRowDecoder implements RowDecoder {
       }
     }
     source.position(offset + count * elementBytes);
+  }
+
+  /** C2 vectorizes this loop. */
+  private static void widenHalves(short[] source, float[] target, int start, int count) {
+    for (int index = 0; index < count; index++) {
+      target[start + index] = Float.float16ToFloat(source[index]);
+    }
   }
 
   private static double convertElement(ByteBuffer source, int offset, char kind, int elementBytes) {

@@ -270,6 +270,14 @@ final class PageDecoder {
         }
         position += count * Integer.BYTES;
       }
+      case FIXED_LEN_BYTE_ARRAY -> {
+        int length = leaf.element().getType_length();
+        Objects.checkFromIndexSize(position, (long) count * length, content.limit());
+        for (int index = 0; index < count; index++) {
+          target[index] = ValueBatch.packRange(position + index * length, length);
+        }
+        position += count * length;
+      }
       default -> {
         int prefixBytes = leaf.getType() == Type.BYTE_ARRAY ? Integer.BYTES : 0;
         for (int index = 0; index < count; index++) {

@@ -24,6 +24,7 @@ final class ParquetColumn {
   private final Type physicalType;
   private final boolean isDecimal;
   private final boolean isUuid;
+  private final boolean isFloat16;
   private final Column.Kind kind;
   private final boolean isUnsigned;
   private final int maxDefinitionLevel;
@@ -39,6 +40,10 @@ final class ParquetColumn {
     physicalType = leaf.getType();
     isDecimal = leaf.getTypeName().equals("DECIMAL");
     isUuid = leaf.getTypeName().equals("UUID");
+    isFloat16 =
+        leaf.getTypeName().equals("FLOAT16")
+            && physicalType == Type.FIXED_LEN_BYTE_ARRAY
+            && leaf.element().getType_length() == Short.BYTES;
     kind = leaf.getKind();
     isUnsigned = leaf.isUnsigned();
     maxDefinitionLevel = leaf.maxDefinitionLevel();
@@ -129,7 +134,7 @@ final class ParquetColumn {
   private int countDecodedRowValues() {
     if (batch.nullCount > 0
         || batch.count == 0
-        || (physicalType != Type.FLOAT && physicalType != Type.DOUBLE)) {
+        || (physicalType != Type.FLOAT && physicalType != Type.DOUBLE && !isFloat16)) {
       return 0;
     }
     int end = entryIndex + 1;
@@ -140,6 +145,12 @@ final class ParquetColumn {
   }
 
   private void copyFloats(float[] target, int offset, int count, RoundingCheck rounding) {
+    if (isFloat16) {
+      for (int index = 0; index < count; index++) {
+        target[offset + index] = Float.float16ToFloat(batch.getShort(valueIndex + index));
+      }
+      return;
+    }
     boolean isDouble = physicalType == Type.DOUBLE;
     for (int index = 0; index < count; index++) {
       long bits = batch.numbers[valueIndex + index];

@@ -10,6 +10,8 @@ import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.point.PointColumns;
 import io.stagger.formats.point.RoundingCheck;
 import io.stagger.formats.point.RowDecoder;
+import io.stagger.formats.point.ZeroVectors;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -111,6 +113,11 @@ final class ParquetRowDecoder implements RowDecoder {
     while (rowCount < maxRowCount && table.startRow()) {
       try {
         String distortion = readCoordinates(target, rowCount * dimensionCount);
+        if (options.rejectsZeroVectors()
+            && distortion == null
+            && ZeroVectors.isZeroVector(target, rowCount * dimensionCount, dimensionCount)) {
+          throw new BadRowException(ZeroVectors.describeProblem(formatId()));
+        }
         if (idColumn != null) {
           idColumn.readId(0, ids);
           idColumn.checkNotAmbiguous();
@@ -127,6 +134,12 @@ final class ParquetRowDecoder implements RowDecoder {
       }
     }
     return rowCount;
+  }
+
+  private @Nullable String formatId() {
+    return idColumn == null || idColumn.getValues().isNull()
+        ? null
+        : StandardCharsets.UTF_8.decode(idColumn.getValues().formatId()).toString();
   }
 
   /**

@@ -1,6 +1,9 @@
 package io.stagger.formats.parquet;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * Consecutive entries of one primitive column. An entry below the maximum definition level is null,
@@ -8,6 +11,9 @@ import java.nio.ByteBuffer;
  */
 final class ValueBatch {
   static final int CAPACITY = 512;
+
+  private static final VarHandle SHORTS =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
 
   final int[] repetitionLevels = new int[CAPACITY];
   final int[] definitionLevels = new int[CAPACITY];
@@ -32,6 +38,11 @@ final class ValueBatch {
 
   int getLength(int valueIndex) {
     return (int) numbers[valueIndex];
+  }
+
+  /** Returns a value of two little-endian bytes. */
+  short getShort(int valueIndex) {
+    return (short) SHORTS.get(bytes, getStart(valueIndex));
   }
 
   ByteBuffer wrapValue(int valueIndex) {

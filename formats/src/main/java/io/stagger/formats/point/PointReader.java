@@ -27,11 +27,13 @@ public final class PointReader implements AutoCloseable {
 
   private long readRowCount;
   private final IdType idType;
+  private final boolean rejectsZeroVectors;
   private final PointIds ids = new PointIds();
 
   private PointReader(OpenSplit split, IdType idType, ReadOptions options) {
     this.split = split;
     this.idType = idType;
+    rejectsZeroVectors = options.rejectsZeroVectors();
     decoder = detectFormat(split).createRowDecoder(split, idType, options);
     schema = new PointSchema(decoder.getDimensionCount(), decoder.listColumnLengths());
   }
@@ -93,9 +95,23 @@ public final class PointReader implements AutoCloseable {
           "row index %d, column index %d is %s as a float32, but must be finite"
               .formatted(row, index % dimensionCount, target[index]));
     }
+    if (rejectsZeroVectors && decoder.getNextRowIndex() >= 0) {
+      checkNoZeroVector(target, rowCount);
+    }
     exponentRange = exponentRange.union(range);
     readRowCount += rowCount;
     return rowCount;
+  }
+
+  private void checkNoZeroVector(float[] rows, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      if (ZeroVectors.isZeroVector(rows, row * getDimensionCount(), getDimensionCount())) {
+        throw split.createError(
+            "row index %d, %s"
+                .formatted(
+                    decoder.getNextRowIndex() - rowCount + row, ZeroVectors.describeProblem(null)));
+      }
+    }
   }
 
   /** Returns the rows read or skipped so far, and the number that the whole file declares. */

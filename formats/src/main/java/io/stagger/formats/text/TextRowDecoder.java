@@ -12,6 +12,7 @@ import io.stagger.formats.point.EmptyRows;
 import io.stagger.formats.point.PointColumns;
 import io.stagger.formats.point.RoundingCheck;
 import io.stagger.formats.point.RowDecoder;
+import io.stagger.formats.point.ZeroVectors;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ final class TextRowDecoder implements RowDecoder {
   private final int[] columns;
   private final RowCursor rows;
   private final @Nullable TextIdColumn idColumn;
+  private final int idField;
+  private final boolean rejectsZeroVectors;
   private final RoundingCheck rounding;
 
   /** Names that would pass as coordinates in the middle of concatenated files; or else empty. */
@@ -46,6 +49,8 @@ final class TextRowDecoder implements RowDecoder {
         options.idColumn() == null || head.isEmpty()
             ? null
             : new TextIdColumn(rows, selection.getFirst(), layout.listDataRows(), idType, options);
+    idField = idColumn == null ? -1 : selection.getFirst();
+    rejectsZeroVectors = options.rejectsZeroVectors();
     columns = options.listCoordinates(selection).stream().mapToInt(index -> index).toArray();
     boolean hasReals =
         head.columns().stream().anyMatch(column -> column.kind() == Column.Kind.REAL);
@@ -123,6 +128,10 @@ final class TextRowDecoder implements RowDecoder {
             RoundingCheck.describeDistortion(Integer.toString(columns[dimension] + 1), value));
       }
       target[offset + dimension] = value;
+    }
+    if (rejectsZeroVectors && ZeroVectors.isZeroVector(target, offset, columns.length)) {
+      throw new BadRowException(
+          ZeroVectors.describeProblem(idField < 0 ? null : fields.getText(idField)));
     }
   }
 }

@@ -4,13 +4,17 @@ import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.reference.result.ResultTables;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The exported {@code id, cluster} rows of a job with an id column, in any order. */
+/** The exported ids and one other column of a job with an id column, in any order. */
 final class AssignmentTable {
-  private record Row(String id, double label) {}
+  static final int LABEL_COLUMN = 2;
+  static final int DISTANCE_COLUMN = 3;
+
+  private record Row(String id, double value) {}
 
   /** Ids may repeat. */
   private final Map<Row, Integer> countsByRow = new HashMap<>();
@@ -18,13 +22,16 @@ final class AssignmentTable {
   private final List<String> inputIds;
   private int rowCount;
 
-  AssignmentTable(Path directory, List<String> inputIds) {
+  AssignmentTable(Path directory, List<String> inputIds, int column) {
     this.inputIds = inputIds;
     for (InputFile file : FileAccess.createUnrestricted().listFiles(directory.toString())) {
-      ResultTables.readRows(
+      ResultTables.readColumn(
           file,
-          (id, label) -> {
-            countsByRow.merge(new Row(id, label), 1, Integer::sum);
+          column,
+          (id, value) -> {
+            // A distance has the digits of a float32.
+            countsByRow.merge(
+                new Row(id, column == LABEL_COLUMN ? value : (float) value), 1, Integer::sum);
             rowCount++;
           });
     }
@@ -32,11 +39,15 @@ final class AssignmentTable {
 
   /** Counts missing, extra and wrong rows. It consumes the table. */
   long countWrongLabels(int[] expectedLabels) {
+    return countWrongValues(Arrays.stream(expectedLabels).asDoubleStream().toArray());
+  }
+
+  long countWrongValues(double[] expectedValues) {
     long matchCount = 0;
-    for (int row = 0; row < expectedLabels.length; row++) {
-      Row expected = new Row(inputIds.get(row), expectedLabels[row]);
+    for (int row = 0; row < expectedValues.length; row++) {
+      Row expected = new Row(inputIds.get(row), expectedValues[row]);
       matchCount += countsByRow.merge(expected, -1, Integer::sum) >= 0 ? 1 : 0;
     }
-    return Math.max(rowCount, expectedLabels.length) - matchCount;
+    return Math.max(rowCount, expectedValues.length) - matchCount;
   }
 }

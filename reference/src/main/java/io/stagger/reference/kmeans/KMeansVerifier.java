@@ -149,7 +149,9 @@ public final class KMeansVerifier {
     ToLongFunction<int[]> wrongLabelCounter =
         ids.isEmpty()
             ? readLabelArray(resultDirectory)
-            : new AssignmentTable(resultDirectory.resolve("assignments"), ids)::countWrongLabels;
+            : new AssignmentTable(
+                    resultDirectory.resolve("assignments"), ids, AssignmentTable.LABEL_COLUMN)
+                ::countWrongLabels;
     float[][] initial =
         initialCentroids == null
             ? readMatrix(resultDirectory.resolve("initial-centroids.npy"))
@@ -172,6 +174,29 @@ public final class KMeansVerifier {
         initialCentroids == null ? countForeignSeeds(initial, points) : 0,
         countWrongSizes(expected, resultDirectory.resolve("cluster-sizes.npy")),
         computeInertia(points, expected));
+  }
+
+  /** Counts the rows whose exported distance is not that to their centroid in {@code expected}. */
+  public static long countWrongDistances(
+      float[][] points, List<String> ids, LloydReference.Clustering expected, Path resultDirectory)
+      throws IOException {
+    double[] distances = new double[points.length];
+    Arrays.setAll(
+        distances,
+        row ->
+            (float)
+                computeSquaredDistance(points[row], expected.centroids()[expected.labels()[row]]));
+    if (!ids.isEmpty()) {
+      return new AssignmentTable(
+              resultDirectory.resolve("assignments"), ids, AssignmentTable.DISTANCE_COLUMN)
+          .countWrongValues(distances);
+    }
+    Path file = resultDirectory.resolve("distances.npy");
+    float[] actual = readArray(file, ElementType.FLOAT32, 1).values().toFloatArray();
+    return Math.max(actual.length, distances.length)
+        - IntStream.range(0, Math.min(actual.length, distances.length))
+            .filter(row -> actual[row] == distances[row])
+            .count();
   }
 
   private static long countWrongSizes(LloydReference.Clustering expected, Path file)

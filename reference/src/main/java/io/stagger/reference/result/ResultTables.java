@@ -11,6 +11,7 @@ import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +29,21 @@ public final class ResultTables {
 
   /** Passes each id of {@code file}, as text, and its value to {@code consumer}. */
   public static void readRows(InputFile file, ObjDoubleConsumer<String> consumer) {
+    readRows(file, OPTIONS, consumer);
+  }
+
+  /** Passes each id of {@code file} and its value in {@code column}, which counts from 1. */
+  public static void readColumn(InputFile file, int column, ObjDoubleConsumer<String> consumer) {
+    Map<String, String> options = new HashMap<>(ReadOptions.RESULT_TABLE_OPTIONS);
+    options.put("columns", "1," + column);
+    readRows(file, ReadOptions.parseSideInput("result", options, Map.of()), consumer);
+  }
+
+  private static void readRows(
+      InputFile file, ReadOptions options, ObjDoubleConsumer<String> consumer) {
     EdgeBatch batch = new EdgeBatch();
     try (EdgeReader reader =
-        EdgeReader.open(FileSplit.of(file), RowShape.VERTEX_VALUE, IdType.STRING, OPTIONS)) {
+        EdgeReader.open(FileSplit.of(file), RowShape.VERTEX_VALUE, IdType.STRING, options)) {
       while (reader.read(batch)) {
         for (int row = 0; row < batch.count; row++) {
           int start = batch.textOffsets[row];

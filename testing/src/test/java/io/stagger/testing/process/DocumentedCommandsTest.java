@@ -54,6 +54,8 @@ class DocumentedCommandsTest {
       job cancel JOB --cluster c
       kmeans --cluster c --input points --file-order name --k 2 --seed 1 --max-rounds 2 --metric cosine --no-pruning --output clusters
       verify kmeans --input points --result clusters
+      kmeans --cluster c --input points --k 2 --sample-per-cluster 9 --distances --output sampled
+      assign --cluster c --input points --centroids sampled --output assigned
       kmeans --cluster c --input rows.csv --column-names id,x,y --id-column id --allow-rounding --init init.csv --k 2 --output labels
       wcc --cluster c --input lists.tsv --target-separator comma --output listed
       kmeans --cluster c --input points --k 2 --output-on-workers --output night

@@ -19,13 +19,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/**
- * Orders the partitions of all workers by row, and checks that they form one dataset.
- *
- * @param rejectsZeroVectors whether iteration would fail on one, when the job is already accepted
- */
-record LayoutAssembler(
-    String location, List<String> fileNames, ReadOptions options, boolean rejectsZeroVectors) {
+/** Orders the partitions of all workers by row, and checks that they form one dataset. */
+record LayoutAssembler(String location, List<String> fileNames, ReadOptions options) {
   private static PointSchema getSchema(ImportedPartition partition) {
     return new PointSchema(partition.getDimensionCount(), partition.getColumnLengthsList());
   }
@@ -69,11 +64,6 @@ record LayoutAssembler(
       }
       range =
           range.union(new ExponentRange(partition.getMinExponent(), partition.getMaxExponent()));
-      if (rejectsZeroVectors && partition.hasFirstZeroRow()) {
-        throw StaggerException.invalidInput(
-            "row %d of the input (counted from 0) is a zero vector, which has no direction for metric cosine"
-                .formatted(pointCount + partition.getFirstZeroRow()));
-      }
       pointCount += partition.getRowCount();
       idSigns = idSigns.merge(IdSigns.valueOf(partition.getIdSigns()));
     }

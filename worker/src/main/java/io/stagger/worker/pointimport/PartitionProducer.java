@@ -6,6 +6,7 @@ import io.stagger.formats.edge.DeclaredRowCounts;
 import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.point.EmptyRows;
+import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageProgress;
 import io.stagger.worker.input.InputListing;
@@ -91,7 +92,7 @@ final class PartitionProducer {
             MAX_PARTITION_BYTES,
             memoryBytes / executor.getThreadCount() / MIN_PARTITIONS_IN_MEMORY);
     this.listener = listener;
-    options = listing.getReadOptions(0);
+    options = listing.getReadOptions(0).withCosineMetric(hasCosineMetric(assignment.getSpec()));
     workerCount = assignment.getMembersCount();
     double[] readBytes =
         IntStream.range(0, workerCount).mapToDouble(listing::getAssignedBytes).toArray();
@@ -233,5 +234,11 @@ final class PartitionProducer {
     control.reportProgress(StageProgress.newBuilder().setFraction(fraction).build());
     activeRunCount--;
     startRuns();
+  }
+
+  private static boolean hasCosineMetric(JobSpec job) {
+    return List.of("kmeans", "assign").contains(job.getAlgorithm())
+        && !job.containsAttachments("jar")
+        && job.getParametersOrDefault("metric", "").equals("cosine");
   }
 }

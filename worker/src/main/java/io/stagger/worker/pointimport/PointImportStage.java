@@ -4,7 +4,6 @@ import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.InputSpec;
-import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.InputStage;
@@ -105,11 +104,7 @@ public final class PointImportStage extends InputStage {
 
   private void startReading(InputListing listing) {
     assembler =
-        new LayoutAssembler(
-            spec.getLocation(),
-            listing.listFileNames(),
-            listing.getReadOptions(0),
-            isCosineKMeans(context.getAssignment().getSpec()));
+        new LayoutAssembler(spec.getLocation(), listing.listFileNames(), listing.getReadOptions(0));
     replication.expectBytes(
         listing.estimatePointBytes() / topology.countThreads() * executor.getThreadCount());
     if (context.getAssignment().getSpec().getAlgorithm().isEmpty()) {
@@ -129,12 +124,6 @@ public final class PointImportStage extends InputStage {
     producer.startRuns();
     messenger.setReceiver(
         Envelope.Channel.CONTROL, PointImportMessage.parser(), this::handleMessage);
-  }
-
-  private static boolean isCosineKMeans(JobSpec job) {
-    return job.getAlgorithm().equals("kmeans")
-        && !job.containsAttachments("jar")
-        && job.getParametersOrDefault("metric", "").equals("cosine");
   }
 
   private void handleMessage(int sender, PointImportMessage message, ByteBuffer payload) {

@@ -46,12 +46,6 @@ final class RunReader implements AutoCloseable {
   private final SplitQuotes quotes = new SplitQuotes();
   private final EmptyRows emptyRows = new EmptyRows();
 
-  /** The rows that have been read for the current partition. */
-  private long partitionRowCount;
-
-  /** The index of the first zero vector among those rows, or -1. */
-  private long firstZeroRow;
-
   /** The rows of {@link #batch} that are in no partition yet. */
   private int batchRowCount;
 
@@ -76,8 +70,6 @@ final class RunReader implements AutoCloseable {
     if (nextSplit == 0) {
       remainingRowCount = countRows();
     }
-    partitionRowCount = 0;
-    firstZeroRow = -1;
     if (!readBatch(1)) {
       close();
       return Optional.empty();
@@ -109,9 +101,6 @@ final class RunReader implements AutoCloseable {
             .setMaxExponent(exponentRange.maxExponent())
             .setEncodedIdBytes(PointBlock.parse(rows.block()).getEncodedIds().byteSize())
             .setIdSigns(idSigns.name());
-    if (firstZeroRow >= 0) {
-      description.setFirstZeroRow((int) firstZeroRow);
-    }
     nextRunRow += rows.rowCount();
     return Optional.of(new Partition(description.build(), rows.block()));
   }
@@ -246,7 +235,6 @@ final class RunReader implements AutoCloseable {
       if (batchRowCount > 0) {
         exponentRange = exponentRange.union(reader.getExponentRange());
         checkSchema(reader.getSchema());
-        recordZeroRow(rowLength);
         if (options.idColumn() != null) {
           batchIds = reader.getIds();
           idSigns = idSigns.merge(reader.getIdSigns());
@@ -256,19 +244,6 @@ final class RunReader implements AutoCloseable {
       closeReader();
     }
     return false;
-  }
-
-  private void recordZeroRow(int rowLength) {
-    for (int row = 0; row < batchRowCount && firstZeroRow < 0; row++) {
-      int zeroCount = 0;
-      while (zeroCount < rowLength && batch[row * rowLength + zeroCount] == 0) {
-        zeroCount++;
-      }
-      if (zeroCount == rowLength) {
-        firstZeroRow = partitionRowCount + row;
-      }
-    }
-    partitionRowCount += batchRowCount;
   }
 
   private void checkSchema(PointSchema fileSchema) {
