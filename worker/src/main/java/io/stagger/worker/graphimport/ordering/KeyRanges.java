@@ -64,7 +64,8 @@ record KeyRanges(double locality, long[] splitters) {
     double sum = 0;
     for (int start = 0, end = 1; end <= sortedKeys.length; end++) {
       if (end == sortedKeys.length || (sortedKeys[end] ^ sortedKeys[start]) >>> shift != 0) {
-        sum += Math.pow((double) (end - start) / sortedKeys.length, 2);
+        double share = (double) (end - start) / sortedKeys.length;
+        sum += share * share;
         start = end;
       }
     }

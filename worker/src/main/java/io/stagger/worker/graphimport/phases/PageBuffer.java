@@ -7,23 +7,29 @@ import io.stagger.worker.graphimport.pieces.PageCodec;
 import io.stagger.worker.graphimport.pieces.PieceWriter;
 import io.stagger.worker.graphimport.pieces.TextIdPool;
 
-/** Accumulates parsed rows as one page, which is small enough to stay in the CPU cache. */
+/**
+ * Accumulates parsed rows as one page, which is small enough to stay in the CPU cache. Where a page
+ * ends depends only on the rows, because a reader may divide them into other batches on a retry.
+ */
 final class PageBuffer {
-  private static final int MAX_ROW_COUNT = 16 * EdgeBatch.CAPACITY;
+  private static final int MAX_ROW_COUNT = 1 << 15;
   private static final int MAX_TEXT_BYTES = 1 << 19;
 
   final IdPool pool;
   final EdgeRuns runs;
+  private final boolean hasEdges;
   private final PageCodec codec;
 
-  PageBuffer(boolean textIds, boolean weighted) {
+  /** Without {@code hasEdges}, each row has one id and becomes a run without edges. */
+  PageBuffer(boolean textIds, boolean weighted, boolean hasEdges) {
+    this.hasEdges = hasEdges;
     pool = IdPool.create(textIds);
     runs = new EdgeRuns(weighted, MAX_ROW_COUNT, MAX_ROW_COUNT);
     codec = new PageCodec(pool);
   }
 
   int getRowCount() {
-    return Math.max(runs.runCount, runs.getEdgeCount());
+    return hasEdges ? runs.getEdgeCount() : runs.runCount;
   }
 
   int getTextBytes() {
@@ -36,33 +42,43 @@ final class PageBuffer {
   }
 
   boolean isFull() {
-    return getRowCount() + EdgeBatch.CAPACITY > MAX_ROW_COUNT || getTextBytes() >= MAX_TEXT_BYTES;
+    return getRowCount() == MAX_ROW_COUNT || getTextBytes() >= MAX_TEXT_BYTES;
   }
 
-  /** Adds the rows of {@code batch} as edges. Overwrites its integer columns if ids are strings. */
-  void addEdges(EdgeBatch batch) {
-    internIds(batch, 2);
-    appendEdges(batch.sources, batch.targets, batch.values, batch.count);
-  }
-
-  /** Adds the reverse of each row of {@code batch} that is no self-loop. Modifies the batch. */
-  void addReversedEdges(EdgeBatch batch) {
-    internIds(batch, 2);
-    int count = 0;
-    for (int row = 0; row < batch.count; row++) {
-      batch.sources[count] = batch.sources[row];
-      batch.targets[count] = batch.targets[row];
-      batch.values[count] = batch.values[row];
-      count += batch.sources[row] == batch.targets[row] ? 0 : 1;
+  /**
+   * Adds the rows of {@code batch} from {@code firstRow} until the page is full, and returns the
+   * next row. Overwrites the batch's integer columns if ids are strings.
+   */
+  int addRows(EdgeBatch batch, int firstRow) {
+    int endRow = Math.min(batch.count, firstRow + MAX_ROW_COUNT - getRowCount());
+    if (pool instanceof TextIdPool text) {
+      endRow = internIds(text, batch, firstRow, endRow);
     }
-    appendEdges(batch.targets, batch.sources, batch.values, count);
+    if (hasEdges) {
+      appendEdges(batch.sources, batch.targets, batch.values, firstRow, endRow);
+    } else {
+      System.arraycopy(batch.sources, firstRow, runs.sources, runs.runCount, endRow - firstRow);
+      runs.runCount += endRow - firstRow;
+    }
+    return endRow;
   }
 
-  /** Adds the rows of {@code batch}, which have one id, as runs without edges. */
-  void addVertices(EdgeBatch batch) {
-    internIds(batch, 1);
-    System.arraycopy(batch.sources, 0, runs.sources, runs.runCount, batch.count);
-    runs.runCount += batch.count;
+  /** Replaces the edges by the reverse of each that is no self-loop. */
+  void reverseEdges() {
+    long[] sources = new long[runs.getEdgeCount()];
+    int count = 0;
+    for (int run = 0, edge = 0; run < runs.runCount; run++) {
+      for (; edge != runs.offsets[run + 1]; edge++) {
+        sources[count] = runs.targets[edge];
+        runs.targets[count] = runs.sources[run];
+        if (runs.weighted) {
+          runs.weights[count] = runs.weights[edge];
+        }
+        count += sources[count] == runs.sources[run] ? 0 : 1;
+      }
+    }
+    runs.runCount = 0;
+    appendEdges(sources, runs.targets, runs.weights, 0, count);
   }
 
   /** Writes the smallest and the largest source. */
@@ -78,53 +94,54 @@ final class PageBuffer {
     return writer;
   }
 
-  /** Writes the page, and empties this buffer. */
-  PieceWriter drainPage(PieceWriter writer) {
-    codec.writePage(runs, 0, runs.runCount, writer);
+  PieceWriter writePage(PieceWriter writer) {
+    return codec.writePage(runs, 0, runs.runCount, writer);
+  }
+
+  void clearRows() {
     runs.runCount = 0;
     if (pool instanceof TextIdPool text) {
       text.clearIds();
     }
-    return writer;
   }
 
-  private void internIds(EdgeBatch batch, int idsPerRow) {
-    if (!(pool instanceof TextIdPool text)) {
-      return;
-    }
+  /** Returns the row at which the page's text is full, or {@code endRow}. */
+  private int internIds(TextIdPool text, EdgeBatch batch, int firstRow, int endRow) {
     int[] offsets = batch.textOffsets;
-    for (int row = 0, source = -1; row < batch.count; row++) {
-      int index = row * idsPerRow;
+    int row = firstRow;
+    for (int source = -1; row < endRow && text.getTextBytes() < MAX_TEXT_BYTES; row++) {
+      int index = hasEdges ? 2 * row : row;
       if (source < 0
           || !text.matchesBytes(source, batch.text, offsets[index], offsets[index + 1])) {
         source = text.addId(batch.text, offsets[index], offsets[index + 1]);
       }
       batch.sources[row] = source;
-      if (idsPerRow == 2) {
+      if (hasEdges) {
         batch.targets[row] = text.addId(batch.text, offsets[index + 1], offsets[index + 2]);
       }
     }
+    return row;
   }
 
-  private void appendEdges(long[] sources, long[] targets, double[] weights, int count) {
-    if (count == 0) {
+  private void appendEdges(long[] sources, long[] targets, double[] weights, int from, int to) {
+    if (from == to) {
       return;
     }
     int edgeCount = runs.getEdgeCount();
-    System.arraycopy(targets, 0, runs.targets, edgeCount, count);
+    System.arraycopy(targets, from, runs.targets, edgeCount, to - from);
     if (runs.weighted) {
-      System.arraycopy(weights, 0, runs.weights, edgeCount, count);
+      System.arraycopy(weights, from, runs.weights, edgeCount, to - from);
     }
     long[] runSources = runs.sources;
     int[] offsets = runs.offsets;
     int runCount = runs.runCount;
-    long previousSource = runCount == 0 ? ~sources[0] : runSources[runCount - 1];
-    for (int row = 0; row < count; row++) {
+    long previousSource = runCount == 0 ? ~sources[from] : runSources[runCount - 1];
+    for (int row = from; row < to; row++) {
       long difference = sources[row] ^ previousSource;
       runCount += (int) ((difference | -difference) >>> 63);
       previousSource = sources[row];
       runSources[runCount - 1] = previousSource;
-      offsets[runCount] = edgeCount + row + 1;
+      offsets[runCount] = ++edgeCount;
     }
     runs.runCount = runCount;
   }

@@ -127,40 +127,35 @@ final class ParsePhase implements Phase {
     }
 
     private void encodeRows(EdgeBatch batch) {
-      PageBuffer page = new PageBuffer(settings.textIds(), settings.weighted());
-      // Reversed edges have scattered sources, so they get pages of their own.
-      boolean reversesEdges = kind == SplitKind.EDGES && settings.undirected();
-      PageBuffer reversedPage =
-          reversesEdges ? new PageBuffer(settings.textIds(), settings.weighted()) : null;
+      boolean hasEdges = kind == SplitKind.EDGES;
+      PageBuffer page = new PageBuffer(settings.textIds(), settings.weighted(), hasEdges);
       while (context.readRows(batch)) {
         if (settings.textIds()) {
-          long textBytes = batch.textOffsets[batch.count * (kind == SplitKind.EDGES ? 2 : 1)];
-          rowTextBytes += reversesEdges ? 2 * textBytes : textBytes;
+          long textBytes = batch.textOffsets[hasEdges ? 2 * batch.count : batch.count];
+          rowTextBytes += hasEdges && settings.undirected() ? 2 * textBytes : textBytes;
         }
-        if (kind == SplitKind.EDGES) {
-          page.addEdges(batch);
-        } else {
-          page.addVertices(batch);
-        }
-        if (page.isFull()) {
-          flushPage(page);
-        }
-        if (reversedPage != null) {
-          reversedPage.addReversedEdges(batch);
-          if (reversedPage.isFull()) {
-            flushPage(reversedPage);
+        for (int row = 0; row < batch.count; ) {
+          row = page.addRows(batch, row);
+          if (page.isFull()) {
+            flushPage(page);
           }
         }
       }
       flushPage(page);
-      if (reversedPage != null) {
-        flushPage(reversedPage);
-      }
     }
 
     private void flushPage(PageBuffer page) {
+      writePage(page);
+      if (kind == SplitKind.EDGES && settings.undirected()) {
+        // Reversed edges have scattered sources, so they get a page of their own.
+        page.reverseEdges();
+        writePage(page);
+      }
+      page.clearRows();
+    }
+
+    private void writePage(PageBuffer page) {
       if (page.getRowCount() == 0) {
-        page.drainPage(new PieceWriter());
         return;
       }
       int pageSourceCount = page.countSortedSources();
@@ -177,10 +172,10 @@ final class ParsePhase implements Phase {
       pageTextBytes += page.getTextBytes();
       sampler.samplePage(page, memoryBytes);
       if (kind == SplitKind.ORDER_HINTS) {
-        page.drainPage(writer).flushPiece(context, HINT_PAGES, segmentCount - 1);
+        page.writePage(writer).flushPiece(context, HINT_PAGES, segmentCount - 1);
       } else {
         page.writeBounds(writer).flushPiece(context, BOUNDS, segmentCount - 1);
-        page.drainPage(writer).flushPiece(context, PAGES, segmentCount - 1);
+        page.writePage(writer).flushPiece(context, PAGES, segmentCount - 1);
       }
     }
   }

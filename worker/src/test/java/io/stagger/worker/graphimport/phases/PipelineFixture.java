@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -90,6 +91,7 @@ final class PipelineFixture {
   long workerMemoryBytes = 1 << 30;
   long taskMemoryBytes = 1 << 28;
   long maxBlockBytes = 1 << 30;
+  private final Map<Integer, Integer> openCounts = new ConcurrentHashMap<>();
   private final List<Split> splits = new ArrayList<>();
   private final List<List<Row>> rowsBySplit = new ArrayList<>();
 
@@ -156,9 +158,11 @@ final class PipelineFixture {
 
   private Predicate<EdgeBatch> openSplit(int split) {
     Iterator<Row> rows = rowsBySplit.get(split).iterator();
+    // A repeated read of a split has the same rows, but in other batches.
+    int maxRowCount = EdgeBatch.CAPACITY - 101 * openCounts.merge(split, 1, Integer::sum);
     return batch -> {
       batch.clear();
-      while (rows.hasNext() && !batch.isFull()) {
+      while (rows.hasNext() && !batch.isFull() && batch.count < maxRowCount) {
         Row row = rows.next();
         addId(batch, 0, row.source);
         if (splits.get(split).kind() == SplitKind.EDGES) {
