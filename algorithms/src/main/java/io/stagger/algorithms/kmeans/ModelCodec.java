@@ -42,6 +42,11 @@ final class ModelCodec {
       @Nullable String resultName)
       implements ModelPart {
     @Override
+    public long estimateBytes() {
+      return (long) (toRow - fromRow) * centroids.getDimensionCount() * Float.BYTES;
+    }
+
+    @Override
     public ByteBuffer encode() {
       int length = centroids.getDimensionCount();
       int valueBytes = (toRow - fromRow) * length * Float.BYTES;
@@ -66,6 +71,11 @@ final class ModelCodec {
   }
 
   private record FinalSums(Finished model) implements ModelPart {
+    @Override
+    public long estimateBytes() {
+      return (long) model.clusterSizes().length * Long.BYTES;
+    }
+
     @Override
     public ByteBuffer encode() {
       ByteBuffer target = allocateBytes((model.clusterSizes().length + 1) * Long.BYTES);

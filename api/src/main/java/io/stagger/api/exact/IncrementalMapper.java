@@ -52,6 +52,13 @@ public final class IncrementalMapper<M> {
     changes.addAll(sums, 1);
   }
 
+  /** Makes the next call of {@link #addChanges} add absolute sums. */
+  public void clearCombinedSums() {
+    if (mapper.hasCache() && !mapper.clearCombinedSums()) {
+      mapper = job.createMapper(partition);
+    }
+  }
+
   /** Returns the state for the next owner. If it is empty, that owner repeats the last round. */
   public ByteBuffer encodeState() {
     ByteBuffer cache = mapper.hasCache() ? mapper.encodeMinimalCache() : ByteBuffer.allocate(0);

@@ -9,6 +9,9 @@ import java.util.List;
  * of one model, so each part must be the same on every worker.
  */
 public interface ModelPart {
+  /** Returns about the size of {@link #encode}. Small consecutive parts are stored together. */
+  long estimateBytes();
+
   ByteBuffer encode();
 
   /** Returns the parts of the result that come from this part of a model, final or not. */

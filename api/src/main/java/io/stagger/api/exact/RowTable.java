@@ -74,8 +74,9 @@ public final class RowTable {
     evictRow(key);
   }
 
-  public int getRowCount() {
-    return rows.size();
+  /** Returns the total length of the rows. */
+  public long countValues() {
+    return rows.values().stream().mapToLong(row -> row.length).sum();
   }
 
   /** Returns the keys in ascending order. */

@@ -11,16 +11,13 @@ import java.util.List;
  * <p>The runtime divides the keys of the sums into <em>shards</em>. The owner of a shard holds its
  * total and calls {@link #reduceShard}. Every worker receives the resulting <em>updates</em> and
  * calls {@link #assembleModel}. The next model must not depend on how the keys are divided.
+ *
+ * <p>{@link #estimateModelMemoryBytes} must count {@link #RETAINED_MODEL_COUNT} models, and for the
+ * sums and messages the greater of five encoded models and of one plus {@link #estimateSumBytes}.
  */
 public interface ShardedRoundJob<M> extends ExactRoundJob<M> {
   /** The most models that one worker holds at once: the previous, the current and the next. */
   int RETAINED_MODEL_COUNT = 3;
-
-  /**
-   * Beside one table of sums, a worker holds messages and packed sums of up to this many times the
-   * size of one round's updates. Count all three in {@link #estimateModelMemoryBytes}.
-   */
-  int RETAINED_ENCODING_COUNT = 6;
 
   /** Returns the size of a table that has the row of every key. It determines the shard count. */
   long estimateSumBytes();
@@ -28,6 +25,14 @@ public interface ShardedRoundJob<M> extends ExactRoundJob<M> {
   /** Returns the fewest rows with which a mapper is efficient. Small inputs give mappers fewer. */
   default int getPreferredMapperRowCount() {
     return 1;
+  }
+
+  /**
+   * Returns whether a map after {@link PartitionMapper#restoreCache} is about as fast as any other.
+   * The runtime then moves rows for a smaller gain.
+   */
+  default boolean transfersWholeCache() {
+    return true;
   }
 
   /**

@@ -11,6 +11,7 @@ import io.stagger.transport.proto.JobSpec;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -40,9 +41,11 @@ public interface ClusterService {
   CompletableFuture<List<Match>> listOutputs(OutputQuery query);
 
   /**
-   * Reads the pinned result block of the output at {@code path}, if that has {@code generation}.
+   * Reads the pinned result block {@code index} of the output at {@code path}, if that has {@code
+   * generation}. The result is empty after the last block.
    */
-  CompletableFuture<MemorySegment> readOutputBlock(String path, long generation);
+  CompletableFuture<Optional<MemorySegment>> readOutputBlock(
+      String path, long generation, int index);
 
   /**
    * Marks {@code generation} of the output at {@code path} as deleted, and removes its directories

@@ -27,6 +27,7 @@ import io.stagger.transport.runtime.EventLoop;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -215,7 +216,8 @@ final class LeaderService implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<MemorySegment> readOutputBlock(String path, long generation) {
+  public CompletableFuture<Optional<MemorySegment>> readOutputBlock(
+      String path, long generation, int index) {
     return startCall((leader, call) -> {
       PublishedOutput output =
           new CatalogRules(leader.getTerm().getState()).getOutput(path, generation);
@@ -223,10 +225,17 @@ final class LeaderService implements ClusterService {
         throw new StaggerException(
             ErrorCode.NOT_FOUND, "the record of %s has no centroids".formatted(path));
       }
+      if (index >= output.getCentroids().getEntriesCount()) {
+        call.future.complete(Optional.empty());
+        return;
+      }
       leader
           .getLeases()
           .readEntry(
-              output.getCentroids(), 0, call.future::complete, call.future::completeExceptionally);
+              output.getCentroids(),
+              index,
+              content -> call.future.complete(Optional.of(content)),
+              call.future::completeExceptionally);
     });
   }
 

@@ -17,12 +17,13 @@ import io.stagger.coordinator.metadata.OutputCatalog.Match;
 import io.stagger.formats.npy.NpyHeader;
 import io.stagger.transport.proto.PublishedOutput;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints under {@code /v1/outputs}, which read and change the output catalog. */
@@ -145,10 +146,13 @@ final class OutputRoutes {
     request.checkQueryNames(Set.of("path", "generation", "array"));
     String name = request.getQueryChoice("array", "centroids", "initial-centroids");
     String path = parseSinglePath(request);
-    MemorySegment block =
-        ServiceCalls.awaitReply(service.readOutputBlock(path, parseGeneration(request)));
+    long generation = parseGeneration(request);
     List<ResultPart.ArraySlice> slices =
-        ResultCodec.decode(block).stream()
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(
+                index -> ServiceCalls.awaitReply(service.readOutputBlock(path, generation, index)))
+            .takeWhile(Optional::isPresent)
+            .flatMap(block -> ResultCodec.decode(block.orElseThrow()).stream())
             .filter(part -> part.name().equals(name) && part instanceof ResultPart.ArraySlice)
             .map(ResultPart.ArraySlice.class::cast)
             .sorted(Comparator.comparingLong(ResultPart.ArraySlice::firstRow))

@@ -14,6 +14,7 @@ import io.stagger.transport.proto.CommitRequest;
 import io.stagger.transport.proto.ExportSpec;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.PublicationAttempt;
 import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.Registration;
@@ -370,13 +371,17 @@ public final class OutputTable {
         .clearIsReported();
   }
 
-  /** The result of exact rounds starts with the block of the model, which has the whole array. */
+  /** The result of exact rounds starts with the blocks of the model, which have the whole array. */
   static PublishedOutput.Builder pinCentroids(PublishedOutput.Builder output, Manifest result) {
     if (output.getResultNamesList().contains(CENTROIDS_FILE)) {
-      result.getEntriesList().stream()
-          .filter(BlockTable::isResultEntry)
-          .findFirst()
-          .ifPresent(entry -> output.setCentroids(Manifest.newBuilder().addEntries(entry)));
+      List<ManifestEntry> entries =
+          result.getEntriesList().stream()
+              .filter(BlockTable::isResultEntry)
+              .limit(Math.max(1, result.getModelResultCount()))
+              .toList();
+      if (!entries.isEmpty()) {
+        output.setCentroids(Manifest.newBuilder().addAllEntries(entries));
+      }
     }
     return output;
   }

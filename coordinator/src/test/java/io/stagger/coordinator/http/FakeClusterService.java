@@ -22,6 +22,7 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -134,8 +135,9 @@ final class FakeClusterService implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<MemorySegment> readOutputBlock(String path, long generation) {
-    return runCall(blocks::getFirst);
+  public CompletableFuture<Optional<MemorySegment>> readOutputBlock(
+      String path, long generation, int index) {
+    return runCall(() -> blocks.stream().skip(index).findFirst());
   }
 
   @Override

@@ -175,7 +175,9 @@ class OutputCatalogScenarioTest extends CoordinatorScenario {
   }
 
   private MemorySegment readBlock(PublishedOutput output) {
-    return client.call(service -> service.readOutputBlock(location, output.getGeneration()));
+    return client
+        .call(service -> service.readOutputBlock(location, output.getGeneration(), 0))
+        .orElseThrow();
   }
 
   private OutputQuery createQuery() {

@@ -71,7 +71,10 @@ abstract class OutputScenario extends CoordinatorScenario {
   /** Asserts that a lookup of {@code name} leads to the centroids of its last export. */
   void assertReadsLastCentroids(String name) {
     long generation = findRecord(name).orElseThrow().getGeneration();
-    var block = client.call(service -> service.readOutputBlock(getLocation(name), generation));
+    var block =
+        client
+            .call(service -> service.readOutputBlock(getLocation(name), generation, 0))
+            .orElseThrow();
     kMeansByName
         .get(name)
         .checkFinalCentroids(

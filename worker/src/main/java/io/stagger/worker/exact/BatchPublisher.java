@@ -1,10 +1,12 @@
 package io.stagger.worker.exact;
 
 import io.stagger.api.exact.ModelStatus.Phase;
+import io.stagger.api.exact.ParallelLoop;
 import io.stagger.api.exact.RowTable;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.exact.map.SliceBatch;
 import io.stagger.worker.exact.proto.Annotations;
+import io.stagger.worker.exact.proto.RoleHints;
 import io.stagger.worker.exact.reduce.AllReduce;
 import io.stagger.worker.exact.reduce.Fanout;
 import io.stagger.worker.exact.reduce.PartialSums;
@@ -13,29 +15,30 @@ import io.stagger.worker.runtime.RetainedPart;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.TaskExecutor.Priority;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Queue;
 
 /**
  * Contributes this worker's batches to the current round's reduce, and retains their encodings for
- * a new placement epoch. Results become durable first, so a complete last round has all its
- * results.
+ * the loss of a worker. Results become durable first, so a complete last round has all its results.
  */
 final class BatchPublisher {
   /** The rest of the stage. */
   interface Listener {
-    /** Lists the workers that should have no role in the next round. */
-    IntStream streamAvoidedWorkers();
+    /** Returns what this worker knows about the fitness of workers for the next round's roles. */
+    RoleHints createRoleHints();
 
-    /** Encoding and sending the first batch of an iteration round took {@code nanos}. */
+    /** Encoding and sending the first batch after an iteration's maps took {@code nanos}. */
     void onFirstBatchSent(long nanos);
   }
 
   private record EncodedBatch(
       BitSet slices,
       boolean isBackup,
+      boolean isStreamed,
       boolean hasCache,
       List<ByteBuffer> shards,
       List<RetainedPart> resultParts) {}
@@ -43,10 +46,15 @@ final class BatchPublisher {
   private final EventLoop loop;
   private final TaskExecutor executor;
   private final Checkpointer checkpointer;
-  private final AllReduce allReduce;
+  private final AllReduce<?> allReduce;
   private final Fanout fanout;
+  private final ParallelLoop parallelLoop;
   private final Listener listener;
   private List<EncodedBatch> batches = new ArrayList<>();
+
+  /** The owned batches are encoded in order, because a reducer takes the last one as the end. */
+  private Queue<SliceBatch> unencodedBatches = new ArrayDeque<>();
+
   private RowTable spareTable = new RowTable();
   private int round;
   private Phase phase = Phase.INITIALIZATION;
@@ -61,14 +69,16 @@ final class BatchPublisher {
       EventLoop loop,
       TaskExecutor executor,
       Checkpointer checkpointer,
-      AllReduce allReduce,
+      AllReduce<?> allReduce,
       Fanout fanout,
+      ParallelLoop parallelLoop,
       Listener listener) {
     this.loop = loop;
     this.executor = executor;
     this.checkpointer = checkpointer;
     this.allReduce = allReduce;
     this.fanout = fanout;
+    this.parallelLoop = parallelLoop;
     this.listener = listener;
   }
 
@@ -79,6 +89,7 @@ final class BatchPublisher {
     batchGeneration++;
     blockGeneration++;
     batches = new ArrayList<>();
+    unencodedBatches = new ArrayDeque<>();
     // A key's row length is constant only among the iterations.
     RowTable table = phase == Phase.ITERATION ? spareTable : new RowTable();
     spareTable = new RowTable();
@@ -86,31 +97,55 @@ final class BatchPublisher {
   }
 
   void publishBatch(SliceBatch batch) {
+    if (!batch.isBackup()) {
+      unencodedBatches.add(batch);
+    }
+    if (batch.isBackup() || unencodedBatches.size() == 1) {
+      encodeBatch(batch);
+    }
+  }
+
+  private void encodeBatch(SliceBatch batch) {
     int generation = batchGeneration;
     // The rows of an initialization round have other keys and lengths than later ones.
-    boolean isReusable = phase == Phase.ITERATION && !batch.isBackup() && batches.isEmpty();
+    boolean isReusable =
+        phase == Phase.ITERATION
+            && !batch.isBackup()
+            && !batch.isStreamed()
+            && batches.stream().allMatch(EncodedBatch::isStreamed);
     long startNanos = loop.nanoTime();
     executor.submitTask(
         Priority.URGENT,
         "encode sums",
-        () -> fanout.drainShards(batch.sums()),
+        () -> fanout.drainShards(batch.getSums(), parallelLoop),
         shards -> {
           if (generation == batchGeneration) {
-            batches.add(
-                new EncodedBatch(
-                    batch.slices(),
-                    batch.isBackup(),
-                    !batch.cachedSlices().isEmpty(),
-                    shards,
-                    batch.resultParts()));
-            contributeBatch(batches.getLast());
+            onEncoded(batch, shards);
           }
           if (isReusable) {
-            spareTable = batch.sums();
+            spareTable = batch.getSums();
             // This runs after the transport has written the shards.
             loop.execute(() -> listener.onFirstBatchSent(loop.nanoTime() - startNanos));
           }
         });
+  }
+
+  private void onEncoded(SliceBatch batch, List<ByteBuffer> shards) {
+    batches.add(
+        new EncodedBatch(
+            batch.getSlices(),
+            batch.isBackup(),
+            batch.isStreamed(),
+            batch.hasCache(),
+            shards,
+            batch.listResultParts()));
+    contributeBatch(batches.getLast());
+    if (!batch.isBackup()) {
+      unencodedBatches.remove();
+      if (!unencodedBatches.isEmpty()) {
+        encodeBatch(unencodedBatches.element());
+      }
+    }
   }
 
   /** Publishes all batches again, with new result blocks, since a lost worker may have held one. */
@@ -126,15 +161,20 @@ final class BatchPublisher {
         batch.resultParts(),
         blocks -> {
           if (generation == blockGeneration) {
-            Annotations.Builder annotations =
+            Annotations annotations =
                 Annotations.newBuilder()
+                    .setRoleHints(listener.createRoleHints())
                     .setLastRound(phase == Phase.LAST_ROUND)
                     .setHasCache(batch.hasCache())
-                    .addAllResultBlocks(blocks);
-            listener.streamAvoidedWorkers().forEach(annotations::addAvoidedWorkers);
+                    .addAllResultBlocks(blocks)
+                    .build();
             allReduce.contributeSums(
                 new PartialSums(
-                    batch.slices(), batch.isBackup(), annotations.build(), batch.shards()));
+                    batch.slices(),
+                    batch.isBackup(),
+                    batch.isStreamed(),
+                    annotations,
+                    batch.shards()));
           }
         });
   }

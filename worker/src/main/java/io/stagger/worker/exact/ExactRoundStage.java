@@ -5,10 +5,8 @@ import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
 import io.stagger.api.exact.ExactRoundAlgorithm;
 import io.stagger.api.exact.ExactRoundJob;
-import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.WorkerInfo;
-import io.stagger.worker.exact.commit.RoundManifest;
-import io.stagger.worker.exact.state.RoundState;
+import io.stagger.worker.exact.state.WholeModelJob;
 import io.stagger.worker.pointimport.PointLayout;
 import io.stagger.worker.runtime.RuntimeStage;
 import io.stagger.worker.runtime.TaskExecutor.Priority;
@@ -17,12 +15,13 @@ import io.stagger.worker.stage.StageContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ITERATE stage of an exact-round job. It loads the first model, from the algorithm or from a
- * checkpoint, and then starts the {@link RoundDriver}.
+ * The ITERATE stage of an exact-round job. It creates the job, checks that it fits in memory, and
+ * starts the {@link JobRunner}.
  */
 public final class ExactRoundStage extends RuntimeStage {
   private final PointLayout points;
-  private @Nullable RoundDriver<?> driver;
+  private @Nullable JobRunner<?> runner;
+  private int lossEpoch;
 
   public ExactRoundStage(StageContext context) {
     super(context);
@@ -42,14 +41,21 @@ public final class ExactRoundStage extends RuntimeStage {
           long requiredBytes = estimateMemory(job, worker);
           context.reportModelMemory(requiredBytes);
           requireMemory(requiredBytes, worker);
-          loadFirstState(job);
+          StageServices services =
+              new StageServices(context, topology, messenger, detector, executor, checkpointer);
+          runner =
+              new JobRunner<>(services, WholeModelJob.toShardedJob(job), points, () -> lossEpoch);
+          runner.start();
         });
   }
 
   @Override
-  protected void onWorkersLost(Placement previous, Placement current) {
-    if (driver != null) {
-      driver.onWorkersLost(previous, current);
+  protected void applyPlacement(Placement previous, Placement current) {
+    if (current.listLostSlots(previous).length > 0) {
+      lossEpoch = current.getEpoch();
+    }
+    if (runner != null) {
+      runner.applyPlacement(previous, current);
     }
   }
 
@@ -72,38 +78,5 @@ public final class ExactRoundStage extends RuntimeStage {
   private static long estimateMemory(ExactRoundJob<?> job, WorkerInfo worker) {
     return job.estimateModelMemoryBytes()
         + worker.getThreadCount() * job.estimateThreadMemoryBytes();
-  }
-
-  private <M> void loadFirstState(ExactRoundJob<M> job) {
-    if (!context.getAssignment().hasCheckpoint()) {
-      executor.submitTask(
-          Priority.NORMAL,
-          "initial model",
-          () -> RoundState.createFirst(job, 0, job.createInitialModel()),
-          this::startDriver);
-      return;
-    }
-    Manifest checkpoint = context.getAssignment().getCheckpoint();
-    context
-        .getBlocks()
-        .read(
-            RoundManifest.getModelBlock(checkpoint),
-            content ->
-                executor.submitTask(
-                    Priority.NORMAL,
-                    "restore model",
-                    () ->
-                        RoundState.createFirst(
-                            job,
-                            RoundManifest.parseRound(checkpoint),
-                            job.decodeModel(content.asByteBuffer())),
-                    this::startDriver));
-  }
-
-  private <M> void startDriver(RoundState<M> firstState) {
-    driver =
-        new RoundDriver<>(
-            context, topology, messenger, detector, executor, checkpointer, points, firstState);
-    driver.start();
   }
 }

@@ -1,12 +1,15 @@
 package io.stagger.worker.exact;
 
 import io.stagger.api.exact.ModelStatus.Phase;
+import io.stagger.api.exact.ShardedRoundJob;
 import io.stagger.storage.BlockContent;
 import io.stagger.transport.proto.BlockRef;
-import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.StageProgress;
 import io.stagger.transport.runtime.EventLoop;
+import io.stagger.worker.exact.catchup.CatchUp;
 import io.stagger.worker.exact.commit.CheckpointCommitter;
+import io.stagger.worker.exact.commit.ModelWriter;
+import io.stagger.worker.exact.commit.PartWriter;
 import io.stagger.worker.exact.commit.ResultCommitter;
 import io.stagger.worker.exact.map.SliceBatch;
 import io.stagger.worker.exact.map.SliceLayout;
@@ -14,20 +17,21 @@ import io.stagger.worker.exact.map.SliceScheduler;
 import io.stagger.worker.exact.map.SliceStore;
 import io.stagger.worker.exact.map.SliceWorkload;
 import io.stagger.worker.exact.proto.ExactMessage;
+import io.stagger.worker.exact.proto.Partial;
+import io.stagger.worker.exact.proto.RoleHints;
 import io.stagger.worker.exact.reduce.AllReduce;
 import io.stagger.worker.exact.reduce.ReduceRouter;
-import io.stagger.worker.exact.state.GlobalSums;
+import io.stagger.worker.exact.state.ModelSequence;
 import io.stagger.worker.exact.state.RoundState;
-import io.stagger.worker.exact.state.TotalSums;
+import io.stagger.worker.exact.state.ShardUpdates.ShardUpdate;
+import io.stagger.worker.exact.state.ThreadedLoop;
 import io.stagger.worker.pointimport.PointLayout;
 import io.stagger.worker.runtime.Channel;
-import io.stagger.worker.runtime.Checkpointer;
 import io.stagger.worker.runtime.FailureDetector;
 import io.stagger.worker.runtime.Messenger;
 import io.stagger.worker.runtime.OwnershipTable;
 import io.stagger.worker.runtime.PartitionLoader;
 import io.stagger.worker.runtime.TaskExecutor;
-import io.stagger.worker.runtime.TaskExecutor.Priority;
 import io.stagger.worker.runtime.Topology;
 import io.stagger.worker.runtime.WorkStealer;
 import io.stagger.worker.runtime.proto.Envelope;
@@ -36,16 +40,16 @@ import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.TuningSwitches;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** Moves one worker from round to round, and connects its state machines to each other. */
 final class RoundDriver<M>
-    implements AllReduce.Listener,
-        BatchPublisher.Listener,
-        SliceScheduler.Listener,
-        FailureDetector.Listener {
+    implements AllReduce.Listener, BatchPublisher.Listener, SliceScheduler.Listener {
   /** A worker that is this much slower than its peers asks for no role in the reduce. */
   private static final double MAX_REDUCER_SLOWDOWN = 2;
 
@@ -53,7 +57,9 @@ final class RoundDriver<M>
   private final Topology topology;
   private final Messenger messenger;
   private final FailureDetector detector;
-  private final TaskExecutor executor;
+  private final ModelSequence<M> models;
+  private final CatchUp<M> catchUp;
+  private final IntSupplier lossEpoch;
   private final boolean reassigns;
   private final Channel<ExactMessage.Builder> channel;
   private final OwnershipTable ownership;
@@ -61,34 +67,38 @@ final class RoundDriver<M>
   private final SliceScheduler<M> scheduler;
   private final SliceWorkload<M> workload;
   private final WorkStealer stealer;
+  private final Departure departure;
   private final ReduceRouter router;
-  private final AllReduce allReduce;
+  private final AllReduce<M> allReduce;
   private final BatchPublisher publisher;
-  private final GlobalSums<M> sums;
-  private final SnapshotExchange<M> snapshots;
+  private final PartWriter<M> partWriter;
+  private final ModelWriter<M> modelWriter;
   private final CheckpointCommitter<M> checkpoints;
   private final ResultCommitter<M> result;
   private RoundState<M> state;
-  private boolean hasTotal;
   private boolean hasReportedLoad;
 
+  /** The last round that is known to need a second reduce, of absolute sums. */
+  private int repeatedRound = ModelSequence.NO_ROUND;
+
   RoundDriver(
-      StageContext context,
-      Topology topology,
-      Messenger messenger,
-      FailureDetector detector,
-      TaskExecutor executor,
-      Checkpointer checkpointer,
+      StageServices services,
       PointLayout points,
+      ModelSequence<M> models,
+      CatchUp<M> catchUp,
+      IntSupplier lossEpoch,
       RoundState<M> firstState) {
-    this.context = context;
-    this.topology = topology;
-    this.messenger = messenger;
-    this.detector = detector;
-    this.executor = executor;
+    context = services.context();
+    topology = services.topology();
+    messenger = services.messenger();
+    detector = services.detector();
+    this.models = models;
+    this.catchUp = catchUp;
+    this.lossEpoch = lossEpoch;
     state = firstState;
-    JobSpec spec = context.getAssignment().getSpec();
-    reassigns = TuningSwitches.allowsReassignment(spec);
+    TaskExecutor executor = services.executor();
+    ShardedRoundJob<M> job = firstState.job();
+    reassigns = TuningSwitches.allowsReassignment(context.getAssignment().getSpec());
     Channel<ExactMessage> exchange = messenger.getChannel(Envelope.Channel.EXCHANGE);
     channel =
         (worker, message, payload, onDelivered) -> {
@@ -96,7 +106,12 @@ final class RoundDriver<M>
           exchange.send(worker, message.build(), payload, onDelivered);
         };
     EventLoop loop = context.getEventLoop();
-    SliceLayout layout = SliceLayout.choose(topology, points.getDataset().pointCount(), spec);
+    SliceLayout layout =
+        SliceLayout.choose(
+            context.getAssignment(),
+            topology.getPlacement().getPartitionCount(),
+            points.getDataset().pointCount(),
+            job.getPreferredMapperRowCount());
     ownership = new OwnershipTable(topology, layout.slicesPerPartition());
     PartitionLoader<BlockContent> loader =
         new PartitionLoader<>(
@@ -107,13 +122,7 @@ final class RoundDriver<M>
             BlockContent.class,
             block -> block);
     store =
-        new SliceStore<>(
-            topology,
-            ownership,
-            layout,
-            loader,
-            points,
-            context.getBlocks().streamAssignedPartitions(points::getBlock));
+        new SliceStore<>(topology, ownership, layout, loader, points, findPeers(points, loader));
     IntPredicate needsBackups = reassigns ? detector::isSuspected : _ -> false;
     scheduler =
         new SliceScheduler<>(
@@ -121,30 +130,89 @@ final class RoundDriver<M>
     workload =
         new SliceWorkload<>(loop, ownership, executor, context, store, scheduler, this::onProgress);
     stealer = new WorkStealer(loop, topology, messenger, detector, ownership, workload);
-    router = new ReduceRouter(loop, topology, detector, channel);
-    allReduce = new AllReduce(router, executor, layout.getSliceCount(), this);
+    departure = new Departure(topology, detector, context);
+    router =
+        new ReduceRouter(
+            loop,
+            topology,
+            detector,
+            channel,
+            ReduceRouter.countShards(topology, job.estimateSumBytes()));
+    allReduce = new AllReduce<>(router, executor, layout.getSliceCount(), firstState, this);
     publisher =
-        new BatchPublisher(loop, executor, checkpointer, allReduce, router.getGroupFanout(), this);
-    sums = new GlobalSums<>(firstState);
-    snapshots =
-        new SnapshotExchange<>(topology, detector, executor, context.getRandom(), channel, sums);
-    checkpoints = new CheckpointCommitter<>(loop, checkpointer, router::isCheckpointCommitter);
-    result = new ResultCommitter<>(loop, topology, checkpointer, context);
+        new BatchPublisher(
+            loop,
+            executor,
+            services.checkpointer(),
+            allReduce,
+            router.getGroupFanout(),
+            new ThreadedLoop(executor.getThreadCount()),
+            this);
+    partWriter = new PartWriter<>(job, models, executor, services.checkpointer(), channel);
+    modelWriter =
+        new ModelWriter<>(
+            topology.getLocalWorker(),
+            detector,
+            channel,
+            partWriter,
+            () -> router.streamNeighbors().filter(router::isHealthy));
+    checkpoints =
+        new CheckpointCommitter<>(
+            loop, topology, modelWriter, context, router::isCheckpointCommitter);
+    result = new ResultCommitter<>(loop, modelWriter, context);
+  }
+
+  private Map<Integer, Integer> findPeers(PointLayout points, PartitionLoader<?> loader) {
+    Placement placement = topology.getPlacement();
+    int self = topology.getLocalWorker();
+    Map<Integer, Integer> peers = new TreeMap<>();
+    if (!context.getAssignment().hasGrid()) {
+      context
+          .getBlocks()
+          .streamAssignedPartitions(points::getBlock)
+          .forEach(partition ->
+              peers.put(
+                  partition,
+                  IntStream.of(loader.listHolders(partition))
+                      .filter(holder -> holder != self)
+                      .findFirst()
+                      .orElse(self)));
+      return peers;
+    }
+    for (int partition = 0; partition < placement.getPartitionCount(); partition++) {
+      if (placement.getHomeSlot(partition) == self) {
+        peers.put(partition, placement.getStandbySlot(partition));
+      } else if (placement.getStandbySlot(partition) == self) {
+        peers.put(partition, placement.getHomeSlot(partition));
+      }
+    }
+    return peers;
   }
 
   void start() {
+    if (context.getAssignment().hasGrid()) {
+      store.fetchPartitions(context.getBlocks(), this::onProgress);
+    }
     startRound(state);
-    detector.start(this);
     stealer.start(this::onProgress);
     messenger.setReceiver(Envelope.Channel.EXCHANGE, ExactMessage.parser(), this::onMessage);
     onTick();
   }
 
-  void onWorkersLost(Placement previous, Placement current) {
-    allReduce.discardPartials();
+  void applyPlacement(Placement previous, Placement current) {
+    int[] lostWorkers = current.listLostSlots(previous);
+    if (lostWorkers.length == 0) {
+      return;
+    }
+    allReduce.discardPartials(lostWorkers);
     result.discardSliceBlocks();
     ownership.applyPlacement(previous, current);
     store.addHomePartitions();
+    for (int worker : lostWorkers) {
+      router.onWorkerLost(worker);
+      stealer.removePeer(worker);
+    }
+    modelWriter.replaceSilentWriters();
     if (scheduler.hasRevokedSums()) {
       startRound(state);
     } else {
@@ -154,19 +222,22 @@ final class RoundDriver<M>
     }
   }
 
-  @Override
-  public void onTotal(int round, TotalSums total) {
-    if (round != state.round() || hasTotal) {
-      return;
+  void onNextState(RoundState<M> next) {
+    if (next.getPhase() == Phase.FINISHED) {
+      result.onFinishedState(next);
+    } else {
+      departure.startRound(!scheduler.ownsSlices() && router.isExcluded(topology.getLocalWorker()));
+      catchUp.startRound(next.round());
+      startRound(next.round() == repeatedRound ? next.createRepetition() : next);
+      checkpoints.offerRound(next);
     }
-    hasTotal = true;
-    // A lost worker makes the last round repeat, so its total must leave the sums unchanged.
-    boolean isLastRound = state.getPhase() == Phase.LAST_ROUND;
-    executor.submitTask(
-        Priority.URGENT,
-        "update model",
-        () -> isLastRound ? sums.previewTotal(total) : sums.applyTotal(round, total),
-        this::onNextState);
+    partWriter.retryRequests();
+  }
+
+  @Override
+  public void onUpdate(ShardUpdate update) {
+    catchUp.recordUpdate();
+    models.addUpdate(update);
   }
 
   @Override
@@ -187,34 +258,40 @@ final class RoundDriver<M>
   /** Takes every step that the current state allows. Runs after each event. */
   @Override
   public void onProgress() {
-    scheduler.startTasks();
-    if (reassigns && !hasTotal) {
-      balanceLoad();
+    if (!departure.isHoldingSlices()) {
+      scheduler.startTasks();
+    }
+    if (!models.hasNextState()) {
+      stealer.relieveLeavingWorkers();
+      if (reassigns) {
+        balanceLoad();
+      }
     }
     if (scheduler.isWaiting() && !stealer.isExpectingGrant()) {
       scheduler.sealBatchIfWaiting();
     }
   }
 
-  @Override
-  public void onTick() {
-    if (reassigns) {
-      store.discoverReplicas();
-      hasReportedLoad = false;
-    }
+  void onTick() {
+    store.discoverReplicas();
+    workload.onTick();
+    stealer.findLeavingVictims();
+    hasReportedLoad = false;
     if (scheduler.isWaiting()) {
       allReduce.onWaitTick();
       scheduler.streamRemoteOwners().forEach(detector::probeIfSilent);
     }
-    if (!hasTotal) {
-      snapshots.onTick(scheduler.isWaiting());
-    }
+    allReduce.findRoundWithLostTotal().stream()
+        .filter(round -> !catchUp.isCompletedElsewhere(round))
+        .forEach(this::repeatRound);
+    catchUp.onTick(scheduler.isWaiting());
+    departure.onTick();
+    modelWriter.replaceSilentWriters();
     checkpoints.commitIfResponsible();
     onProgress();
   }
 
-  @Override
-  public void onSuspicionChanged(int worker) {
+  void onSuspicionChanged(int worker) {
     if (detector.isResponsive(worker)) {
       // The header tells the worker whether it has missed a round.
       channel.send(worker, ExactMessage.newBuilder());
@@ -224,24 +301,66 @@ final class RoundDriver<M>
     onProgress();
   }
 
+  @Override
+  public void onFirstBatchSent(long nanos) {
+    scheduler.recordPublish(nanos);
+  }
+
+  @Override
+  public RoleHints createRoleHints() {
+    context.reportSlowdown(stealer.measureSlowdown());
+    int self = topology.getLocalWorker();
+    RoleHints.Builder hints = RoleHints.newBuilder();
+    IntStream.of(detector.listSuspectedWorkers()).forEach(hints::addAvoidedWorkers);
+    if (stealer.measureSlowdown() > MAX_REDUCER_SLOWDOWN
+        || topology.getPlacement().isLeaving(self)) {
+      hints.addAvoidedWorkers(self);
+    }
+    if (topology.getPlacement().getBindingEpoch(self) > 0) {
+      hints.addJoinedWorkers(self);
+    }
+    return hints.build();
+  }
+
   private void onMessage(int sender, ExactMessage message, ByteBuffer payload) {
-    snapshots.recordPeerRound(sender, message.getSenderRound());
+    catchUp.recordPeerRound(sender, message.getSenderRound());
     switch (message.getBodyCase()) {
-      case PARTIAL -> {
-        // Only the partials of one epoch are disjoint. Totals stay valid in later epochs.
-        if (message.getEpoch() == topology.getPlacement().getEpoch()) {
-          allReduce.onPartial(sender, message.getPartial(), payload);
-        }
-      }
-      case TOTAL -> allReduce.onTotal(message.getTotal(), payload);
-      case SNAPSHOT_REQUEST -> snapshots.onRequest(sender, message.getSenderRound());
-      case SNAPSHOT ->
-          executor.submitTask(
-              Priority.URGENT,
-              "decode snapshot",
-              () -> sums.restoreSnapshot(message.getSnapshot(), payload.slice()),
-              this::onNextState);
+      case PARTIAL -> onPartial(sender, message, payload);
+      case UPDATE -> allReduce.onUpdate(new ShardUpdate(message.getUpdate(), payload));
+      case TOTAL_REQUEST -> allReduce.onTotalRequest(sender, message.getTotalRequest());
+      case TOTAL_COPY -> allReduce.onTotalCopy(sender, message.getTotalCopy(), payload);
+      case REPEATED_ROUND -> repeatRound(message.getRepeatedRound());
+      case WRITE_REQUEST -> partWriter.onRequest(sender, message.getWriteRequest());
+      case WRITE_REPLY -> modelWriter.onReply(message.getWriteReply());
       case BODY_NOT_SET -> {}
+    }
+  }
+
+  private void onPartial(int sender, ExactMessage message, ByteBuffer payload) {
+    Partial partial = message.getPartial();
+    if (partial.getRound() == repeatedRound && !partial.getAbsolute()) {
+      // The sender may have joined after the announcement.
+      channel.send(sender, ExactMessage.newBuilder().setRepeatedRound(repeatedRound));
+    }
+    // Only the partials between two losses are disjoint.
+    if (message.getEpoch() >= lossEpoch.getAsInt()) {
+      allReduce.onPartial(sender, partial, payload);
+    }
+  }
+
+  /** Starts {@code round} again with absolute sums, here and on the neighbors, which pass it on. */
+  private void repeatRound(int round) {
+    if (round <= repeatedRound || round < state.round()) {
+      return;
+    }
+    repeatedRound = round;
+    router
+        .streamNeighbors()
+        .forEach(worker -> channel.send(worker, ExactMessage.newBuilder().setRepeatedRound(round)));
+    // A worker that has all updates serves the others from the next round, if there is one.
+    if (round == state.round()
+        && (!models.hasNextState() || state.getPhase() == Phase.LAST_ROUND)) {
+      startRound(state.createRepetition());
     }
   }
 
@@ -261,37 +380,11 @@ final class RoundDriver<M>
     }
   }
 
-  @Override
-  public void onFirstBatchSent(long nanos) {
-    scheduler.recordPublish(nanos);
-  }
-
-  @Override
-  public IntStream streamAvoidedWorkers() {
-    context.reportSlowdown(stealer.measureSlowdown());
-    boolean isSlow = stealer.measureSlowdown() > MAX_REDUCER_SLOWDOWN;
-    return IntStream.concat(
-        IntStream.of(detector.listSuspectedWorkers()),
-        isSlow ? IntStream.of(topology.getLocalWorker()) : IntStream.empty());
-  }
-
-  private void onNextState(RoundState<M> next) {
-    if (next.getPhase() == Phase.FINISHED) {
-      result.onFinishedState(next);
-    } else if (next.round() > state.round()) {
-      startRound(next);
-      checkpoints.offerRound(next);
-    }
-  }
-
   private void startRound(RoundState<M> next) {
     state = next;
-    hasTotal = false;
     hasReportedLoad = false;
-
-    router.startRound(next.avoidedWorkers());
-    allReduce.startRound(next.round());
-    snapshots.startRound(next.round());
+    router.startRound(next.roleHints());
+    allReduce.startRound(next);
     scheduler.startRound(next, publisher.startRound(next.round(), next.getPhase()));
     workload.startRound();
     stealer.startRound(next.round());

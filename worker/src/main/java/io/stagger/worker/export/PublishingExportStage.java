@@ -5,6 +5,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.api.result.ResultPart;
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.ResultWriter;
+import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.WorkerInfo;
@@ -147,7 +148,7 @@ final class PublishingExportStage extends ResultStage {
 
   /**
    * Gives this machine the whole array that a client reads for a warm start. The result of exact
-   * rounds starts with the block of the model, and has no blocks of partitions.
+   * rounds starts with the blocks of the model, and has no blocks of partitions.
    */
   private void writeCentroids(ResultWriter writer) {
     if (tasks.isEmpty()
@@ -156,8 +157,19 @@ final class PublishingExportStage extends ResultStage {
       return;
     }
     writingCount++;
+    writeCentroidSlices(
+        writer,
+        tasks.stream()
+            .map(ExportTask::block)
+            .distinct()
+            .limit(Math.max(1, assignment.getSource().getModelResultCount()))
+            .toList());
+  }
+
+  private void writeCentroidSlices(ResultWriter writer, List<BlockRef> modelBlocks) {
+    boolean isLast = modelBlocks.size() == 1;
     blocks.readParts(
-        tasks.getFirst().block(),
+        modelBlocks.getFirst(),
         parts -> {
           List<ResultPart> centroids =
               parts.stream()
@@ -168,10 +180,18 @@ final class PublishingExportStage extends ResultStage {
           executor.runBlocking(
               () -> {
                 writer.writeArraySlices(centroids);
-                writer.finish();
+                if (isLast) {
+                  writer.finish();
+                }
                 return writer;
               },
-              _ -> onWritten());
+              _ -> {
+                if (isLast) {
+                  onWritten();
+                } else {
+                  writeCentroidSlices(writer, modelBlocks.subList(1, modelBlocks.size()));
+                }
+              });
         });
   }
 

@@ -6,6 +6,7 @@ import io.stagger.worker.runtime.proto.Grant;
 import io.stagger.worker.runtime.proto.GrantedUnit;
 import io.stagger.worker.runtime.proto.StealMessage;
 import io.stagger.worker.runtime.proto.StealRequest;
+import io.stagger.worker.stage.Placement;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
@@ -29,7 +30,8 @@ import java.util.stream.IntStream;
  *       a share for their other peers, so that each grant corrects the estimates before it.
  * </ol>
  *
- * <p>A unit moves only from or to its home, which therefore always knows its owner.
+ * <p>A unit moves only from or to its home, which therefore always knows its owner. A leaving
+ * worker counts as infinitely slow: it is asked at once, grants all that it can, and takes nothing.
  */
 public final class WorkStealer {
   /** What this worker and one peer know of each other. Times are on this worker's clock. */
@@ -58,6 +60,7 @@ public final class WorkStealer {
   private final Channel<StealMessage> channel;
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private List<Peer> victims = List.of();
+  private List<Peer> leavingVictims = List.of();
   private int round;
   private long handoverNanos;
 
@@ -92,6 +95,39 @@ public final class WorkStealer {
   public void startRound(int round) {
     this.round = round;
     victims = List.of();
+    findLeavingVictims();
+  }
+
+  /** Forgets a lost worker, whose slot may get another one. */
+  public void removePeer(int worker) {
+    peers.remove(worker);
+    victims = victims.stream().filter(victim -> victim.worker != worker).toList();
+    findLeavingVictims();
+  }
+
+  /** Reports this worker's load to the leaving owners of units that it could run. */
+  public void findLeavingVictims() {
+    leavingVictims =
+        isLeaving(topology.getLocalWorker())
+            ? List.of()
+            : workload
+                .streamStealableUnits()
+                .map(ownership::getOwner)
+                .filter(this::isLeaving)
+                .distinct()
+                .mapToObj(this::getPeer)
+                .toList();
+    leavingVictims.stream().filter(victim -> victim.reportedRound != round).forEach(this::sendLoad);
+  }
+
+  /** Takes the next step of moving all units off leaving workers, on either side. */
+  public void relieveLeavingWorkers() {
+    if (isLeaving(topology.getLocalWorker())) {
+      peers.values().stream()
+          .filter(peer -> peer.round == round && peer.reportedRound != round)
+          .forEach(this::sendLoad);
+    }
+    leavingVictims.stream().filter(this::isAvailable).forEach(victim -> sendRequest(victim, 0));
   }
 
   /** Reports this worker's load to the possible victims that have not had it in this round. */
@@ -124,6 +160,9 @@ public final class WorkStealer {
 
   /** Asks the latest victim for work, if it lags and no recent request is unanswered. */
   public void requestWork() {
+    if (isLeaving(topology.getLocalWorker())) {
+      return;
+    }
     long nowNanos = loop.nanoTime();
     long endNanos = nowNanos + Math.max(handoverNanos, workload.estimateRemainingNanos());
     long latestEndNanos = endNanos + workload.getMinGainNanos() / 2;
@@ -132,12 +171,7 @@ public final class WorkStealer {
       if (victim.owesGrant && nowNanos - victim.requestNanos <= 2 * handoverNanos) {
         return;
       }
-      if (victim.round == round
-          && victim.deniedRound != round
-          && victim.endNanos > latestEndNanos
-          && !victim.owesGrant
-          && detector.isResponsive(victim.worker)
-          && !preparePartitions(victim).isEmpty()) {
+      if (victim.endNanos > latestEndNanos && isAvailable(victim)) {
         latest = victim;
         latestEndNanos = victim.endNanos;
       }
@@ -182,6 +216,28 @@ public final class WorkStealer {
     return peerTimes.length == 0 || workload.getNanosPerWork() == 0
         ? 1
         : workload.getNanosPerWork() / peerTimes[(peerTimes.length - 1) / 2];
+  }
+
+  private boolean isAvailable(Peer victim) {
+    return victim.round == round
+        && victim.deniedRound != round
+        && !victim.owesGrant
+        && detector.isResponsive(victim.worker)
+        && !preparePartitions(victim).isEmpty();
+  }
+
+  /** Returns whether {@code worker} would own {@code unit} after the loss of this worker. */
+  private boolean isSuccessor(int worker, int unit) {
+    Placement placement = topology.getPlacement();
+    int partition = ownership.getPartition(unit);
+    return ownership.getHome(unit) == topology.getLocalWorker()
+        ? worker == placement.getHomeSlot(partition)
+            || worker == placement.getStandbySlot(partition)
+        : worker == ownership.getHome(unit);
+  }
+
+  private boolean isLeaving(int worker) {
+    return topology.getPlacement().isLeaving(worker);
   }
 
   private Peer getPeer(int worker) {
@@ -245,6 +301,14 @@ public final class WorkStealer {
             .streamMovableUnits()
             .filter(unit -> request.getPartitionsList().contains(ownership.getPartition(unit)))
             .toArray();
+    if (isLeaving(topology.getLocalWorker())) {
+      return IntStream.of(candidates).filter(unit -> isSuccessor(thief.worker, unit)).toArray();
+    }
+    // A worker that has just joined has measured nothing.
+    double movedNanosPerWork =
+        request.getMovedNanosPerWork() > 0
+            ? request.getMovedNanosPerWork()
+            : workload.estimateMovedNanosPerWork();
     IntList units = new IntArrayList();
     double lagNanos = (double) (endNanos - thief.endNanos);
     double acceptableWork = request.getMaxWork();
@@ -253,7 +317,7 @@ public final class WorkStealer {
       long minGainNanos = home == thief.worker ? 0 : workload.getMinGainNanos();
       for (int unit : candidates) {
         double work = workload.getWork(unit);
-        double movedNanos = work * request.getMovedNanosPerWork();
+        double movedNanos = work * movedNanosPerWork;
         if (ownership.getHome(unit) == home
             && movedNanos + (double) minGainNanos < lagNanos
             && work <= acceptableWork) {

@@ -22,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The harness fails a test if the attempt restarts, so every recovery here is confined. */
 class ExactRoundRecoveryTest {
@@ -30,8 +29,8 @@ class ExactRoundRecoveryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "25,PARTIAL,4", "16,TOTAL,4", "25,PARTIAL,8", "16,TOTAL,8",
-    "49,PARTIAL,4", "49,TOTAL,4", "49,PARTIAL,8", "49,TOTAL,8"
+    "25,PARTIAL,4", "16,UPDATE,4", "25,PARTIAL,8", "16,UPDATE,8",
+    "49,PARTIAL,4", "49,UPDATE,4", "49,PARTIAL,8", "49,UPDATE,8"
   })
   void recoversWhenWorkerDiesAfterFeedingFiveOthers(int workerCount, BodyCase body, int round) {
     ExactScenario scenario = createSmallScenario(1, workerCount);
@@ -133,7 +132,7 @@ class ExactRoundRecoveryTest {
     ExactScenario scenario = runWithPausedWorker(15_000);
     List<Delivery> received =
         scenario.deliveries.stream().filter(delivery -> delivery.receiver() == 2).toList();
-    assertThat(received).anyMatch(delivery -> delivery.message().hasSnapshot());
+    assertThat(received).anyMatch(delivery -> delivery.catchUp().hasSnapshotPart());
     int lostCount =
         scenario.deliveries.stream()
             .filter(delivery -> delivery.sender() == 2)
@@ -145,7 +144,6 @@ class ExactRoundRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(ExactScenario.REBUILD_COST_LIMIT)
   void pausedWorkerGetsItsSlicesBackWithCostlyRebuilds() {
     assertThat(
             runWithPausedWorker(ExactScenario.COSTLY_REBUILD_MICROS).deliveries.stream()
@@ -157,7 +155,7 @@ class ExactRoundRecoveryTest {
 
   private static ExactScenario runWithPausedWorker(long rebuildMicros) {
     ExactScenario scenario = new ExactScenario(4, 9, 20);
-    scenario.rebuildMicros = rebuildMicros;
+    scenario.setRebuildMicros(rebuildMicros);
     scenario.startAttempt();
     scenario.runUntilRound(3);
     scenario.harness.getProcess(2).pause();
@@ -242,7 +240,11 @@ class ExactRoundRecoveryTest {
 
   static void runWithRandomFaults(
       StageHarness harness, RandomGenerator random, int workerCount, HashChainJob job) {
-    ExactScenario scenario = new ExactScenario(harness, workerCount, 3, job);
+    runWithRandomFaults(new ExactScenario(harness, workerCount, 3, job), random, workerCount);
+  }
+
+  static void runWithRandomFaults(ExactScenario scenario, RandomGenerator random, int workerCount) {
+    StageHarness harness = scenario.harness;
     scenario.spec.setSyncMode(
         random.nextInt(8) > 0 ? SyncMode.SYNC_MODE_PARTIAL : SyncMode.SYNC_MODE_BARRIER);
     scenario.rebuildMicros = random.nextBoolean() ? 40_000 : 9_000;
@@ -268,8 +270,7 @@ class ExactRoundRecoveryTest {
     scenario.finishAndVerify();
   }
 
-  private static void injectTemporaryFault(
-      StageHarness harness, RandomGenerator random, int workerCount) {
+  static void injectTemporaryFault(StageHarness harness, RandomGenerator random, int workerCount) {
     Simulator simulator = harness.getSimulator();
     int worker = random.nextInt(workerCount);
     SimulatedProcess process = harness.getProcess(worker);

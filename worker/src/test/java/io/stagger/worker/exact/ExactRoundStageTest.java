@@ -1,7 +1,6 @@
 package io.stagger.worker.exact;
 
 import static io.stagger.worker.exact.ExactScenario.COSTLY_REBUILD_MICROS;
-import static io.stagger.worker.exact.ExactScenario.REBUILD_COST_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.transport.proto.SyncMode;
@@ -16,7 +15,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All durations are virtual, so the comparisons do not depend on the machine. */
 class ExactRoundStageTest {
@@ -54,7 +52,6 @@ class ExactRoundStageTest {
   }
 
   @Test
-  @ExpectedToFail(REBUILD_COST_LIMIT)
   void stragglersCostLittleMoreThanTheirLostCapacityWithCostlyRebuilds() {
     Duration healthy = runWithStragglers(SyncMode.SYNC_MODE_BARRIER, 1);
     assertThat(runWithStragglers(SyncMode.SYNC_MODE_PARTIAL, 3, COSTLY_REBUILD_MICROS))
@@ -67,7 +64,6 @@ class ExactRoundStageTest {
   }
 
   @Test
-  @ExpectedToFail(REBUILD_COST_LIMIT)
   void slicesLeaveSlowWorkerOnceAndReturnWithFewCostlyRebuilds() {
     ExactScenario scenario = assertSlicesLeaveOnceAndReturn(COSTLY_REBUILD_MICROS);
     assertThat(scenario.taskCounts.getOrDefault("rebuild", 0)).isLessThanOrEqualTo(45);
@@ -75,7 +71,7 @@ class ExactRoundStageTest {
 
   private static ExactScenario assertSlicesLeaveOnceAndReturn(long rebuildMicros) {
     ExactScenario scenario = new ExactScenario(4, WORKER_COUNT, LAST_ROUND);
-    scenario.rebuildMicros = rebuildMicros;
+    scenario.setRebuildMicros(rebuildMicros);
     scenario.startAttempt();
     scenario.runUntilRound(3);
     scenario.harness.getProcess(5).setSlowdown(3);
@@ -123,14 +119,13 @@ class ExactRoundStageTest {
   }
 
   @Test
-  @ExpectedToFail(REBUILD_COST_LIMIT)
   void recoveredWorkerRegainsItsSlicesInTwoRoundsWithCostlyRebuilds() {
     assertRecoveredWorkerRegainsSlices(8, COSTLY_REBUILD_MICROS);
   }
 
   private static void assertRecoveredWorkerRegainsSlices(int lastRound, long rebuildMicros) {
     ExactScenario scenario = new ExactScenario(15, WORKER_COUNT, lastRound);
-    scenario.rebuildMicros = rebuildMicros;
+    scenario.setRebuildMicros(rebuildMicros);
     scenario.harness.getProcess(5).setSlowdown(6);
     scenario.startAttempt();
     scenario.runUntilRound(6);
@@ -162,7 +157,7 @@ class ExactRoundStageTest {
   }
 
   @Test
-  void sendsEachShardOfTotalToGroupOnce() {
+  void sendsEachUpdateToGroupOnce() {
     ExactScenario scenario =
         new ExactScenario(new StageHarness(10, 64, 1, 4), 64, 2, new HashChainJob(3, true));
     scenario.startAttempt();
@@ -170,9 +165,9 @@ class ExactRoundStageTest {
 
     assertThat(
             scenario.deliveries.stream()
-                .filter(delivery -> delivery.message().hasTotal())
+                .filter(delivery -> delivery.message().hasUpdate())
                 .filter(delivery -> delivery.sender() / 8 != delivery.receiver() / 8)
-                .map(delivery -> List.of(delivery.receiver() / 8, delivery.message().getTotal())))
+                .map(delivery -> List.of(delivery.receiver() / 8, delivery.message().getUpdate())))
         .isNotEmpty()
         .doesNotHaveDuplicates();
   }
@@ -192,7 +187,6 @@ class ExactRoundStageTest {
   }
 
   @Test
-  @ExpectedToFail("a worker that resumes late in a round grants some of its slices")
   void wronglySuspectedWorkerGrantsNoSlice() {
     assertThat(countGrantedSlices(runWithWrongSuspicion(), 7, true)).isZero();
   }
@@ -237,7 +231,7 @@ class ExactRoundStageTest {
         new ExactScenario(new StageHarness(8, 2), 2, 1, new HashChainJob(3, true, 1 << 29));
     scenario.startAttempt();
     assertThat(scenario.harness.awaitFailure().getMessage()).contains("4096 MiB", "3072 MiB");
-    assertThat(scenario.taskCounts).doesNotContainKey("initial model");
+    assertThat(scenario.taskCounts).doesNotContainKey("load model");
   }
 
   @Test
@@ -263,7 +257,7 @@ class ExactRoundStageTest {
   private static Duration runWithStragglers(SyncMode mode, double slowdown, long rebuildMicros) {
     ExactScenario scenario = new ExactScenario(3, WORKER_COUNT, 10);
     scenario.spec.setSyncMode(mode);
-    scenario.rebuildMicros = rebuildMicros;
+    scenario.setRebuildMicros(rebuildMicros);
     scenario.harness.getProcess(0).setSlowdown(slowdown);
     scenario.harness.getProcess(11).setSlowdown(slowdown);
     scenario.startAttempt();

@@ -13,11 +13,13 @@ import io.stagger.api.result.ResultCodec;
 import io.stagger.api.result.ResultPart.ArraySlice;
 import io.stagger.formats.IdSigns;
 import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.worker.exact.HashChainJob.Model;
+import io.stagger.worker.exact.proto.CatchUpMessage;
 import io.stagger.worker.exact.proto.ExactMessage;
 import io.stagger.worker.node.StageHarness;
 import io.stagger.worker.pointimport.PointBlock;
@@ -46,13 +48,14 @@ final class ExactScenario {
       int receiver,
       Envelope.Channel channel,
       ExactMessage message,
-      StealMessage steal) {
+      StealMessage steal,
+      CatchUpMessage catchUp) {
     int getGrantSize() {
       return steal.getGrant().getUnitsCount();
     }
   }
 
-  private record SingleJobAlgorithm(HashChainJob job) implements ExactRoundAlgorithm {
+  private record SingleJobAlgorithm(ExactRoundJob<Model> job) implements ExactRoundAlgorithm {
     @Override
     public String getName() {
       return "hash-chain";
@@ -67,15 +70,24 @@ final class ExactScenario {
   /** The time to rebuild a moved slice's cache, about 13 times that of a map task. */
   static final long COSTLY_REBUILD_MICROS = 40_000;
 
-  static final String REBUILD_COST_LIMIT = "a moved slice's cache is rebuilt instead of sent";
+  /** The time to decode a moved slice's whole cache and to map with it. */
+  private static final long WHOLE_CACHE_RESTORE_MICROS = 4_000;
 
   final StageHarness harness;
   final JobSpec.Builder spec =
-      JobSpec.newBuilder().putTuning("min-slice-rows", "1").putTuning("slices-per-thread", "64");
+      JobSpec.newBuilder()
+          .setDatasetKind(DatasetKind.DATASET_KIND_POINTS)
+          .putTuning("min-slice-rows", "1")
+          .putTuning("slices-per-thread", "64");
   final List<Delivery> deliveries = new ArrayList<>();
   final Map<String, Integer> taskCounts = new HashMap<>();
 
   long rebuildMicros = COSTLY_REBUILD_MICROS;
+
+  /** Whether a moved slice's state has its whole cache. If not, its first map costs a rebuild. */
+  private boolean sendsWholeCache;
+
+  private final HashChainJob job;
 
   private final Manifest dataset;
   private final long rowCount;
@@ -89,6 +101,7 @@ final class ExactScenario {
 
   ExactScenario(StageHarness harness, int workerCount, int partitionsPerWorker, HashChainJob job) {
     this.harness = harness;
+    this.job = job;
     RandomGenerator random = harness.getSimulator().createRandom();
     dataset = storeDataset(random, workerCount, partitionsPerWorker);
     rowCount = PointLayout.of(dataset).getDataset().pointCount();
@@ -100,10 +113,27 @@ final class ExactScenario {
           switch (name) {
             case "map" -> 3_000;
             case "rebuild" -> rebuildMicros;
+            case "restore" -> sendsWholeCache ? WHOLE_CACHE_RESTORE_MICROS : rebuildMicros;
             default -> 500;
           };
       return Duration.ofNanos(meanMicros * random.nextLong(700, 1300));
     });
+  }
+
+  /** Sets the time of a rebuild. A job whose rebuilds are costly sends its whole cache. */
+  void setRebuildMicros(long micros) {
+    rebuildMicros = micros;
+    if (micros >= COSTLY_REBUILD_MICROS) {
+      useShardedJob(0, 1);
+    }
+  }
+
+  /** Runs the job through the sharded contract, with whole caches. */
+  ShardedHashChainJob useShardedJob(long sumBytes, int partCount) {
+    ShardedHashChainJob sharded = new ShardedHashChainJob(job, sumBytes, partCount);
+    sendsWholeCache = true;
+    harness.setAlgorithm(new SingleJobAlgorithm(sharded));
+    return sharded;
   }
 
   /** Sets a filter that sees each message first, and may inject a fault or drop the message. */
@@ -207,7 +237,9 @@ final class ExactScenario {
               ExactMessage.parseFrom(
                   channel == Envelope.Channel.EXCHANGE ? envelope.getBody() : ByteString.EMPTY),
               StealMessage.parseFrom(
-                  channel == Envelope.Channel.STEALING ? envelope.getBody() : ByteString.EMPTY));
+                  channel == Envelope.Channel.STEALING ? envelope.getBody() : ByteString.EMPTY),
+              CatchUpMessage.parseFrom(
+                  channel == Envelope.Channel.SNAPSHOT ? envelope.getBody() : ByteString.EMPTY));
       newestRound =
           Math.max(
               newestRound,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.api.exact.ModelStatus;
 import io.stagger.worker.exact.state.RoundState;
+import io.stagger.worker.exact.state.WholeModelJob;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,9 @@ class MetricNamesTest {
           }
         };
 
-    var summary = RoundState.createFirst(job, 0, job.createInitialModel()).createSummary();
+    var summary =
+        RoundState.createFirst(WholeModelJob.toShardedJob(job), 0, job.createInitialModel())
+            .createSummary();
 
     assertThat(summary.getMetricsMap()).isEqualTo(Map.of("algorithm.pointCount", 1.0, "loss", 2.0));
   }

@@ -56,7 +56,7 @@ final class MergedBackups {
   /** Removes the open batches, and returns those that cover a slice. No task may be running. */
   List<SliceBatch> sealBatches() {
     List<SliceBatch> sealed =
-        openBatches.values().stream().filter(batch -> !batch.slices().isEmpty()).toList();
+        openBatches.values().stream().filter(batch -> !batch.getSlices().isEmpty()).toList();
     openBatches.clear();
     return sealed;
   }

@@ -34,6 +34,9 @@ final class Slice<M> {
 
   private int mappedRound = NO_ROUND;
 
+  /** Whether the mapper's combined sums may differ from zero, once the started task has run. */
+  private boolean hasCombinedSums;
+
   Slice(int id) {
     this.id = id;
   }
@@ -50,9 +53,11 @@ final class Slice<M> {
     }
   }
 
-  /** Returns whether the cache has missed the round before that of {@code state}. */
-  boolean needsRebuild(RoundState<M> state) {
-    return state.previousModel() != null && mappedRound < state.round() - 1;
+  MapKind getMapKind(RoundState<M> state) {
+    if (state.isAbsolute() || mappedRound >= state.round() - 1) {
+      return MapKind.MAP;
+    }
+    return combinedRound == state.round() - 1 ? MapKind.RESTORE : MapKind.REBUILD;
   }
 
   /** Returns the mapper if it is free and has the combined sums of {@code round}. */
@@ -72,17 +77,21 @@ final class Slice<M> {
   Callable<Output> createRoundTask(RoundState<M> state, PointPartition points, RowTable sums) {
     ByteBuffer encoded = receivedState;
     int baseRound = combinedRound;
+    boolean hadCombinedSums = hasCombinedSums || encoded != null;
+    hasCombinedSums = state.getPhase() != Phase.INITIALIZATION;
     receivedState = null;
     combinedRound = state.round();
     mappedRound = state.round();
     return () -> {
       M previousModel = state.previousModel();
-      // A round of absolute sums needs a mapper whose combined sums are zero.
-      if (mapper == null || (previousModel == null && baseRound == state.round())) {
+      if (mapper == null) {
         mapper = new IncrementalMapper<>(state.job(), points);
       }
       if (encoded != null) {
         mapper.restoreState(encoded);
+      }
+      if (previousModel == null && hadCombinedSums) {
+        mapper.clearCombinedSums();
       }
       boolean hasCache = mapper.hasCache();
       if (previousModel != null && !hasCache) {

@@ -6,26 +6,58 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
-/**
- * The change of the sums of some slices in one round, and their results in the last round.
- *
- * @param isBackup whether it covers slices that other workers own
- * @param cachedSlices the {@code slices} whose mappers have a cache
- */
-public record SliceBatch(
-    boolean isBackup,
-    BitSet slices,
-    BitSet cachedSlices,
-    RowTable sums,
-    List<RetainedPart> resultParts) {
+/** The sums of some slices in one round, or their change, and their results in the last round. */
+public final class SliceBatch {
+  private final boolean isBackup;
+  private final RowTable sums;
+  private final BitSet slices = new BitSet();
+  private final List<RetainedPart> resultParts = new ArrayList<>();
+  private boolean hasCache;
+  private boolean isStreamed;
+
+  /** The tasks that have yet to finish adding to the sums. */
+  int runningCount;
+
   SliceBatch(boolean isBackup, RowTable sums) {
-    this(isBackup, new BitSet(), new BitSet(), sums, new ArrayList<>());
+    this.isBackup = isBackup;
+    this.sums = sums;
   }
 
-  /** Records {@code slice}, whose task has added to {@code sums}. */
+  /** Returns whether it covers slices that other workers own. */
+  public boolean isBackup() {
+    return isBackup;
+  }
+
+  /** Returns whether it was closed during the maps, so that another batch follows. */
+  public boolean isStreamed() {
+    return isStreamed;
+  }
+
+  /** Returns whether the mapper of any of its slices has a cache. */
+  public boolean hasCache() {
+    return hasCache;
+  }
+
+  public RowTable getSums() {
+    return sums;
+  }
+
+  public BitSet getSlices() {
+    return slices;
+  }
+
+  public List<RetainedPart> listResultParts() {
+    return resultParts;
+  }
+
+  void markStreamed() {
+    isStreamed = true;
+  }
+
+  /** Records {@code slice}, whose task has added to the sums. */
   void addSlice(int slice, Slice.Output output) {
     slices.set(slice);
-    cachedSlices.set(slice, output.hasCache());
+    hasCache |= output.hasCache();
     resultParts.addAll(output.resultParts());
   }
 }

@@ -2,8 +2,8 @@ package io.stagger.worker.exact.map;
 
 import io.stagger.api.JobParameters;
 import io.stagger.api.points.PointPartition;
-import io.stagger.transport.proto.JobSpec;
-import io.stagger.worker.runtime.Topology;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.stage.TuningSwitches;
 import java.util.stream.IntStream;
 
@@ -17,17 +17,28 @@ public record SliceLayout(int partitionCount, int slicesPerPartition) {
 
   private static final int DEFAULT_MIN_ROW_COUNT = 2000;
 
-  public static SliceLayout choose(Topology topology, long pointCount, JobSpec spec) {
-    JobParameters tuning = TuningSwitches.parse(spec);
+  /** A job that prefers large slices still gets this many, so that its threads end together. */
+  private static final int MIN_SLICES_PER_THREAD = 8;
+
+  /** Uses the first workers of the slots, which a worker that joins knows too. */
+  public static SliceLayout choose(
+      StageAssignment assignment, int partitionCount, long pointCount, int preferredRowCount) {
+    JobParameters tuning = TuningSwitches.parse(assignment.getSpec());
     int slicesPerThread =
         TuningSwitches.parseCount(
             tuning, "slices-per-thread", DEFAULT_SLICES_PER_THREAD, 1, Integer.MAX_VALUE);
     int minRowCount =
         TuningSwitches.parseCount(
             tuning, "min-slice-rows", DEFAULT_MIN_ROW_COUNT, 1, Integer.MAX_VALUE);
-    int partitionCount = topology.getPlacement().getPartitionCount();
-    long targetCount = Math.ceilDiv(topology.countThreads() * slicesPerThread, partitionCount);
-    long maxCount = pointCount / partitionCount / minRowCount;
+    long threadCount =
+        assignment.getMembersList().stream().mapToLong(WorkerInfo::getThreadCount).sum();
+    long targetCount = Math.ceilDiv(threadCount * slicesPerThread, partitionCount);
+    long rowCount = pointCount / partitionCount;
+    long preferredCount =
+        Math.max(
+            rowCount / Math.max(1, preferredRowCount),
+            Math.ceilDiv(threadCount * MIN_SLICES_PER_THREAD, partitionCount));
+    long maxCount = Math.min(rowCount / minRowCount, preferredCount);
     return new SliceLayout(partitionCount, (int) Math.max(1, Math.min(targetCount, maxCount)));
   }
 

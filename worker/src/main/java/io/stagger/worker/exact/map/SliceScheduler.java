@@ -1,5 +1,6 @@
 package io.stagger.worker.exact.map;
 
+import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.exact.RowTable;
 import io.stagger.api.points.PointPartition;
 import io.stagger.worker.exact.state.RoundState;
@@ -11,6 +12,7 @@ import io.stagger.worker.stage.StageControl;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -46,7 +48,8 @@ public final class SliceScheduler<M> {
   private final SliceStore<M> store;
   private final IntPredicate needsBackups;
   private final Listener listener;
-  private final SliceTimes times = new SliceTimes();
+  private final SliceTimes times;
+  private final StreamPolicy streamPolicy;
 
   /**
    * This worker runs each partition's slices from the head, and thieves take them from the tail. A
@@ -68,10 +71,10 @@ public final class SliceScheduler<M> {
   /** Also counts the tasks of earlier rounds. */
   private int taskCount;
 
-  /** The pending slices without and with a cache. */
-  private int pendingRebuildCount;
+  private final Map<MapKind, Integer> pendingCounts = new EnumMap<>(MapKind.class);
 
-  private int pendingMapCount;
+  /** The pending slices at the start of the round. */
+  private int initialSliceCount;
 
   /** Changes whenever the results of running tasks become useless. */
   private int generation;
@@ -94,6 +97,8 @@ public final class SliceScheduler<M> {
     this.needsBackups = needsBackups;
     this.state = firstState;
     this.listener = listener;
+    times = new SliceTimes(firstState.job().transfersWholeCache());
+    streamPolicy = new StreamPolicy(firstState.job().estimateSumBytes());
   }
 
   /**
@@ -112,13 +117,13 @@ public final class SliceScheduler<M> {
     combinedSlices.clear();
     store.evictStaleCaches(this::isComputed);
     updatePendingSlices();
+    initialSliceCount = pendingCounts.values().stream().mapToInt(Integer::intValue).sum();
   }
 
   /** Applies changes of ownership and suspicion to the queue. */
   public void updatePendingSlices() {
     pendingByPartition.clear();
-    pendingMapCount = 0;
-    pendingRebuildCount = 0;
+    pendingCounts.clear();
     for (Slice<M> slice : store.listSlices()) {
       if (isPending(slice.id)) {
         Deque<Slice<M>> pending =
@@ -149,7 +154,7 @@ public final class SliceScheduler<M> {
    * The merged backups follow them.
    */
   public void sealBatchIfWaiting() {
-    if (isWaiting() && !(hasSealedBatch && ownedBatch.slices().isEmpty())) {
+    if (isWaiting() && !(hasSealedBatch && ownedBatch.getSlices().isEmpty())) {
       hasSealedBatch = true;
       SliceBatch sealed = ownedBatch;
       ownedBatch = new SliceBatch(false, new RowTable());
@@ -165,6 +170,11 @@ public final class SliceScheduler<M> {
     return !combinedSlices.stream().allMatch(ownership::isOwned);
   }
 
+  /** Returns whether this worker owns any slice. */
+  public boolean ownsSlices() {
+    return store.listSlices().stream().anyMatch(slice -> ownership.isOwned(slice.id));
+  }
+
   /** Lists the workers that own a slice which this one could compute. */
   public IntStream streamRemoteOwners() {
     return store.streamRemoteSlices().map(ownership::getOwner).distinct();
@@ -176,9 +186,10 @@ public final class SliceScheduler<M> {
   }
 
   public long estimateRemainingNanos() {
-    double threadNanos =
-        (pendingMapCount + runningCount / 2.0) * times.getMapNanos()
-            + pendingRebuildCount * times.getRebuildNanos();
+    double threadNanos = runningCount / 2.0 * times.getMapNanos();
+    for (MapKind kind : MapKind.values()) {
+      threadNanos += pendingCounts.getOrDefault(kind, 0) * times.estimateNanos(kind);
+    }
     return (long) threadNanos / executor.getThreadCount();
   }
 
@@ -190,6 +201,11 @@ public final class SliceScheduler<M> {
   /** Returns the time to publish the open batch. Only the first of a round is large. */
   long estimatePublishNanos() {
     return hasSealedBatch ? 0 : (long) times.getPublishNanos();
+  }
+
+  /** Returns the time of the first task of a slice that moves here. */
+  double estimateMovedNanos() {
+    return times.estimateNanos(state.isAbsolute() ? MapKind.MAP : MapKind.RESTORE);
   }
 
   RoundState<M> getState() {
@@ -217,11 +233,7 @@ public final class SliceScheduler<M> {
   }
 
   private void countPendingSlice(Slice<M> slice, int increment) {
-    if (slice.needsRebuild(state)) {
-      pendingRebuildCount += increment;
-    } else {
-      pendingMapCount += increment;
-    }
+    pendingCounts.merge(slice.getMapKind(state), increment, Integer::sum);
   }
 
   /** Takes from the partition that its thief would finish last, which leaves the most to steal. */
@@ -233,7 +245,7 @@ public final class SliceScheduler<M> {
       Deque<Slice<M>> pending = entry.getValue();
       double endNanos =
           (double) listener.findRemainingNanos(store.getPeer(entry.getKey())).orElse(remainingNanos)
-              + pending.size() * times.getRebuildNanos();
+              + pending.size() * estimateMovedNanos();
       if (store.isAwaitingReplica(entry.getKey())) {
         // Replicas are sent in the order of their partitions, so the last of these wins.
         endNanos = Double.POSITIVE_INFINITY;
@@ -259,7 +271,7 @@ public final class SliceScheduler<M> {
   private void startTask(Slice<M> slice) {
     boolean isBackup = !ownership.isOwned(slice.id);
     SliceBatch sharedBatch = isBackup ? chooseBackupBatch(slice.id) : ownedBatch;
-    boolean isRebuild = slice.needsRebuild(state);
+    MapKind kind = slice.getMapKind(state);
     int taskGeneration = generation;
     startedSlices.set(slice.id);
     combinedSlices.set(slice.id, !isBackup);
@@ -267,16 +279,18 @@ public final class SliceScheduler<M> {
     slice.isBusy = true;
     taskCount++;
     runningCount++;
+    sharedBatch.runningCount++;
     executor.submitTimedTask(
         Priority.NORMAL,
-        isRebuild ? "rebuild" : "map",
+        kind.taskName,
         store.createVerifiedTask(slice.id, points -> createTask(slice, points, sharedBatch)),
         (result, durationNanos) -> {
           slice.isBusy = false;
           taskCount--;
           if (taskGeneration == generation) {
             runningCount--;
-            recordDuration(isRebuild, durationNanos);
+            sharedBatch.runningCount--;
+            recordDuration(kind, durationNanos);
             completeSlice(slice.id, result, sharedBatch);
           } else {
             control.recordDiscardedWork(durationNanos);
@@ -296,7 +310,7 @@ public final class SliceScheduler<M> {
   /** The task adds to {@code sharedBatch}, unless it is a backup with small sums. */
   private Callable<TaskResult> createTask(
       Slice<M> slice, PointPartition points, SliceBatch sharedBatch) {
-    RowTable sums = sharedBatch.isBackup() ? new RowTable() : sharedBatch.sums();
+    RowTable sums = sharedBatch.isBackup() ? new RowTable() : sharedBatch.getSums();
     Callable<Slice.Output> roundTask = slice.createRoundTask(state, points, sums);
     return () -> {
       Slice.Output output = roundTask.call();
@@ -304,7 +318,7 @@ public final class SliceScheduler<M> {
         if (!MergedBackups.needsMerge(sums)) {
           return new TaskResult(output, sums);
         }
-        sharedBatch.sums().addAll(sums, 1);
+        sharedBatch.getSums().addAll(sums, 1);
       }
       return new TaskResult(output, null);
     };
@@ -323,15 +337,35 @@ public final class SliceScheduler<M> {
       if (ownership.isOwned(slice)) {
         updatePendingSlices();
       }
+    } else {
+      streamIfSparse(sharedBatch);
     }
   }
 
-  private void recordDuration(boolean isRebuild, long nanos) {
-    if (!isRebuild) {
-      times.recordMap(nanos);
+  /** Closes {@code batch} during the maps, and emits it after its last task. */
+  private void streamIfSparse(SliceBatch batch) {
+    // The results of the last round must be stored before the batch is sent.
+    if (!batch.isStreamed()
+        && !hasSealedBatch
+        && !pendingByPartition.isEmpty()
+        && state.getPhase() != Phase.LAST_ROUND
+        && streamPolicy.shouldStream(batch, initialSliceCount)) {
+      batch.markStreamed();
+      ownedBatch = new SliceBatch(false, new RowTable());
     }
-    // No slice has a cache in a round of absolute sums.
-    if (isRebuild || state.previousModel() == null) {
+    if (batch.isStreamed() && batch.runningCount == 0) {
+      listener.onBatch(batch);
+    }
+  }
+
+  private void recordDuration(MapKind kind, long nanos) {
+    switch (kind) {
+      case MAP -> times.recordMap(nanos);
+      case RESTORE -> times.recordRestore(nanos);
+      case REBUILD -> times.recordRebuild(nanos);
+    }
+    // No slice has a cache in a first round of absolute sums.
+    if (state.isAbsolute() && !state.isRepeated()) {
       times.recordRebuild(nanos);
     }
   }

@@ -6,6 +6,8 @@ import io.stagger.worker.pointimport.PointLayout;
 import io.stagger.worker.runtime.OwnershipTable;
 import io.stagger.worker.runtime.PartitionLoader;
 import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.stage.StageBlocks;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -32,8 +34,11 @@ public final class SliceStore<M> {
   private final PointLayout points;
   private final Map<Integer, Slice<M>> slices = new TreeMap<>();
 
-  /** The other holder of each partition that the layout assigns to this worker. */
-  private final Map<Integer, Integer> peersByPartition = new TreeMap<>();
+  /** The other slot of each partition that is assigned to this worker's slot. */
+  private final Map<Integer, Integer> peersByPartition;
+
+  /** The partitions that are being copied to this worker's disk. */
+  private final BitSet incomingPartitions = new BitSet();
 
   /** Mappers keep reading a mapping after the job cache has replaced it. */
   private final Map<Integer, BlockContent> mappingsByPartition = new TreeMap<>();
@@ -46,21 +51,35 @@ public final class SliceStore<M> {
       SliceLayout layout,
       PartitionLoader<BlockContent> loader,
       PointLayout points,
-      IntStream assignedPartitions) {
+      Map<Integer, Integer> peersByPartition) {
     this.topology = topology;
     this.ownership = ownership;
     this.layout = layout;
     this.loader = loader;
     this.points = points;
-    int localWorker = topology.getLocalWorker();
-    assignedPartitions.forEach(partition ->
-        peersByPartition.put(
-            partition,
-            IntStream.of(loader.listHolders(partition))
-                .filter(holder -> holder != localWorker)
-                .findFirst()
-                .orElse(localWorker)));
+    this.peersByPartition = peersByPartition;
     addHomePartitions();
+  }
+
+  /**
+   * Copies the assigned partitions that this worker lacks to its disk, its own first. {@code
+   * onLocal} runs after each.
+   */
+  public void fetchPartitions(StageBlocks blocks, Runnable onLocal) {
+    peersByPartition.keySet().stream()
+        .filter(partition -> !loader.isLocal(partition))
+        .sorted(
+            Comparator.comparing(partition ->
+                topology.getPlacement().getOwner(partition) != topology.getLocalWorker()))
+        .forEach(partition -> {
+          incomingPartitions.set(partition);
+          blocks.fetchBlock(
+              points.getBlock(partition),
+              () -> {
+                incomingPartitions.clear(partition);
+                onLocal.run();
+              });
+        });
   }
 
   /** Adds the partitions of which the placement makes this worker the home. */
@@ -110,10 +129,15 @@ public final class SliceStore<M> {
     return IntStream.of(loader.listHolders(partition)).sorted().boxed().toList();
   }
 
-  /** Returns whether {@code partition} is loaded. If not, {@code onLoaded} runs once it is. */
+  /**
+   * Returns whether {@code partition} is loaded. If not, {@code onLoaded} runs once it is, unless
+   * it is being fetched.
+   */
   boolean requestPoints(int partition, Runnable onLoaded) {
     boolean isLoaded = loader.findLoaded(partition) != null;
-    if (!isLoaded && !loader.isLoading(partition)) {
+    // Loading a partition before it is local would read it into memory.
+    boolean isAvailable = !incomingPartitions.get(partition) || loader.isLocal(partition);
+    if (!isLoaded && isAvailable && !loader.isLoading(partition)) {
       loader.loadPartition(partition, _ -> onLoaded.run());
     }
     return isLoaded;

@@ -5,12 +5,25 @@ final class SliceTimes {
   /** A shorter window follows a change of speed sooner, but also the differences among slices. */
   private static final int WINDOW_SLICE_COUNT = 16;
 
+  /** A high guess would prevent the moves that correct it. */
+  private static final double INITIAL_RESTORE_COST = 1.5;
+
+  /** If not, the first map after a move counts as a rebuild. */
+  private final boolean transfersWholeCache;
+
   private double mapNanos;
   private double rebuildNanos;
   private int mapCount;
 
   /** In units of a map, so that the estimate follows a change of speed as soon as the maps do. */
   private double publishCost;
+
+  /** In units of a map, which gets cheaper from round to round. 0 until it is measured. */
+  private double restoreCost;
+
+  SliceTimes(boolean transfersWholeCache) {
+    this.transfersWholeCache = transfersWholeCache;
+  }
 
   /** Rounds differ, so the previous one counts as a single sample. */
   void startRound() {
@@ -29,6 +42,17 @@ final class SliceTimes {
             : rebuildNanos + Math.min((double) nanos - rebuildNanos, rebuildNanos) / 4;
   }
 
+  /** Records the first map after a move. A single stall at most doubles the sample. */
+  void recordRestore(long nanos) {
+    if (!transfersWholeCache) {
+      recordRebuild(nanos);
+    } else if (mapNanos > 0) {
+      double cost = (double) nanos / mapNanos;
+      restoreCost =
+          restoreCost == 0 ? cost : restoreCost + Math.min(cost - restoreCost, restoreCost) / 4;
+    }
+  }
+
   void recordPublish(long nanos) {
     if (mapNanos > 0) {
       publishCost += ((double) nanos / mapNanos - publishCost) / 4;
@@ -43,7 +67,14 @@ final class SliceTimes {
     return mapNanos;
   }
 
-  double getRebuildNanos() {
-    return Math.max(mapNanos, rebuildNanos);
+  double estimateNanos(MapKind kind) {
+    return switch (kind) {
+      case MAP -> mapNanos;
+      case RESTORE ->
+          !transfersWholeCache
+              ? estimateNanos(MapKind.REBUILD)
+              : mapNanos * Math.max(1, restoreCost == 0 ? INITIAL_RESTORE_COST : restoreCost);
+      case REBUILD -> Math.max(mapNanos, rebuildNanos);
+    };
   }
 }

@@ -3,12 +3,14 @@ package io.stagger.worker.exact.map;
 import io.stagger.api.exact.IncrementalMapper;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.exact.state.RoundState;
+import io.stagger.worker.runtime.FailureDetector;
 import io.stagger.worker.runtime.OwnershipTable;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.TaskExecutor.Priority;
 import io.stagger.worker.runtime.Workload;
 import io.stagger.worker.stage.StageControl;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +27,9 @@ public final class SliceWorkload<M> implements Workload {
    */
   private static final int MAX_GRANT_BYTES = 64 << 20;
 
+  /** A longer time between two ticks indicates a pause of this process. */
+  private static final Duration MAX_TICK_GAP = FailureDetector.TICK_INTERVAL.multipliedBy(6);
+
   private final EventLoop loop;
   private final OwnershipTable ownership;
   private final TaskExecutor executor;
@@ -34,6 +39,8 @@ public final class SliceWorkload<M> implements Workload {
   private final Runnable onProgress;
 
   private long roundStartNanos;
+  private long lastTickNanos;
+  private boolean hasPausedInRound;
 
   public SliceWorkload(
       EventLoop loop,
@@ -54,7 +61,14 @@ public final class SliceWorkload<M> implements Workload {
 
   public void startRound() {
     roundStartNanos = loop.nanoTime();
+    lastTickNanos = roundStartNanos;
+    hasPausedInRound = false;
     scheduler.getTimes().startRound();
+  }
+
+  public void onTick() {
+    hasPausedInRound = hasPaused();
+    lastTickNanos = loop.nanoTime();
   }
 
   public long getElapsedNanos() {
@@ -73,7 +87,7 @@ public final class SliceWorkload<M> implements Workload {
 
   @Override
   public double estimateMovedNanosPerWork() {
-    return scheduler.getTimes().getRebuildNanos();
+    return scheduler.estimateMovedNanos();
   }
 
   @Override
@@ -106,6 +120,15 @@ public final class SliceWorkload<M> implements Workload {
 
   @Override
   public IntStream streamMovableUnits() {
+    RoundState<M> state = scheduler.getState();
+    if (hasPaused() && !state.isAbsolute() && !state.job().transfersWholeCache()) {
+      // The lag ends with this round, and a slice would be rebuilt there and again here.
+      return IntStream.empty();
+    }
+    if (state.isRepeated()) {
+      // A thief in the round's first reduce would add sums that this worker has added already.
+      return IntStream.empty();
+    }
     return scheduler.streamPendingSlices().mapToInt(slice -> slice.id).filter(ownership::isOwned);
   }
 
@@ -148,6 +171,10 @@ public final class SliceWorkload<M> implements Workload {
         .distinct()
         .forEach(partition -> control.recordReassignment(partition, previousOwner));
     scheduler.updatePendingSlices();
+  }
+
+  private boolean hasPaused() {
+    return hasPausedInRound || loop.nanoTime() - lastTickNanos > MAX_TICK_GAP.toNanos();
   }
 
   private static List<ByteBuffer> encodeStates(List<Supplier<ByteBuffer>> encoders) {

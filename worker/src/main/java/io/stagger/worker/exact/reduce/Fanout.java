@@ -1,10 +1,14 @@
 package io.stagger.worker.exact.reduce;
 
+import io.stagger.api.exact.ParallelLoop;
 import io.stagger.api.exact.RowTable;
 import io.stagger.worker.exact.state.RowCodec;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,14 +20,37 @@ import java.util.stream.Stream;
  * @param candidates the default worker of each shard, followed by spare workers
  */
 public record Fanout(int firstRole, int shardCount, int keyDivisor, IntList candidates) {
-  /** Encodes each shard of {@code sums}, and sets the rows to zero. */
-  public List<ByteBuffer> drainShards(RowTable sums) {
+  /** A smaller table is encoded sooner than another thread starts. */
+  private static final int MIN_VALUES_PER_TASK = 1 << 19;
+
+  /** Each task allocates a buffer for its largest shard. */
+  private static final int MAX_TASK_COUNT = 16;
+
+  /** Encodes each shard of {@code sums}, which becomes zero. A large table also frees its rows. */
+  public List<ByteBuffer> drainShards(RowTable sums, ParallelLoop loop) {
     // A reused table would otherwise keep the row of every key that it has ever had.
     sums.removeZeroRows();
     List<LongArrayList> shardKeys = Stream.generate(LongArrayList::new).limit(shardCount).toList();
     for (long key : sums.listKeys()) {
       shardKeys.get(Math.floorMod(Math.floorDiv(key, keyDivisor), shardCount)).add(key);
     }
-    return RowCodec.drainShards(sums, shardKeys.stream().map(LongArrayList::toLongArray).toList());
+    List<long[]> keys = shardKeys.stream().map(LongArrayList::toLongArray).toList();
+    int taskCount =
+        Math.clamp(
+            sums.countValues() / MIN_VALUES_PER_TASK, 1, Math.min(shardCount, MAX_TASK_COUNT));
+    List<ByteBuffer> shards =
+        new ArrayList<>(Collections.nCopies(shardCount, ByteBuffer.allocate(0)));
+    loop.forEachIndex(
+        taskCount,
+        task -> {
+          int from = task * shardCount / taskCount;
+          int to = (task + 1) * shardCount / taskCount;
+          Collections.copy(
+              shards.subList(from, to), RowCodec.drainShards(sums, keys.subList(from, to)));
+          if (taskCount > 1) {
+            keys.subList(from, to).stream().flatMapToLong(Arrays::stream).forEach(sums::removeRow);
+          }
+        });
+    return shards;
   }
 }

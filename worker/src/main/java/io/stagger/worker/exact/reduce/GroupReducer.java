@@ -1,17 +1,25 @@
 package io.stagger.worker.exact.reduce;
 
 import io.stagger.transport.runtime.Cancellable;
+import io.stagger.worker.exact.proto.Update;
+import io.stagger.worker.exact.state.ShardUpdates;
+import io.stagger.worker.exact.state.ShardUpdates.ShardUpdate;
+import io.stagger.worker.runtime.Messenger;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.TaskExecutor.Priority;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds one shard of a group's sums in one round, forwards the sum to the roots, and relays their
- * total back.
+ * Adds one shard of a group's sums in one reduce, forwards the sum to the roots, and relays their
+ * updates back.
  *
- * <p>It forwards once every healthy worker of the group has sent a partial, or after a timeout.
+ * <p>It forwards once every healthy worker of the group has finished its maps, or after a timeout.
  * Later partials follow as further sums over other slices. A backup may duplicate a slice, so it is
  * forwarded on its own for the root to choose.
  */
@@ -19,73 +27,112 @@ final class GroupReducer {
   private final ReduceRouter router;
   private final TaskExecutor executor;
   private final Fanout upperFanout;
-  private final TotalPublisher publisher;
-  private final ScatterGather upperLevel;
+  private final UpdatePublisher publisher;
+  private final PartialSender upperLevel;
   private final List<PartialSums> unsentPartials = new ArrayList<>();
-  private @Nullable Cancellable lateTimer;
-  private boolean isClosed;
 
-  GroupReducer(ReduceRouter router, TaskExecutor executor, int round, int role) {
+  /**
+   * The partials of workers that are still mapping. If such a worker stopped after they were
+   * forwarded, they would overlap the backups that must replace it.
+   */
+  private final Map<Integer, List<PartialSums>> streamedBySender = new HashMap<>();
+
+  private final BitSet finishedSenders = new BitSet();
+
+  /** Null once the updates are published. */
+  private @Nullable ShardUpdates rootUpdates;
+
+  private @Nullable Cancellable lateTimer;
+
+  /** Changes whenever the partials that are being added become obsolete. */
+  private int generation;
+
+  GroupReducer(ReduceRouter router, TaskExecutor executor, ReduceId id, int role) {
     this.router = router;
     this.executor = executor;
     upperFanout = router.createRootFanout(role);
-    publisher = new TotalPublisher(router, round, role);
-    upperLevel = new ScatterGather(router, upperFanout, round, publisher::publishTotal);
+    publisher = new UpdatePublisher(router, id, role);
+    upperLevel = new PartialSender(router, upperFanout, id);
+    rootUpdates = new ShardUpdates(upperFanout.shardCount());
   }
 
-  ScatterGather getUpperLevel() {
+  PartialSender getUpperLevel() {
     return upperLevel;
   }
 
   void onPartial(int sender, PartialSums partial) {
+    if (partial.isStreamed()) {
+      streamedBySender.computeIfAbsent(sender, _ -> new ArrayList<>()).add(partial);
+      return;
+    }
     publisher.addSubscriber(sender);
     if (partial.isBackup()) {
       forwardSum(List.of(partial));
     } else {
+      unsentPartials.addAll(Objects.requireNonNullElse(streamedBySender.remove(sender), List.of()));
       unsentPartials.add(partial);
       if (lateTimer == null) {
         lateTimer = router.scheduleLateTimeout(this::flushPartials);
       }
     }
+    finishedSenders.set(sender);
     if (router.getGroupFanout().candidates().intStream().noneMatch(this::isAwaited)) {
       flushPartials();
     }
   }
 
-  /** Frees the partials of a round that is complete. */
-  void releasePartials() {
-    upperLevel.releasePartials();
+  void onRootUpdate(ShardUpdate update) {
+    int root = update.header().getRole() - upperFanout.firstRole();
+    if (rootUpdates == null || !rootUpdates.addUpdate(root, update)) {
+      return;
+    }
+    List<ShardUpdate> updates = rootUpdates.listUpdates();
+    rootUpdates = null;
+    Update.Builder header = updates.getFirst().header().toBuilder().clearByteCounts();
+    updates.forEach(part -> header.addByteCounts(part.payload().remaining()));
+    publisher.publishUpdate(
+        header, Messenger.concatenateBuffers(updates.stream().map(ShardUpdate::payload).toList()));
   }
 
-  /** Stops forwarding, so that no sum of this placement epoch is sent under a later one. */
-  void close() {
-    isClosed = true;
-    if (lateTimer != null) {
-      lateTimer.cancel();
-    }
+  /** Forgets all partials, so that no sum of this placement is sent under a later one. */
+  void discardPartials(int[] lostWorkers) {
+    generation++;
+    cancelLateTimer();
+    unsentPartials.clear();
+    streamedBySender.clear();
+    finishedSenders.clear();
+    upperLevel.releasePartials();
+    publisher.removeSubscribers(lostWorkers);
   }
 
   private boolean isAwaited(int worker) {
-    return !publisher.hasSubscriber(worker) && router.isHealthy(worker);
+    return !finishedSenders.get(worker) && router.isHealthy(worker);
   }
 
   private void flushPartials() {
-    if (lateTimer == null) {
-      return;
+    if (!unsentPartials.isEmpty()) {
+      cancelLateTimer();
+      forwardSum(unsentPartials);
+      unsentPartials.clear();
     }
-    lateTimer.cancel();
-    lateTimer = null;
-    forwardSum(List.copyOf(unsentPartials));
-    unsentPartials.clear();
+  }
+
+  private void cancelLateTimer() {
+    if (lateTimer != null) {
+      lateTimer.cancel();
+      lateTimer = null;
+    }
   }
 
   private void forwardSum(List<PartialSums> partials) {
+    PartialSums merged = PartialSums.mergeAll(partials);
+    int taskGeneration = generation;
     executor.submitTask(
         Priority.URGENT,
         "reduce group",
-        () -> PartialSums.addAll(partials, upperFanout),
+        () -> merged.addShards(upperFanout),
         sum -> {
-          if (!isClosed) {
+          if (taskGeneration == generation) {
             upperLevel.sendPartial(sum);
           }
         });

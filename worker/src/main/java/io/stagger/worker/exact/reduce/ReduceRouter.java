@@ -3,27 +3,36 @@ package io.stagger.worker.exact.reduce;
 import io.stagger.transport.runtime.Cancellable;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.exact.proto.ExactMessage;
+import io.stagger.worker.exact.proto.RoleHints;
 import io.stagger.worker.runtime.Channel;
 import io.stagger.worker.runtime.FailureDetector;
 import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.stage.Placement;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.List;
+import java.util.Comparator;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
  * The roles of a reduce, and the workers that hold them.
  *
  * <p>Rows are split into shards by key. Each group has one <em>group reducer</em> for each shard,
- * so one sum leaves the group and one total enters it. That reducer splits its shard further among
+ * so one sum leaves the group and one update enters it. That reducer splits its shard further among
  * a few <em>roots</em> in its column. Workers without a role stand in for slow and silent ones.
  */
 public final class ReduceRouter {
   /** Reduces a root's traffic to a quarter of that of a group reducer. */
   private static final int MAX_ROOTS_PER_SHARD = 4;
+
+  /**
+   * Bounds a reducer's table, and lets a large reduce use all threads and overlap its transfers.
+   */
+  private static final long TARGET_SHARD_BYTES = 8 << 20;
 
   private static final int CANDIDATES_PER_SPARE = 8;
   private static final long MIN_LATE_TIMEOUT_NANOS = Duration.ofMillis(25).toNanos();
@@ -35,28 +44,63 @@ public final class ReduceRouter {
   private final Fanout groupFanout;
   private final int rootsPerShard;
   private final BitSet avoidedWorkers = new BitSet();
+  private final BitSet joinedWorkers = new BitSet();
   private long roundStartNanos;
 
   public ReduceRouter(
       EventLoop loop,
       Topology topology,
       FailureDetector detector,
-      Channel<ExactMessage.Builder> channel) {
+      Channel<ExactMessage.Builder> channel,
+      int shardCount) {
     this.loop = loop;
     this.topology = topology;
     this.detector = detector;
     this.channel = channel;
     int[] group = topology.listGroupWorkers(topology.getGroup(topology.getLocalWorker()));
-    int shardCount = countRoles(topology.getWorkerCount() / topology.getGroupCount());
+
     groupFanout = new Fanout(0, shardCount, 1, IntList.of(group));
     rootsPerShard = Math.min(MAX_ROOTS_PER_SHARD, countRoles(topology.getGroupCount()));
   }
 
-  /** {@code avoided} are the workers that the previous round's total named as slow or silent. */
-  public void startRound(List<Integer> avoided) {
+  /** Returns the shard count of the group level, for a full table of {@code sumBytes}. */
+  public static int countShards(Topology topology, long sumBytes) {
+    int groupSize = topology.getWorkerCount() / topology.getGroupCount();
+    long minCount = Math.ceilDiv(sumBytes, TARGET_SHARD_BYTES);
+    // With several shards each, workers need no spares: a substitute takes only one more.
+    return minCount <= countRoles(groupSize)
+        ? countRoles(groupSize)
+        : Math.toIntExact(groupSize * Math.max(2, Math.ceilDiv(minCount, groupSize)));
+  }
+
+  public void startRound(RoleHints hints) {
     roundStartNanos = loop.nanoTime();
     avoidedWorkers.clear();
-    avoided.forEach(avoidedWorkers::set);
+    hints.getAvoidedWorkersList().forEach(avoidedWorkers::set);
+    joinedWorkers.clear();
+    hints.getJoinedWorkersList().forEach(joinedWorkers::set);
+  }
+
+  /** The next worker in the slot of {@code worker} has no role until a round's hints name it. */
+  public void onWorkerLost(int worker) {
+    joinedWorkers.clear(worker);
+  }
+
+  /** Returns whether {@code worker} has no model yet, or is leaving and known to all as avoided. */
+  public boolean isExcluded(int worker) {
+    Placement placement = topology.getPlacement();
+    return (placement.getBindingEpoch(worker) > 0 && !joinedWorkers.get(worker))
+        || (placement.isLeaving(worker) && avoidedWorkers.get(worker));
+  }
+
+  /** Returns the workers of this worker's group and column, with itself. */
+  public IntStream streamNeighbors() {
+    int column = topology.getColumn(getLocalWorker());
+    return IntStream.concat(
+            groupFanout.candidates().intStream(),
+            IntStream.range(0, topology.getGroupCount())
+                .map(group -> topology.getColumnWorker(group, column)))
+        .distinct();
   }
 
   /** Returns the roles to which this worker sends its own sums. */
@@ -97,8 +141,41 @@ public final class ReduceRouter {
     return (rootRole - groupFanout.shardCount()) / rootsPerShard;
   }
 
-  boolean isHealthy(int worker) {
-    return detector.isResponsive(worker) && !avoidedWorkers.get(worker);
+  public boolean isHealthy(int worker) {
+    return isResponsive(worker) && !avoidedWorkers.get(worker) && !isExcluded(worker);
+  }
+
+  boolean isResponsive(int worker) {
+    return detector.isResponsive(worker);
+  }
+
+  /** Returns the other live workers that may have had {@code rootRole}, or a replica for it. */
+  IntStream streamTotalHolders(int rootRole) {
+    int shard = getSenderRole(rootRole);
+    IntList candidates =
+        topology.getGroupCount() == 1
+            ? groupFanout.candidates()
+            : createRootFanout(shard).candidates();
+    // Replicas are spread over a single group. In a column, the first substitute comes first.
+    int first = topology.getGroupCount() == 1 ? shard + 1 : rootsPerShard;
+    return IntStream.range(first, first + candidates.size())
+        .map(index -> candidates.getInt(index % candidates.size()))
+        .filter(worker -> worker != getLocalWorker() && topology.isLive(worker));
+  }
+
+  /** Prefers a worker that is healthy, and then one in another failure domain. */
+  OptionalInt chooseReplica(int rootRole) {
+    String localDomain = topology.getWorker(getLocalWorker()).getFailureDomain();
+    return streamTotalHolders(rootRole)
+        .filter(this::isResponsive)
+        .boxed()
+        .min(
+            Comparator.comparing((Integer worker) -> !isHealthy(worker))
+                .thenComparing(
+                    worker -> topology.getWorker(worker).getFailureDomain().equals(localDomain)))
+        .stream()
+        .mapToInt(Integer::intValue)
+        .findFirst();
   }
 
   /**
@@ -106,19 +183,22 @@ public final class ReduceRouter {
    * Avoided workers lose their roles only while spares remain, because a second role would load a
    * link more than a slow reducer delays it.
    */
-  int[] assignRoles(Fanout fanout, boolean skipsAvoidedWorkers) {
+  int[] assignRoles(Fanout fanout, boolean followsHints) {
+    if (isRoot(fanout.firstRole()) && topology.getGroupCount() == 1) {
+      return new int[] {assignRoles(groupFanout, followsHints)[getSenderRole(fanout.firstRole())]};
+    }
     int shardCount = fanout.shardCount();
     IntList pool =
-        fanout.candidates().intStream().anyMatch(detector::isResponsive)
+        fanout.candidates().intStream().anyMatch(this::isResponsive)
             ? fanout.candidates()
             : IntList.of(IntStream.range(0, topology.getWorkerCount()).toArray());
     BitSet selected = new BitSet();
-    pool.intStream().filter(detector::isResponsive).forEach(selected::set);
-    int spareCount = skipsAvoidedWorkers ? Math.max(0, selected.cardinality() - shardCount) : 0;
-    pool.intStream()
-        .filter(worker -> detector.isResponsive(worker) && avoidedWorkers.get(worker))
-        .limit(spareCount)
-        .forEach(selected::clear);
+    pool.intStream().filter(this::isResponsive).forEach(selected::set);
+    if (followsHints) {
+      deselectWorkers(pool, selected, this::isExcluded, 1);
+      int minCount = shardCount > pool.size() ? countRoles(pool.size()) : shardCount;
+      deselectWorkers(pool, selected, avoidedWorkers::get, minCount);
+    }
     int[] substitutes =
         IntStream.range(shardCount, shardCount + pool.size())
             .map(index -> pool.getInt(index % pool.size()))
@@ -132,6 +212,14 @@ public final class ReduceRouter {
           selected.get(worker) ? worker : substitutes[substituteCount++ % substitutes.length];
     }
     return workers;
+  }
+
+  private static void deselectWorkers(
+      IntList pool, BitSet selected, IntPredicate isUnsuitable, int minCount) {
+    pool.intStream()
+        .filter(worker -> selected.get(worker) && isUnsuitable.test(worker))
+        .limit(Math.max(0, selected.cardinality() - minCount))
+        .forEach(selected::clear);
   }
 
   void probeWorkers(IntStream workers) {

@@ -1,72 +1,74 @@
 package io.stagger.worker.exact.reduce;
 
 import io.stagger.worker.exact.proto.Annotations;
+import io.stagger.worker.exact.proto.Update;
 import io.stagger.worker.exact.reduce.CoverSelector.Cover;
-import io.stagger.worker.exact.state.TotalSums;
-import io.stagger.worker.runtime.TaskExecutor;
-import io.stagger.worker.runtime.TaskExecutor.Priority;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Computes the global total of one shard in one round, with every slice covered exactly once. */
+/** Has one shard updated in one reduce, from sums that cover every slice exactly once. */
 final class RootReducer {
-
-  private static final Fanout SINGLE_SHARD = new Fanout(0, 1, 1, IntList.of());
-
-  private final TaskExecutor executor;
+  private final ShardOwner<?> owner;
   private final int sliceCount;
-  private final TotalPublisher publisher;
-  private final Consumer<Annotations> onComplete;
-  private CoverSelector selector = new CoverSelector();
-  private boolean isComplete;
-  private boolean isClosed;
+  private final ReduceId id;
+  private final int role;
+  private final UpdatePublisher publisher;
+  private final Consumer<Annotations> onCover;
 
+  /** Null once the partials of the current placement cover all slices. */
+  private @Nullable CoverSelector selector = new CoverSelector();
+
+  private boolean hasStartedUpdate;
+
+  /** {@code onCover} runs again under each new placement, with that placement's result blocks. */
   RootReducer(
       ReduceRouter router,
-      TaskExecutor executor,
+      ShardOwner<?> owner,
       int sliceCount,
-      int round,
+      ReduceId id,
       int role,
-      Consumer<Annotations> onComplete) {
-    this.executor = executor;
+      Consumer<Annotations> onCover) {
+    this.owner = owner;
     this.sliceCount = sliceCount;
-    this.onComplete = onComplete;
-    publisher = new TotalPublisher(router, round, role);
+    this.id = id;
+    this.role = role;
+    this.onCover = onCover;
+    publisher = new UpdatePublisher(router, id, role);
   }
 
   void onPartial(int sender, PartialSums partial) {
     publisher.addSubscriber(sender);
-    if (isComplete) {
+    if (selector == null) {
       return;
     }
+    owner.prepareTotal(id, role);
     selector.addPartial(sender, partial);
     if (selector.getReceivedSliceCount() < sliceCount) {
       return;
     }
     Cover cover = selector.selectCover();
     if (cover.slices().cardinality() == sliceCount) {
-      isComplete = true;
-      selector = new CoverSelector();
-      executor.submitTask(
-          Priority.URGENT,
-          "reduce root",
-          () -> PartialSums.addAll(cover.partials(), SINGLE_SHARD),
-          this::onSum);
+      selector = null;
+      PartialSums sums = PartialSums.mergeAll(cover.partials());
+      startUpdate(sums);
+      onCover.accept(sums.annotations());
     }
   }
 
-  void close() {
-    isClosed = true;
+  void discardPartials(int[] lostWorkers) {
+    selector = new CoverSelector();
+    publisher.removeSubscribers(lostWorkers);
   }
 
-  private void onSum(PartialSums sum) {
-    if (!isClosed) {
-      publisher.publishTotal(
-          new TotalSums(
-              sum.annotations().getAvoidedWorkersList(),
-              sum.annotations().getHasCache(),
-              sum.shards()));
-      onComplete.accept(sum.annotations());
+  private void startUpdate(PartialSums sums) {
+    if (hasStartedUpdate) {
+      return;
     }
+    hasStartedUpdate = true;
+    Update.Builder header =
+        Update.newBuilder()
+            .setRoleHints(sums.annotations().getRoleHints())
+            .setHasCache(sums.annotations().getHasCache());
+    owner.updateShard(id, role, sums.shards(), update -> publisher.publishUpdate(header, update));
   }
 }

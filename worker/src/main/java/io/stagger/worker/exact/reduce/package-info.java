@@ -1,2 +1,5 @@
-/** The all-reduce, which covers every slice exactly once. Uses {@code state}. */
+/**
+ * The reduce, which covers every slice exactly once, and the owners of its shards. Uses {@code
+ * state}.
+ */
 package io.stagger.worker.exact.reduce;

@@ -1,12 +1,13 @@
 package io.stagger.worker.exact.state;
 
-import io.stagger.api.exact.ExactRoundJob;
 import io.stagger.api.exact.ModelStatus;
 import io.stagger.api.exact.ModelStatus.Phase;
-import io.stagger.api.exact.RowTable;
+import io.stagger.api.exact.ParallelLoop;
+import io.stagger.api.exact.ShardedRoundJob;
 import io.stagger.transport.JobMetrics;
 import io.stagger.transport.proto.JobSummary;
-import java.util.List;
+import io.stagger.worker.exact.proto.RoleHints;
+import io.stagger.worker.exact.proto.Update;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,29 +16,40 @@ import org.jspecify.annotations.Nullable;
  * @param round counts all reduces of the job, initialization included
  * @param previousModel the model of the sums whose change this round reduces, or null if the round
  *     reduces absolute sums
- * @param avoidedWorkers the workers that should have no role in this round
+ * @param isRepeated whether the round began with changes, and started again with absolute sums
  */
 public record RoundState<M>(
-    ExactRoundJob<M> job,
+    ShardedRoundJob<M> job,
     int round,
     M model,
     @Nullable M previousModel,
-    List<Integer> avoidedWorkers) {
+    RoleHints roleHints,
+    boolean isRepeated) {
   /** Returns the state with which an attempt starts. */
-  public static <M> RoundState<M> createFirst(ExactRoundJob<M> job, int round, M model) {
+  public static <M> RoundState<M> createFirst(ShardedRoundJob<M> job, int round, M model) {
     if (job.getStatus(model).phase() == Phase.FINISHED) {
       throw createPhaseError("FINISHED for the initial model");
     }
-    return new RoundState<>(job, round, model, null, List.of());
+    return new RoundState<>(job, round, model, null, RoleHints.getDefaultInstance(), false);
   }
 
-  /** Returns the state of the next round, given the global {@code sums} of this one. */
-  RoundState<M> createNext(RowTable sums, TotalSums total) {
-    M nextModel = job.reduceGlobal(model, sums);
+  /** Returns the state of the next round, given the complete {@code updates} of this one. */
+  RoundState<M> createNext(ShardUpdates updates, ParallelLoop loop) {
+    M nextModel = job.assembleModel(model, updates.listRootUpdates(), loop);
     checkNextPhase(job.getStatus(nextModel).phase());
+    Update header = updates.getFirstHeader();
     // Without caches, a change would need the previous sums of every slice.
-    M summedModel = getPhase() == Phase.INITIALIZATION || !total.hasCache() ? null : model;
-    return new RoundState<>(job, round + 1, nextModel, summedModel, total.avoidedWorkers());
+    M summedModel = getPhase() == Phase.INITIALIZATION || !header.getHasCache() ? null : model;
+    return new RoundState<>(job, round + 1, nextModel, summedModel, header.getRoleHints(), false);
+  }
+
+  /** Returns the same round with absolute sums. */
+  public RoundState<M> createRepetition() {
+    return new RoundState<>(job, round, model, null, roleHints, true);
+  }
+
+  public boolean isAbsolute() {
+    return previousModel == null;
   }
 
   public ModelStatus getStatus() {

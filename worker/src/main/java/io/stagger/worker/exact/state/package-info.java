@@ -1,4 +1,2 @@
-/**
- * The immutable state of a round, and the encoding of its sums. Uses no other exact-round package.
- */
+/** The states of the rounds, and the encoding of their sums. Uses no other exact-round package. */
 package io.stagger.worker.exact.state;

@@ -66,6 +66,6 @@ class CoverSelectorTest {
   private static PartialSums createPartial(boolean isBackup, int... slices) {
     BitSet bits = new BitSet();
     IntStream.of(slices).forEach(bits::set);
-    return new PartialSums(bits, isBackup, Annotations.getDefaultInstance(), List.of());
+    return new PartialSums(bits, isBackup, false, Annotations.getDefaultInstance(), List.of());
   }
 }

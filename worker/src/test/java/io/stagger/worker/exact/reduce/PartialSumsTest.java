@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.stagger.worker.exact.proto.Annotations;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -16,7 +15,7 @@ class PartialSumsTest {
     List<PartialSums> partials = List.of(createPartial(0b011), createPartial(0b110));
 
     assertThatIllegalStateException()
-        .isThrownBy(() -> PartialSums.addAll(partials, new Fanout(0, 1, 1, IntList.of())))
+        .isThrownBy(() -> PartialSums.mergeAll(partials))
         .withMessageContaining("{1}");
   }
 
@@ -25,7 +24,9 @@ class PartialSumsTest {
     for (long sliceMask = 0; sliceMask < 1 << 10; sliceMask++) {
       PartialSums sent = createPartial(sliceMask);
 
-      PartialSums received = PartialSums.fromMessage(sent.createHeader(1), ByteBuffer.allocate(0));
+      PartialSums received =
+          PartialSums.fromMessage(
+              sent.createHeader(new ReduceId(1, false)), ByteBuffer.allocate(0));
 
       assertThat(received.slices()).isEqualTo(sent.slices());
     }
@@ -33,6 +34,10 @@ class PartialSumsTest {
 
   private static PartialSums createPartial(long sliceMask) {
     return new PartialSums(
-        BitSet.valueOf(new long[] {sliceMask}), false, Annotations.getDefaultInstance(), List.of());
+        BitSet.valueOf(new long[] {sliceMask}),
+        false,
+        false,
+        Annotations.getDefaultInstance(),
+        List.of());
   }
 }
