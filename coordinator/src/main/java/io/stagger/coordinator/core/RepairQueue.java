@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * copy, so that blocks which keep failing cannot take every transfer.
  */
 final class RepairQueue {
+  /**
+   * Odd, so the products are distinct. Blocks arrive grouped by holder, and in that order all
+   * targets would read from one source at a time.
+   */
+  private static final long SHUFFLE_FACTOR = 0x9E3779B97F4A7C15L;
+
   /** One block. Its sort keys change only while it is suspended. */
   static final class Entry {
     final BlockId block;
@@ -44,7 +50,7 @@ final class RepairQueue {
       new TreeSet<>(
           Comparator.<Entry>comparingInt(entry -> entry.safeCopyCount + entry.attemptCount)
               .thenComparingInt(entry -> entry.safeCopyCount)
-              .thenComparingLong(entry -> entry.sequence));
+              .thenComparingLong(entry -> entry.sequence * SHUFFLE_FACTOR));
   private final NavigableSet<Entry> deferredEntries =
       new TreeSet<>(
           Comparator.<Entry>comparingInt(entry -> entry.safeCopyCount)
